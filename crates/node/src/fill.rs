@@ -33,13 +33,15 @@ impl Reach {
 pub struct Fill {
     id: FillId,
     window: KeyRange,
+    /// Where the keys that the operation is waiting for end.
+    enough: Key,
     layers: Layers,
     items: usize,
 }
 
 impl State {
-    /// Plans to read from `from`, which a lock covers.
-    pub fn plan_fill(&mut self, from: Key, reach: Reach) -> Fill {
+    /// Plans to read these keys, which a lock covers, and what follows them in their last leaf.
+    pub fn plan_fill(&mut self, KeyRange { start: from, end: enough }: KeyRange, reach: Reach) -> Fill {
         let lock = self.locks.at(&from).expect("items are read under a lock");
         // Under a joint lock, other nodes' stamps are changing, and are none of our business.
         let meets_stamps = lock.mode == Mode::Joint && from.kind <= Kind::Stamp;
@@ -68,7 +70,13 @@ impl State {
         let leaves = if *leaves_of == through { leaves.clone() } else { Vec::new() };
 
         let id = self.items.begin_fill(&mut window);
-        Fill { id, window, layers: Layers { main: self.news.main.clone(), runs, leaves }, items: reach.items }
+        Fill {
+            id,
+            window,
+            enough,
+            layers: Layers { main: self.news.main.clone(), runs, leaves },
+            items: reach.items,
+        }
     }
 
     /// The cache has no order of use, so when it is full it starts again. What is really in use comes
@@ -94,7 +102,7 @@ impl Core {
     /// On success the operation should run again, though the fill may have come to nothing.
     pub async fn fill(&self, fill: Fill) -> Result<()> {
         let _ending = Ending(self, fill.id);
-        match fill.layers.scan(&self.volume, &fill.window, fill.items).await {
+        match fill.layers.scan(&self.volume, &fill.window, &fill.enough, fill.items).await {
             Ok(read) => self.with(|state| state.items.end_fill(fill.id, Some(read))),
             Err(Error::Disk(Mismatch(ptr))) => {
                 // Only a merge frees pages. If the leader has published none since, this is damage.

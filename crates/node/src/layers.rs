@@ -29,11 +29,13 @@ type Page = (Vec<(Key, Option<Value>)>, Key);
 
 impl Layers {
     /// The items at the start of `window`, and the part of it that they cover, which is never empty.
-    /// It stops after `most` items of any one tree.
+    /// It stops after `most` items of any one tree. From `enough` on, it takes only what is in the
+    /// leaves that it had to read anyway.
     pub async fn scan(
         &self,
         volume: &Volume,
         window: &KeyRange,
+        enough: &Key,
         most: usize,
     ) -> Result<(KeyRange, Vec<(Key, Value)>)> {
         let mut window = window.clone();
@@ -48,12 +50,12 @@ impl Layers {
             .leaf_of(&window.start)
             .map_or(&window.end, |leaf| (&leaf.range.end).min(&window.end))
             .clone();
-        let scanned = self.scan_whole(volume, &window, most).await;
+        let scanned = self.scan_whole(volume, &window, enough, most).await;
         // A damaged run that touches only later keys must not fail the first.
         let later = self.runs.iter().map(|run| &run.range.start).filter(|key| **key > window.start);
         match (scanned, later.filter(|key| **key < window.end).min()) {
             (Err(Error::Disk(Mismatch(_))), Some(end)) => {
-                self.scan_whole(volume, &(window.start..end.clone()), most).await
+                self.scan_whole(volume, &(window.start..end.clone()), enough, most).await
             }
             (scanned, _) => scanned,
         }
@@ -63,6 +65,7 @@ impl Layers {
         &self,
         volume: &Volume,
         window: &KeyRange,
+        enough: &Key,
         most: usize,
     ) -> Result<(KeyRange, Vec<(Key, Value)>)> {
         // A leaf is a tree by itself.
@@ -75,7 +78,8 @@ impl Layers {
             .collect();
         let oldest_first =
             main.filter(|_| window.start.ino < self.main.end).into_iter().chain(runs.into_values());
-        let pages = try_join_all(oldest_first.map(|root| read_page(volume, root, window, most))).await?;
+        let pages =
+            try_join_all(oldest_first.map(|root| read_page(volume, root, window, enough, most))).await?;
 
         let end = pages.iter().map(|(_, end)| end).min().unwrap_or(&window.end).clone();
         let mut items = BTreeMap::new();
@@ -160,7 +164,7 @@ impl Layers {
     }
 }
 
-async fn read_page(volume: &Volume, root: Ptr, window: &KeyRange, most: usize) -> Result<Page> {
+async fn read_page(volume: &Volume, root: Ptr, window: &KeyRange, enough: &Key, most: usize) -> Result<Page> {
     let mut cursor = Cursor::seek(volume, root, &window.start.encode(), Caching::Keep).await?;
     let mut items = Vec::new();
     while let Some((key, value)) = cursor.item() {
@@ -173,10 +177,12 @@ async fn read_page(volume: &Volume, root: Ptr, window: &KeyRange, most: usize) -
         if items.len() == most || covered == window.end {
             return Ok((items, covered));
         }
-        match cursor.next().await {
+        let moved =
+            if covered < *enough { cursor.next().await.map(|()| true) } else { cursor.next_in_leaf() };
+        match moved {
             // Reading ahead must not fail a read. Whoever needs the next leaf will meet this again.
-            Err(Mismatch(_)) => return Ok((items, covered)),
-            moved => moved?,
+            Ok(false) | Err(Mismatch(_)) => return Ok((items, covered)),
+            moved => _ = moved?,
         }
     }
     Ok((items, window.end.clone()))

@@ -38,7 +38,7 @@ pub enum Stop {
 pub enum Miss {
     Lease,
     Lock(KeyRange, Intent),
-    Items(Key, Reach),
+    Items(KeyRange, Reach),
     Sector(Ptr),
     Space(Shortfall),
     Inodes,
@@ -179,7 +179,7 @@ impl Op<'_> {
                 let needs = wanted.into_iter().map(need).collect();
                 Wait::Grant(state.link.acquire(needs, id, now))
             }
-            Miss::Items(from, reach) => Wait::Fill(Box::new(state.plan_fill(from, reach))),
+            Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
             Miss::Sector(ptr) => Wait::Sector(ptr),
             Miss::Lease => Wait::Lease,
             Miss::Space(shortfall) => Wait::Space(shortfall),
@@ -320,7 +320,11 @@ impl<'a> Txn<'a> {
         debug_assert!(self.used.iter().any(|(keys, _)| keys.contains(key)), "{key:?} is read without a lock");
         match self.writes.iter().rev().find(|(written, _)| written == key) {
             Some((_, changed)) => Ok(changed.value.clone()),
-            None => self.state.items.get(key).or_else(|Unknown(from)| Miss::Items(from, Reach::POINT).stop()),
+            None => self
+                .state
+                .items
+                .get(key)
+                .or_else(|Unknown(from)| Miss::Items(from.only(), Reach::POINT).stop()),
         }
     }
 
@@ -338,7 +342,10 @@ impl<'a> Txn<'a> {
             self.used.iter().any(|(locked, _)| range::covers(locked, keys)),
             "{keys:?} are read without a lock"
         );
-        self.state.items.scan(keys, most).or_else(|Unknown(from)| Miss::Items(from, Reach::SCAN).stop())
+        self.state
+            .items
+            .scan(keys, most)
+            .or_else(|Unknown(from)| Miss::Items(from..keys.end.clone(), Reach::SCAN).stop())
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) -> Step<()> {
@@ -354,8 +361,11 @@ impl<'a> Txn<'a> {
             keys.contains(&key) && matches!(intent, Intent::Write | Intent::Stamp)
         };
         debug_assert!(self.used.iter().any(may_write), "{key:?} is written without a lock");
-        let before =
-            self.state.items.get(&key).or_else(|Unknown(from)| Miss::Items(from, Reach::POINT).stop())?;
+        let before = self
+            .state
+            .items
+            .get(&key)
+            .or_else(|Unknown(from)| Miss::Items(from.only(), Reach::POINT).stop())?;
         self.writes.push((key, Changed { value, before }));
         Ok(())
     }

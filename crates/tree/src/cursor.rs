@@ -67,6 +67,12 @@ impl Cursor {
         self.settle().await
     }
 
+    /// Moves on if that takes no read. After `false` the cursor is of no further use.
+    pub fn next_in_leaf(&mut self) -> Result<bool> {
+        self.leaf.advance()?;
+        Ok(self.leaf.key().is_some() || self.path.leaf_end().is_none())
+    }
+
     /// Moves to the first item that is not below `key`, unless it is there or further already.
     pub async fn skip_to(&mut self, key: &[u8]) -> Result<()> {
         if self.path.leaf_end().is_some_and(|end| end <= key) {

@@ -173,7 +173,7 @@ impl Batch<'_> {
         let mut keys = range::kind(ino, Kind::Link);
         let layers = self.locate(vec![keys.clone()]).await?;
         while !keys.is_empty() {
-            let (covered, links) = layers.scan(&self.core.volume, &keys, 256).await?;
+            let (covered, links) = layers.scan(&self.core.volume, &keys, &keys.end, 256).await?;
             for (link, _) in links {
                 let (parent, name) = link.as_link()?;
                 self.load_with_ancestors(vec![parent]).await?;
