@@ -79,11 +79,11 @@ impl State {
         }
     }
 
-    /// The cache has no order of use, so when it is full it starts again. What is really in use comes
-    /// back from the cache of pages or with a few reads.
+    /// The cache has no order of use, so when it is full it starts again from the latest fills. What
+    /// else is really in use comes back from the cache of pages or with a few reads.
     pub fn bound_cache(&mut self) {
         if self.items.cache_bytes() > self.settings.item_cache_bytes {
-            self.items.forget_all();
+            self.items.forget_older();
             self.unused_inos.iter().for_each(|inos| self.items.know(range::inodes(inos.clone())));
         }
     }

@@ -5,7 +5,7 @@
 //! what a lock covers (or inode numbers that are still unused); and within `known`, an item that
 //! isn't in `clean` doesn't exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +20,9 @@ pub type Value = Arc<[u8]>;
 
 /// What an item costs beyond its bytes: in memory, and at most in a run.
 const OVERHEAD: u64 = 80;
+
+/// The fills that one operation needs, as a rule: a directory, a name, its inode and a part of that.
+const LATEST_FILLS: usize = 4;
 
 /// The most that an item takes in a run, its share of inner pages included.
 pub fn cost(key: &Key, value: Option<&Value>) -> u64 {
@@ -93,6 +96,8 @@ pub struct Items {
     /// A fill is void once any of its range has been forgotten.
     fills: Vec<(FillId, KeyRange)>,
     last_fill: u64,
+    /// What the latest fills covered, oldest first.
+    latest: VecDeque<KeyRange>,
 }
 
 /// The cache doesn't know, from this key on.
@@ -173,6 +178,10 @@ impl Items {
                 self.put_clean(key, Some(value));
             }
         }
+        if self.latest.len() == LATEST_FILLS {
+            self.latest.pop_front();
+        }
+        self.latest.push_back(covered.clone());
         self.know(covered);
     }
 
@@ -211,6 +220,12 @@ impl Items {
         }
         self.known.remove(keys.clone());
         self.fills.retain(|(_, window)| !range::overlap(window, keys));
+    }
+
+    /// Keeps only what was read last, which the next operation is likely to want too.
+    pub fn forget_older(&mut self) {
+        let latest: RangeSet<Key> = self.latest.iter().cloned().collect();
+        latest.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.forget(&keys));
     }
 
     pub fn forget_all(&mut self) {
