@@ -119,6 +119,10 @@ pub enum Unreadable {
     Damaged,
     #[error("it has format version {0} and this program knows {FORMAT_VERSION}; use a newer `shoal`")]
     Newer(u32),
+    #[error(
+        "it has format version {0} and this program knows {FORMAT_VERSION}; use the older `shoal` that made it"
+    )]
+    Older(u32),
 }
 
 /// A label or superblock as a sector.
@@ -148,10 +152,29 @@ pub fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Result<T, Unreadable> {
     if sector[16..HEADER] != checksum(sector).to_le_bytes() {
         return Err(Unreadable::Damaged);
     }
+    if word(8) < FORMAT_VERSION {
+        return Err(Unreadable::Older(word(8)));
+    }
     let contents = sector[HEADER..].get(..word(12) as usize).ok_or(Unreadable::Damaged)?;
     codec::decode(contents, "header").map_err(|_| Unreadable::Damaged)
 }
 
 fn checksum(sector: &[u8]) -> u64 {
     xxh3_64_with_seed(&sector[HEADER..], xxh3_64_with_seed(&sector[..16], 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_older_format_is_refused_by_name_and_a_flipped_version_is_damage() {
+        let mut sector = seal(&7u8);
+        assert_eq!(unseal(&sector), Ok(7u8));
+        sector[8] = 1;
+        assert_eq!(unseal::<u8>(&sector), Err(Unreadable::Damaged));
+        let sum = checksum(&sector);
+        sector[16..HEADER].copy_from_slice(&sum.to_le_bytes());
+        assert_eq!(unseal::<u8>(&sector), Err(Unreadable::Older(1)));
+    }
 }
