@@ -25,6 +25,7 @@ pub enum Mark {
     Checkpoint,
     Commit,
     DuplicateCommit,
+    DuplicateGrant,
     LockGranted,
     LockRecalled,
     LocksRedeclared,
@@ -42,6 +43,7 @@ pub enum Mark {
     FreeTreeRebuilt,
     CompactionSlice,
     CompactionResumed,
+    IndexPurged,
     HardLimit,
     SearchRefused,
     VolumeFull,
@@ -56,11 +58,13 @@ pub enum Mark {
     ChangesLost,
     LockSplit,
     CommitForRecall,
+    CommitInCrumbs,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,
     OrphanReaped,
     OrphansSwept,
+    ChoresDropped,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

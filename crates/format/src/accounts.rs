@@ -52,6 +52,9 @@ pub struct Member {
     pub counter: u64,
     pub last_commit: CommitNo,
     pub grant: ExtentSet,
+    /// By [`SpaceUse`](crate::wire::SpaceUse): how many grants it has had, and the last, in case that
+    /// must be said again.
+    pub last_grants: [(u64, ExtentSet); 3],
     /// Closed, and it may have left orphans that nobody has taken over.
     pub unswept: bool,
 }
@@ -117,12 +120,15 @@ impl Accounts {
                 member.unswept = false;
                 self.forget_if_done(*who);
             }
-            Record::SpaceGranted { to, space } => {
-                self.open(*to)?;
+            Record::SpaceGranted { to, purpose, earlier, space } => {
+                let count = self.open(*to)?.last_grants[*purpose as usize].0;
+                require!(*earlier == count, "{count} grants for {purpose:?} are taken for {earlier}");
                 all_within(space, &self.pool, "the pool")?;
                 self.pool.remove_all(space);
                 self.granted.insert_all(space);
-                self.member(*to)?.grant.insert_all(space);
+                let member = self.member(*to)?;
+                member.grant.insert_all(space);
+                member.last_grants[*purpose as usize] = (count + 1, space.clone());
             }
             Record::InodesGranted { count } => {
                 let next =
@@ -168,6 +174,7 @@ impl Accounts {
             counter: 0,
             last_commit: CommitNo(0),
             grant: ExtentSet::default(),
+            last_grants: Default::default(),
             unswept: false,
         };
         self.members.insert(self.next_incarnation, member);

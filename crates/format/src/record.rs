@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{MainTree, Position, Segment};
+use crate::wire::SpaceUse;
 use crate::{CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,9 +31,11 @@ pub enum Record {
     Swept {
         who: Incarnation,
     },
-    /// Space goes from the pool to a node.
+    /// Space goes from the pool to a node, which has had `earlier` grants for this purpose.
     SpaceGranted {
         to: Incarnation,
+        purpose: SpaceUse,
+        earlier: u64,
         space: ExtentSet,
     },
     /// The next `count` inode numbers are given away.

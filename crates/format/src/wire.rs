@@ -162,8 +162,8 @@ pub enum Call {
     Heartbeat { stamped: Vec<Ino>, urgent: bool },
     /// [`Reply::Committed`] once it is durable.
     Commit(Commit),
-    /// At least one extent, up to about `bytes`. [`Reply::Space`] or [`Reply::Full`].
-    Space { bytes: u64, purpose: SpaceUse },
+    /// [`Reply::Space`] or [`Reply::Full`].
+    Space(SpaceCall),
     /// Answered by a [`Grant`] with `fresh` set.
     Inodes { count: u64 },
     /// Where these tags' entries are, as of the latest commit. [`Reply::Snapshot`] or [`Reply::Busy`].
@@ -179,6 +179,15 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
+}
+
+/// Asks for at least one extent, and up to about `bytes`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SpaceCall {
+    pub purpose: SpaceUse,
+    /// The grants for this purpose that the node has heard of. If there is one more, that is the answer.
+    pub heard: u64,
+    pub bytes: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

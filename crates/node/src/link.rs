@@ -161,9 +161,7 @@ impl State {
                 self.hear(news.clone());
                 self.finish_commit();
             }
-            (ToServer::Call { call: Call::Space { purpose, .. }, .. }, _) => {
-                self.receive_space(purpose, &reply)
-            }
+            (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
                 self.file_locks.held.apply((), &call)
             }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use shoal_format::key::range;
 use shoal_format::limits::{INODE_GROUP, SECTOR};
-use shoal_format::wire::{Call, Reply, SpaceUse};
+use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
 use shoal_format::{Extent, ExtentSet, Ino, Key};
 
 use crate::items::Changes;
@@ -31,6 +31,8 @@ pub struct Purse {
     log_low: u64,
     /// The log space came out of the server's reserve, and is only for deleting.
     on_reserve: bool,
+    /// The grants so far, by purpose.
+    heard: [u64; 3],
     bytes_granted: u64,
     inos_granted: u64,
 }
@@ -91,13 +93,19 @@ impl State {
             .min(self.settings.space_grant_bytes)
             .max(4 * self.items.open.data_bytes());
         let bytes = bytes.max(FIRST_GRANT.min(self.settings.space_grant_bytes));
-        self.link.call(Call::Space { bytes, purpose }, self.env.now())
+        let heard = self.purse.heard[purpose as usize];
+        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes }), self.env.now())
     }
 
-    pub fn receive_space(&mut self, purpose: SpaceUse, reply: &Reply) {
+    pub fn receive_space(&mut self, SpaceCall { purpose, heard, .. }: SpaceCall, reply: &Reply) {
         self.signals.progress.raise();
         let Reply::Space(space) = reply else { return };
         let purse = &mut self.purse;
+        // Two calls that were unanswered together are given the same grant.
+        if heard != purse.heard[purpose as usize] {
+            return;
+        }
+        purse.heard[purpose as usize] += 1;
         purse.bytes_granted += space.bytes();
         if purpose == SpaceUse::Data {
             purse.data.insert_all(space);
@@ -205,7 +213,7 @@ impl Core {
 
     /// False if the volume is full.
     async fn ask(&self, purpose: SpaceUse) -> Result<bool> {
-        let is_asking = |call: &Call| matches!(call, Call::Space { purpose: asked, .. } if *asked == purpose);
+        let is_asking = |call: &Call| matches!(call, Call::Space(asked) if asked.purpose == purpose);
         let mut joined = false;
         let asking = self.wait(|state| {
             if state.link.awaits(is_asking) {

@@ -257,7 +257,7 @@ impl Session<'_> {
             }
             Call::FileLock(_) => unreachable!("it is handled as it is received"),
             Call::Commit(commit) => self.commit(commit).await,
-            Call::Space { bytes, purpose } => space::grant(leader, self.who, bytes, purpose).await,
+            Call::Space(call) => space::grant(leader, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
             Call::Damaged(ptr) => {
                 reindex::examine(leader, ptr);

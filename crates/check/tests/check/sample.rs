@@ -13,6 +13,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, State};
 use shoal_format::tag::Change;
+use shoal_format::wire::SpaceUse;
 use shoal_format::{
     DiskAddr, Extent, Incarnation, Ino, Key, Ptr, Settings, Slot, Tag, Timestamp, VolumeId, free,
 };
@@ -109,7 +110,12 @@ pub fn sample() -> Forge {
     for record in [
         Record::Joined { name: "node".into() },
         Record::InodesGranted { count: 768 },
-        Record::SpaceGranted { to: MEMBER, space: [grant].into_iter().collect() },
+        Record::SpaceGranted {
+            to: MEMBER,
+            purpose: SpaceUse::Data,
+            earlier: 0,
+            space: [grant].into_iter().collect(),
+        },
     ] {
         forge.state.apply(&record).unwrap();
     }

@@ -17,7 +17,7 @@ use shoal_env::{Instant, Mark, Signal};
 use shoal_format::accounts::Accounts;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
-use shoal_format::wire::{Reply, SpaceUse};
+use shoal_format::wire::{Reply, SpaceCall, SpaceUse};
 use shoal_format::{Extent, ExtentSet, Incarnation, Settings};
 
 pub use self::free_tree::settle;
@@ -211,12 +211,31 @@ impl Drop for Loan {
 }
 
 /// Grants a node space, journalled before the node hears of it.
-pub async fn grant(
-    leader: &Arc<Leader>,
-    to: Incarnation,
-    bytes: u64,
-    purpose: SpaceUse,
-) -> Result<Reply, Refusal> {
+pub async fn grant(leader: &Arc<Leader>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
+    if let Some(reply) = unheard(leader, to, call).await {
+        return Ok(reply);
+    }
+    match grant_anew(leader, to, call).await {
+        // The same call, on an earlier connection, may have got there first.
+        Err(refusal) => unheard(leader, to, call).await.ok_or(refusal),
+        granted => granted,
+    }
+}
+
+/// A grant whose reply was lost would otherwise be of use to nobody until the node leaves.
+async fn unheard(leader: &Leader, to: Incarnation, call: SpaceCall) -> Option<Reply> {
+    let (space, ticket) = leader.journal.ahead(|accounts| {
+        let (count, last) = &accounts.open(to).ok()?.last_grants[call.purpose as usize];
+        (*count > call.heard).then(|| last.clone())
+    });
+    let reply = Reply::Space(space?);
+    leader.env.mark(Mark::DuplicateGrant);
+    leader.journal.durable(ticket).await;
+    Some(reply)
+}
+
+async fn grant_anew(leader: &Arc<Leader>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
+    let SpaceCall { purpose, heard, bytes } = call;
     // As the volume fills, grants shrink, so that little sits unused in nodes that have gone quiet.
     let (free, members) = leader.journal.ahead(|accounts| (accounts.free_bytes(), accounts.members.len())).0;
     let share = free.saturating_sub(leader.treasury.reserve) / (8 * members.max(1) as u64);
@@ -233,6 +252,6 @@ pub async fn grant(
         leader.env.mark(Mark::VolumeFull);
         return Ok(Reply::Full);
     };
-    loan.spend(&space, Record::SpaceGranted { to, space: space.clone() }).await?;
+    loan.spend(&space, Record::SpaceGranted { to, purpose, earlier: heard, space: space.clone() }).await?;
     Ok(Reply::Space(space))
 }

@@ -123,3 +123,23 @@ fn a_volume_that_is_full_of_tiny_files_can_be_emptied() {
         }
     });
 }
+
+#[test]
+fn a_grant_whose_reply_is_lost_is_not_made_twice() {
+    play(0..4, Shape { disk_bytes: 1 << 30, ..small() }, async |cluster, [node]| {
+        let ino = tagged_file(&node, "file").await;
+        node.sync().await.unwrap();
+        let granted = async || state(cluster).await.accounts.granted.bytes();
+        let (before, leader) = (granted().await, cluster.leader().await);
+        cluster.world.cut(leader.machine, node.process.machine, LONG);
+        let (written, once) = futures::join!(node.write(ino, 1 << 20, "data".into()), async {
+            cluster.world.sleep(SECOND / 10).await;
+            let once = granted().await;
+            leader.strike(Blow::PowerLoss);
+            once
+        });
+        written.unwrap();
+        assert!(once > before);
+        assert_eq!((granted().await, cluster.world.count(Mark::DuplicateGrant)), (once, 1));
+    });
+}
