@@ -41,8 +41,10 @@ impl Commits {
         (self.frozen > self.done).then(|| self.frozen - self.inherited)
     }
 
+    /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
-        self.inherited = self.done;
+        let last = self.frozen.max(self.wanted);
+        *self = Self { frozen: last, done: last, wanted: last, inherited: last };
     }
 }
 
@@ -112,7 +114,7 @@ pub async fn run(core: Arc<Core>) {
         });
         let left = since.await + core.settings.commit_interval - core.env.now();
         let _ = core.env.timeout(left, wanted.when(|| core.state.lock().is_commit_urgent())).await;
-        if let Err(error) = commit(&core).await {
+        if let Err(error) = commit_or_drop(&core).await {
             let error = if error == Error::Disk(shoal_disk::Error::Fenced) { Error::Lost } else { error };
             if error == Error::Lost && core.state.lock().ending.is_none() {
                 core.env.mark(Mark::ChangesLost);
@@ -122,9 +124,22 @@ pub async fn run(core: Arc<Core>) {
     }
 }
 
-async fn commit(core: &Core) -> Result<()> {
-    let Frozen { changes, counter, mut touches, log, life } =
-        core.with(|state| state.check_alive().map(|()| state.freeze()))?;
+/// The session may find us fenced at any moment, drop the changes if they are chores, and join again.
+async fn commit_or_drop(core: &Core) -> Result<()> {
+    let freeze = |state: &mut State| (!state.items.open.is_empty()).then(|| state.freeze());
+    let Some(frozen) = core.with(|state| state.check_alive().map(|()| freeze(state)))? else { return Ok(()) };
+    let who = frozen.life.who;
+    match commit(core, frozen).await {
+        Err(_) if !core.with(|state| state.is(who)) => Ok(()),
+        Err(Error::Disk(shoal_disk::Error::Fenced)) if !core.with(|state| state.items.owes_changes()) => {
+            core.wait(|state| (!state.is(who)).then_some(())).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
+    let Frozen { changes, counter, mut touches, log, life } = frozen;
     let (volume, settings) = (&life.volume, &*core.settings);
     coarsen(&mut touches, TOUCHES_BYTES.min(life.max_commit / 4));
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
@@ -142,8 +157,11 @@ async fn commit(core: &Core) -> Result<()> {
     };
     let answer = core.with(|state| {
         state.check_alive()?;
+        if !state.is(life.who) {
+            return Err(Error::Lost);
+        }
         state.return_log_space(log.drain());
-        Ok::<_, Error>(state.link.call(Call::Commit(commit), core.env.now()))
+        Ok(state.link.call(Call::Commit(commit), core.env.now()))
     });
     match answer?.await {
         Ok(Reply::Committed { .. }) => Ok(()),

@@ -56,6 +56,9 @@ pub struct Changes {
     pub greatest_cost: u64,
     /// They move a directory, or change links or who may see what: a search can't patch them in.
     pub reshapes: bool,
+    /// Some program asked for one of them. Otherwise they are chores, which an orphan item on the
+    /// disk will have somebody do again.
+    pub are_owed: bool,
     pub since: Instant,
 }
 
@@ -111,6 +114,11 @@ impl Items {
 
     pub fn is_all_committed(&self) -> bool {
         self.uncommitted().all(Changes::is_empty)
+    }
+
+    /// Whether a fence now would lose anything that a sync must vouch for.
+    pub fn owes_changes(&self) -> bool {
+        self.uncommitted().any(|changes| changes.are_owed)
     }
 
     pub fn has_changes_in(&self, keys: &KeyRange) -> bool {

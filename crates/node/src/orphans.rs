@@ -33,6 +33,8 @@ pub struct Orphans {
     /// The files that we have an orphan item for, and whether a job is at work on each.
     kept: BTreeMap<Ino, bool>,
     jobs: BTreeSet<Job>,
+    /// How often we have joined again.
+    fences: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +52,7 @@ impl Orphans {
 
     /// The last incarnation's orphans are for a sweeper to find.
     pub fn start_anew(&mut self) {
-        *self = Self { kept: BTreeMap::new(), jobs: [Job::Reopen].into() };
+        *self = Self { kept: BTreeMap::new(), jobs: [Job::Reopen].into(), fences: self.fences + 1 };
     }
 }
 
@@ -136,7 +138,7 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
     loop {
         // What is decided here is noted in the same transaction. Otherwise a close or a new orphan
         // item could slip in between, find us at work, and be forgotten.
-        let progress = core.transact(Effect::Deletes, |txn| {
+        let progress = core.transact(Effect::Tidies, |txn| {
             let progress =
                 if txn.state.orphans.kept.contains_key(&ino) { reap_step(txn, ino)? } else { Progress::Done };
             match progress {
@@ -196,9 +198,16 @@ async fn sweep(core: &Core, who: Incarnation) -> Result<()> {
         }
         Ok(found.len())
     };
-    while core.transact(Effect::Deletes, step).await? > 0 {
-        core.env.mark(Mark::OrphansSwept);
+    let fences = || core.with(|state| state.orphans.fences);
+    loop {
+        let before = fences();
+        while core.transact(Effect::Tidies, step).await? > 0 {
+            core.env.mark(Mark::OrphansSwept);
+        }
+        core.sync().await?;
+        // A sync doesn't vouch for chores.
+        if fences() == before {
+            return core.call(Call::Swept(who)).await.map(drop);
+        }
     }
-    core.sync().await?;
-    core.call(Call::Swept(who)).await.map(drop)
 }

@@ -1,7 +1,7 @@
 //! Finds the leader, stays connected to it, and keeps the lease.
 //!
-//! A node that finds itself fenced rejoins as a new incarnation if all its changes were committed, and
-//! it held no file locks. If not, it ends: it must never let a later sync vouch for lost changes.
+//! A node that finds itself fenced rejoins as a new incarnation if all that programs asked of it was
+//! committed, and it held no file locks. If not, it ends: no later sync may vouch for lost changes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -195,7 +195,7 @@ fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
         if counter.is_some() && state.commits.in_flight() == counter {
             state.finish_commit();
         }
-        if !state.items.is_all_committed() {
+        if state.items.owes_changes() {
             core.env.mark(Mark::ChangesLost);
             return Err(Error::Lost);
         }

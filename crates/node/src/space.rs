@@ -200,7 +200,7 @@ impl Core {
         if !self.with(|state| state.items.is_all_committed()) {
             return self.sync().await;
         }
-        for _ in 0..if effect == Effect::Deletes { RESERVE_TRIES } else { 0 } {
+        for _ in 0..if effect == Effect::Adds { 0 } else { RESERVE_TRIES } {
             if self.ask(if purpose == SpaceUse::Log { SpaceUse::Deleting } else { purpose }).await? {
                 return Ok(());
             } else if purpose == SpaceUse::Data {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_disk::{Device, Volume};
-use shoal_env::{Env, Instant, Signal};
+use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::wire::News;
@@ -170,6 +170,10 @@ impl State {
         self.life.as_ref().expect("there is no lease and no connection without an incarnation")
     }
 
+    pub fn is(&self, who: Incarnation) -> bool {
+        self.life.as_ref().is_some_and(|life| life.who == who)
+    }
+
     pub fn check_alive(&self) -> Result<()> {
         match &self.ending {
             None => Ok(()),
@@ -202,7 +206,11 @@ impl State {
 
     /// Forgets all that belonged to an incarnation that has been fenced with nothing to lose.
     pub fn forget_life(&mut self) {
-        debug_assert!(self.items.is_all_committed());
+        debug_assert!(!self.items.owes_changes());
+        if !self.items.is_all_committed() {
+            self.env.mark(Mark::ChoresDropped);
+        }
+        (self.items.open, self.items.frozen) = Default::default();
         (self.life, self.lease_until) = Default::default();
         self.revoke_all();
         self.link.abandon_calls();

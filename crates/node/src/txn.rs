@@ -67,6 +67,8 @@ pub enum Effect {
     Reads,
     /// It must work on a full volume.
     Deletes,
+    /// Likewise, and no program asked for it: a fence may take it unnoticed.
+    Tidies,
     Adds,
 }
 
@@ -283,6 +285,7 @@ impl<'a> Txn<'a> {
         }
         open.inodes += self.inodes;
         open.reshapes |= self.reshapes;
+        open.are_owed |= effect != Effect::Tidies;
         state.charge(grown, self.now);
         if was_empty || state.is_commit_due_by_size() {
             state.signals.commit_wanted.raise();

@@ -162,3 +162,29 @@ fn a_deposed_leader_serves_no_lease_and_no_snapshot() {
         cluster.hold(shoal_server::Work::Compacting, false);
     });
 }
+
+#[test]
+fn a_node_that_is_fenced_with_only_chores_uncommitted_joins_again() {
+    for is_committing in [false, true] {
+        play(0..5, small(), async |cluster, [sleeper, other]| {
+            let ino = half_synced(&sleeper).await;
+            sleeper.call(Op::Open(ino)).await.unwrap();
+            sleeper.call(Op::Unlink((Ino::ROOT, "file".into()))).await.unwrap();
+            sleeper.sync().await.unwrap();
+            sleeper.close(ino);
+            cluster.world.sleep(SECOND).await;
+            assert_eq!(sleeper.process.count(Mark::OrphanReaped), 1);
+
+            let syncing = async { if is_committing { sleeper.sync().await } else { Ok(()) } };
+            let (synced, ()) = futures::join!(syncing, async {
+                sleeper.process.strike(Blow::Pause(40 * SECOND));
+                cluster.world.sleep(45 * SECOND).await;
+            });
+            assert_eq!((synced, cluster.world.count(Mark::ChoresDropped)), (Ok(()), 1));
+            tagged_file(&sleeper, "later").await;
+            sleeper.sync().await.unwrap();
+            other.sync().await.unwrap();
+            assert_eq!(cluster.check().await.data_bytes, 0);
+        });
+    }
+}
