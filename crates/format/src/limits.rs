@@ -23,7 +23,8 @@ pub const MAX_VALUE: usize = MAX_XATTR_VALUE;
 /// The most inodes in one list of the tag index. At worst they take 11 bytes each, and fit a value.
 pub const MAX_LIST: usize = 4096;
 
-/// Every extent in which a node may put runs is at least this long, so any block fits in any.
+/// The extents for a node's runs are at least this long, so that any block fits in any. Only
+/// deletions on a full volume make do with less.
 pub const MIN_LOG_EXTENT: u64 = MAX_BLOCK as u64 + SECTOR;
 
 /// File sectors described by one item. An overwrite of one sector rewrites the item, some 800 bytes.

@@ -188,6 +188,8 @@ pub struct SpaceCall {
     /// The grants for this purpose that the node has heard of. If there is one more, that is the answer.
     pub heard: u64,
     pub bytes: u64,
+    /// If no large extent is to be had for deleting, extents this long will do.
+    pub crumb: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

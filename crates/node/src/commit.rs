@@ -53,6 +53,7 @@ struct Frozen {
     counter: u64,
     touches: Vec<KeyRange>,
     log: Arc<Area>,
+    settings: Arc<Settings>,
     life: Life,
 }
 
@@ -79,10 +80,12 @@ impl State {
         self.signals.progress.raise();
         let counter = self.commits.in_flight().expect("it was just frozen");
         self.env.witness(Milestone::Froze { counter });
+        let (log, settings) = self.take_log_space(&changes);
         Frozen {
             counter,
             touches: self.locks.ranges_of(changes.items.keys()),
-            log: Arc::new(Area::new(self.take_log_space(&changes))),
+            log: Arc::new(Area::new(log)),
+            settings,
             life: self.life().clone(),
             changes,
         }
@@ -139,8 +142,8 @@ async fn commit_or_drop(core: &Core) -> Result<()> {
 }
 
 async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
-    let Frozen { changes, counter, mut touches, log, life } = frozen;
-    let (volume, settings) = (&life.volume, &*core.settings);
+    let Frozen { changes, counter, mut touches, log, settings, life } = frozen;
+    let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, TOUCHES_BYTES.min(life.max_commit / 4));
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
     let ((), (run, chunk)) =

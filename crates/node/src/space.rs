@@ -4,11 +4,13 @@
 //! that would break that fails with "no space", so a commit never does.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use shoal_env::Mark;
 use shoal_format::key::range;
 use shoal_format::limits::{INODE_GROUP, SECTOR};
 use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
-use shoal_format::{Extent, ExtentSet, Ino, Key};
+use shoal_format::{Extent, ExtentSet, Ino, Key, Settings};
 
 use crate::items::Changes;
 use crate::state::{Core, State};
@@ -21,6 +23,8 @@ const RESERVE_TRIES: u32 = 40;
 /// Enough for the largest single write.
 const FIRST_GRANT: u64 = 2 << 20;
 
+const CRUMB_PAGE_BYTES: u64 = 256;
+
 #[derive(Default)]
 pub struct Purse {
     pub data: ExtentSet,
@@ -31,6 +35,8 @@ pub struct Purse {
     log_low: u64,
     /// The log space came out of the server's reserve, and is only for deleting.
     on_reserve: bool,
+    /// The shortest extent that is of use to the last operation that lacked log space.
+    crumb: u64,
     /// The grants so far, by purpose.
     heard: [u64; 3],
     bytes_granted: u64,
@@ -43,25 +49,54 @@ pub enum Shortfall {
     Log,
 }
 
-impl State {
+/// The room that a commit takes in the log.
+struct Fit {
+    /// The most in all, padding included.
+    bytes: u64,
     /// What may go unused at the end of each extent: one page, with its largest item.
-    fn waste(&self, greatest_cost: u64) -> u64 {
-        self.settings.page_bytes + 3 * greatest_cost.min(8 << 10) + greatest_cost + 2 * SECTOR
+    waste: u64,
+}
+
+impl Fit {
+    /// Of changes of `cost` in all, none above `greatest_cost`, in pages of the usual size.
+    fn usual(settings: &Settings, cost: u64, greatest_cost: u64) -> Self {
+        // Pages of a few hundred bytes are mostly pointers and separators.
+        let factor = if settings.page_bytes < SECTOR { 2 } else { 1 };
+        Self {
+            bytes: cost * factor + cost / 8 + 4 * SECTOR,
+            waste: settings.page_bytes + 3 * greatest_cost.min(8 << 10) + greatest_cost + 2 * SECTOR,
+        }
     }
 
-    /// The most that changes of this cost take on the disk, padding included.
-    fn footprint(&self, cost: u64) -> u64 {
-        // Pages of a few hundred bytes, which only tests use, are mostly pointers and separators.
-        let factor = if self.settings.page_bytes < SECTOR { 2 } else { 1 };
-        cost * factor + cost / 8 + 4 * SECTOR
+    /// Likewise, as [`for_crumbs`] writes them.
+    fn in_crumbs(cost: u64, greatest_cost: u64) -> Self {
+        Self {
+            bytes: 2 * cost + cost / 8 + 4 * SECTOR,
+            waste: 4 * CRUMB_PAGE_BYTES + 3 * greatest_cost.min(8 << 10) + greatest_cost,
+        }
     }
 
+    /// What would be left of `log` at least, if it is enough.
+    fn spare(&self, log: &ExtentSet) -> Option<u64> {
+        let roughly = log.bytes().checked_sub(log.len() as u64 * self.waste + self.bytes);
+        let usable = || log.iter().map(|extent| extent.len.saturating_sub(self.waste)).sum::<u64>();
+        roughly.or_else(|| usable().checked_sub(self.bytes))
+    }
+}
+
+/// Pages so small that single sectors can hold a commit. A full volume may have nothing else.
+fn for_crumbs(usual: &Settings) -> Settings {
+    Settings { page_bytes: CRUMB_PAGE_BYTES, list_entries: 16, ..usual.clone() }
+}
+
+impl State {
     /// Checks that the open set can grow by items of `cost` in all, none above `greatest_cost`.
     pub fn check_log_space(&mut self, cost: u64, greatest_cost: u64, effect: Effect) -> Step<()> {
-        let (open, log) = (&self.items.open, &self.purse.log);
-        let usable =
-            log.bytes().saturating_sub(log.len() as u64 * self.waste(open.greatest_cost.max(greatest_cost)));
-        match usable.checked_sub(self.footprint(open.cost + cost)) {
+        let (open, Purse { log, on_reserve, .. }) = (&self.items.open, &self.purse);
+        let (cost, greatest_cost) = (open.cost + cost, open.greatest_cost.max(greatest_cost));
+        let in_crumbs = || Fit::in_crumbs(cost, greatest_cost);
+        let spare = Fit::usual(&self.settings, cost, greatest_cost).spare(log);
+        match spare.or_else(|| on_reserve.then(|| in_crumbs().spare(log))?) {
             Some(spare) if !(self.purse.on_reserve && effect == Effect::Adds) => {
                 if spare < self.purse.log_low {
                     self.purse.log_low = 0;
@@ -69,7 +104,10 @@ impl State {
                 }
                 Ok(())
             }
-            _ => Miss::Space(Shortfall::Log).stop(),
+            _ => {
+                self.purse.crumb = in_crumbs().waste * 5 / 4;
+                Miss::Space(Shortfall::Log).stop()
+            }
         }
     }
 
@@ -93,8 +131,8 @@ impl State {
             .min(self.settings.space_grant_bytes)
             .max(4 * self.items.open.data_bytes());
         let bytes = bytes.max(FIRST_GRANT.min(self.settings.space_grant_bytes));
-        let heard = self.purse.heard[purpose as usize];
-        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes }), self.env.now())
+        let (heard, crumb) = (self.purse.heard[purpose as usize], self.purse.crumb);
+        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes, crumb }), self.env.now())
     }
 
     pub fn receive_space(&mut self, SpaceCall { purpose, heard, .. }: SpaceCall, reply: &Reply) {
@@ -117,9 +155,16 @@ impl State {
         }
     }
 
-    /// Sets aside enough log space to commit `changes`.
-    pub fn take_log_space(&mut self, changes: &Changes) -> ExtentSet {
-        let (waste, mut needed) = (self.waste(changes.greatest_cost), self.footprint(changes.cost));
+    /// Sets aside enough log space to commit `changes`, and gives the settings with which they fit it.
+    pub fn take_log_space(&mut self, changes: &Changes) -> (ExtentSet, Arc<Settings>) {
+        let (Fit { bytes: mut needed, waste }, settings) =
+            match Fit::usual(&self.settings, changes.cost, changes.greatest_cost) {
+                fit if fit.spare(&self.purse.log).is_some() => (fit, self.settings.clone()),
+                _ => {
+                    self.env.mark(Mark::CommitInCrumbs);
+                    (Fit::in_crumbs(changes.cost, changes.greatest_cost), for_crumbs(&self.settings).into())
+                }
+            };
         let mut taken = ExtentSet::default();
         while needed > 0
             && let Some(extent) = self.purse.log.take_front((needed + waste).next_multiple_of(SECTOR))
@@ -128,19 +173,20 @@ impl State {
             taken.insert(extent);
         }
         assert_eq!(needed, 0, "the space was checked as each change was made");
-        taken
+        (taken, settings)
     }
 
-    /// Takes back what a commit didn't use.
-    ///
-    /// Scraps would count against the open set, each by more than its length, so they hold data
-    /// instead. Whatever goes back into the log must only add to what is usable there.
+    /// Takes back what a commit didn't use. Scraps hold data instead, unless they are the reserve's.
     pub fn return_log_space(&mut self, unused: ExtentSet) {
-        let waste = self.waste(self.items.open.greatest_cost);
+        let waste = Fit::usual(&self.settings, 0, self.items.open.greatest_cost).waste;
         let purse = &mut self.purse;
         for extent in unused.iter() {
             let adjoins = purse.log.contains(Extent { start: extent.end(), len: SECTOR });
-            if adjoins || extent.len > waste { purse.log.insert(extent) } else { purse.data.insert(extent) }
+            if adjoins || extent.len > waste || purse.on_reserve {
+                purse.log.insert(extent)
+            } else {
+                purse.data.insert(extent)
+            }
         }
     }
 

@@ -139,7 +139,11 @@ impl Loan {
 
     /// Borrows about `bytes`, or less if no more is at hand, in at most so many extents.
     pub async fn gather(&self, bytes: u64, most_extents: usize) -> Result<ExtentSet> {
-        let least = if self.need == Need::Data { SECTOR } else { MIN_LOG_EXTENT };
+        self.gather_pieces(bytes, if self.need == Need::Data { SECTOR } else { MIN_LOG_EXTENT }, most_extents)
+            .await
+    }
+
+    async fn gather_pieces(&self, bytes: u64, least: u64, most_extents: usize) -> Result<ExtentSet> {
         let wanted = |space: &ExtentSet| (bytes - space.bytes()).next_multiple_of(SECTOR).max(least);
         let mut space = ExtentSet::default();
         space.insert(self.take(least, wanted(&space)).await?);
@@ -235,7 +239,7 @@ async fn unheard(leader: &Leader, to: Incarnation, call: SpaceCall) -> Option<Re
 }
 
 async fn grant_anew(leader: &Arc<Leader>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
-    let SpaceCall { purpose, heard, bytes } = call;
+    let SpaceCall { purpose, heard, bytes, crumb } = call;
     // As the volume fills, grants shrink, so that little sits unused in nodes that have gone quiet.
     let (free, members) = leader.journal.ahead(|accounts| (accounts.free_bytes(), accounts.members.len())).0;
     let share = free.saturating_sub(leader.treasury.reserve) / (8 * members.max(1) as u64);
@@ -245,10 +249,13 @@ async fn grant_anew(leader: &Arc<Leader>, to: Incarnation, call: SpaceCall) -> R
         SpaceUse::Deleting => Need::Deleting,
     };
     let loan = Loan::new(leader, need);
-    let Ok(space) = loan
-        .gather(bytes.min(share).min(leader.treasury.target / 8).max(MIN_LOG_EXTENT), GRANT_EXTENTS)
-        .await
-    else {
+    let bytes = bytes.min(share).min(leader.treasury.target / 8).max(MIN_LOG_EXTENT);
+    let mut gathered = loan.gather(bytes, GRANT_EXTENTS).await;
+    if gathered.is_err() && need == Need::Deleting {
+        let least = crumb.clamp(SECTOR, MIN_LOG_EXTENT).next_multiple_of(SECTOR);
+        gathered = loan.gather_pieces(MIN_LOG_EXTENT, least, GRANT_EXTENTS).await;
+    }
+    let Ok(space) = gathered else {
         leader.env.mark(Mark::VolumeFull);
         return Ok(Reply::Full);
     };

@@ -41,7 +41,7 @@ impl Need {
 }
 
 /// Only as a last resort does anybody cut into the reserve's large extents. Nothing joins crumbs up
-/// again on a full volume, and without a large extent nothing can be deleted from it.
+/// again on a full volume, and merges and large deletions can't do without them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resort {
     First,

@@ -143,3 +143,35 @@ fn a_grant_whose_reply_is_lost_is_not_made_twice() {
         assert_eq!((granted().await, cluster.world.count(Mark::DuplicateGrant)), (once, 1));
     });
 }
+
+/// Each node keeps what is left of its grant, so that the large extents are soon all taken.
+#[test]
+fn deleting_works_when_all_free_space_is_in_single_sectors() {
+    play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [node]| {
+        const NODES: usize = 40;
+        const EACH: usize = 30;
+        for i in 0..NODES * EACH {
+            tagged_file(&node, &format!("f{i}")).await;
+        }
+        let pair = [tagged_file(&node, "odd").await, tagged_file(&node, "even").await];
+        cluster.judge.model.lock().may_be_full = true;
+        let mut sector = 2;
+        while node.write(pair[sector % 2], (sector as u64 / 2) << 12, "data".into()).await.is_ok() {
+            sector += 1;
+        }
+        cluster.judge.model.lock().may_be_full = false;
+        node.call(Op::Unlink((Ino::ROOT, "odd".into()))).await.unwrap();
+        cluster.world.sleep(10 * SECOND).await;
+
+        let mut deleters = Vec::new();
+        for index in 0..NODES {
+            let deleter = cluster.join(1 + index).await.unwrap();
+            for i in index * EACH..(index + 1) * EACH {
+                deleter.call(Op::Unlink((Ino::ROOT, format!("f{i}")))).await.unwrap();
+            }
+            deleter.sync().await.unwrap();
+            deleters.push(deleter);
+        }
+        assert!(cluster.world.count(Mark::CommitInCrumbs) > 0);
+    });
+}
