@@ -76,7 +76,7 @@ pub struct SortedFile {
     /// It holds the entries of the commits from `first` to `last`.
     pub first: CommitNo,
     pub last: CommitNo,
-    /// One more than the highest of the files that it was made from.
+    /// One more than the lowest of the files that it was made from, and no less than the highest.
     pub tier: u8,
     pub body: Body,
     /// While it is being made: what is left of its inputs. They hold the positions that it doesn't yet.
@@ -187,7 +187,7 @@ impl Catalog {
             require!(self.files.range(places.clone()).all(|f| !f.is_unfinished()), "compactions overlap");
             let inputs: Vec<SortedFile> = self.files.drain(places).collect();
             let ledger = inputs.iter().map(|file| file.ledger).sum();
-            let tier = inputs.iter().map(|file| file.tier.saturating_add(1)).max().unwrap_or_default();
+            let tier = inputs[0].tier.max(inputs[inputs.len() - 1].tier.saturating_add(1));
             let inputs = inputs.into_iter().map(|file| file.body).collect();
             let (first, last) = (slice.first, slice.last);
             self.files.insert(

@@ -3,6 +3,8 @@
 //! Each tier has a lane of its own, which merges that tier's oldest files into one of the next. So
 //! only neighbours in commit order are ever merged, no two lanes want the same file, and a huge
 //! compaction delays no small one. Every slice is published, so a new leader resumes where the last stopped.
+//!
+//! A removal meets its addition only as new entries push it up the tiers. When none come, [`purge`] does it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,6 +25,9 @@ use crate::{Work, backlog};
 /// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
 pub const TIERS: Range<u8> = 0..40;
 
+/// The index is at rest when nothing has been added for this many times `compact_delay`.
+const REST_DELAYS: u32 = 16;
+
 /// What is left to do of one compaction.
 struct Job {
     first: CommitNo,
@@ -30,6 +35,20 @@ struct Job {
     inputs: Vec<Body>,
     unmoved: Ledger,
     begun: bool,
+}
+
+impl Job {
+    /// Of neighbours, oldest first.
+    fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
+        let files: Vec<_> = files.collect();
+        Some(Job {
+            first: files.first()?.first,
+            last: files.last()?.last,
+            inputs: files.iter().map(|file| file.body.clone()).collect(),
+            unmoved: files.iter().map(|file| file.ledger).sum(),
+            begun: false,
+        })
+    }
 }
 
 pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
@@ -90,13 +109,48 @@ fn due_job(leader: &Leader, tier: u8) -> Option<Job> {
     if (ready().count() as u64) < least {
         return None;
     }
-    Some(Job {
-        first: ready().next()?.first,
-        last: ready().last()?.last,
-        inputs: ready().map(|file| file.body.clone()).collect(),
-        unmoved: ready().map(|file| file.ledger).sum(),
-        begun: false,
-    })
+    Job::of(ready())
+}
+
+/// Merges all files into one when the index is at rest and half its entries would cancel. So it reads
+/// at most two entries for each that it drops, and never while tags are being changed.
+pub async fn purge(leader: Arc<Leader>) -> Result<()> {
+    // All lanes wait for the first slice, so it is short. The highest lane then finds it unfinished.
+    let compact_slice_entries = leader.settings.compact_slice_entries.min(1024);
+    let settings = Settings { compact_slice_entries, ..leader.settings.clone() };
+    let tags = || {
+        let catalog = &leader.published.read().state.catalog;
+        (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
+    };
+    loop {
+        let before = tags();
+        leader.env.sleep(REST_DELAYS * settings.compact_delay.max(settings.heartbeat)).await;
+        if tags() == before
+            && !leader.server.holds(Work::Compacting)
+            && let Ok(_no_lane_works) = leader.reindexer.compactions.try_write()
+            && let Some(job) = due_purge(&leader)
+        {
+            match compact(&leader, &job, &settings).await {
+                Ok(()) => leader.env.mark(Mark::IndexPurged),
+                Err(Error::NoSpace) => {}
+                Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => {
+                    leader.reindexer.report_damage()
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn due_purge(leader: &Leader) -> Option<Job> {
+    let files = &leader.published.read().state.catalog.files;
+    let is_settled = |file: &SortedFile| (1..TIERS.end).contains(&file.tier) && !file.is_unfinished();
+    let segments = || files.iter().flat_map(SortedFile::segments);
+    let (entries, removals): (u64, u64) =
+        (segments().map(|s| s.entries).sum(), segments().map(|s| s.removals).sum());
+    // Each removal takes an addition with it.
+    Job::of(files.iter())
+        .filter(|_| files.len() > 1 && files.iter().all(is_settled) && 4 * removals >= entries)
 }
 
 /// Oldest first.

@@ -131,6 +131,7 @@ impl Elect {
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),
+            env.start(Lane::Bulk, compacting::purge(leader.clone())),
             env.start(Lane::Bulk, reindex::run(leader.clone())),
         ];
         duties.extend(

@@ -175,3 +175,36 @@ fn deleting_works_when_all_free_space_is_in_single_sectors() {
         assert!(cluster.world.count(Mark::CommitInCrumbs) > 0);
     });
 }
+
+#[test]
+fn an_index_at_rest_drops_its_deleted_tags_and_a_busy_one_is_left_alone() {
+    let mut shape = small();
+    (shape.settings.compact_fan_in, shape.settings.compact_slice_entries) = (6, 50);
+    play(0..2, shape, async |cluster, [node]| {
+        let purges = || cluster.world.count(Mark::IndexPurged);
+        let busy = node.create(Ino::ROOT, "busy", FileType::Regular).await.unwrap();
+        for i in 0..700 {
+            tagged_file(&node, &format!("f{i}")).await;
+            if i % 100 == 99 {
+                node.sync().await.unwrap();
+                drained(cluster).await;
+            }
+        }
+        let mut deleted = 0;
+        for (round, left) in [200, 50, 0].into_iter().enumerate() {
+            for i in std::mem::replace(&mut deleted, 700 - left)..deleted {
+                node.call(Op::Unlink((Ino::ROOT, format!("f{i}")))).await.unwrap();
+            }
+            for i in 0..10 {
+                node.tag(busy, "busy", &format!("{round}-{i}")).await.unwrap();
+                node.sync().await.unwrap();
+                cluster.world.sleep(SECOND).await;
+            }
+            assert_eq!(purges(), round as u64);
+            cluster.world.sleep(20 * SECOND).await;
+            let tiers = drained(cluster).await.tiers;
+            let entries: u64 = tiers.iter().map(|tier| tier.entries).sum();
+            assert_eq!((entries, purges(), tiers.len()), (left + 1, round as u64 + 1, 3));
+        }
+    });
+}
