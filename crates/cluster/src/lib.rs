@@ -24,8 +24,9 @@ mod up;
 use std::fs::File;
 use std::fs::{DirBuilder, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -51,7 +52,8 @@ pub struct Cluster {
     manifest: Manifest,
     access: Config,
     /// Those that this process started, which nobody else can reap.
-    children: Mutex<Vec<Child>>,
+    children: Mutex<Vec<(Name, Child)>>,
+    crashes: Mutex<Vec<String>>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -82,7 +84,7 @@ impl Cluster {
 
     fn new(dir: PathBuf, manifest: Manifest) -> Result<Self> {
         let access = manifest.config(&dir)?;
-        Ok(Self { dir, manifest, access, children: Mutex::default() })
+        Ok(Self { dir, manifest, access, children: Mutex::default(), crashes: Mutex::default() })
     }
 
     /// Stores, then servers, then nodes: the order in which they depend on one another.
@@ -108,6 +110,12 @@ impl Cluster {
     pub fn status(&self) -> Result<Status> {
         let (env, devices) = self.access.connect(Threads::NODE)?;
         block_on(status(&env, &devices, &self.access.settings))
+    }
+
+    /// The processes that we started and that died of a bug, not because they were killed or gave up.
+    pub fn crashes(&self) -> Vec<String> {
+        self.reap();
+        self.crashes.lock().clone()
     }
 
     pub fn mount(&self, index: usize) -> PathBuf {
@@ -156,8 +164,25 @@ impl Cluster {
     }
 
     fn reap(&self) {
-        self.children.lock().retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        self.children.lock().retain_mut(|(name, child)| {
+            let ended = child.try_wait();
+            if let Ok(Some(status)) = ended
+                && is_crash(status)
+            {
+                self.crashes
+                    .lock()
+                    .push(format!("{name} crashed ({status}); see {}", self.log(*name).display()));
+            }
+            matches!(ended, Ok(None))
+        });
     }
+}
+
+/// A panic aborts a release build, and exits any other with 101.
+fn is_crash(status: ExitStatus) -> bool {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
+    matches!(status.signal(), Some(SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGSEGV))
+        || status.code() == Some(101)
 }
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.

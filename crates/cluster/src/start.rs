@@ -70,7 +70,7 @@ impl Cluster {
             let _ = fs::write(format!("/proc/{}/autogroup", child.id()), NICENESS.to_string());
         }
         wait_until(PATIENCE, || self.sight(name).is_alive() || !matches!(child.try_wait(), Ok(None)));
-        self.children.lock().push(child);
+        self.children.lock().push((name, child));
         // Explicitly, since a child that another thread is forking shares the descriptor.
         turn.unlock()?;
         Ok(true)

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use shoal_cluster::Cluster;
 
 use crate::clock::Clock;
 use crate::crew::Crew;
@@ -41,7 +42,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 /// Time for every worker to hear when the run starts, and to start its threads.
 const NOTICE: Duration = Duration::from_millis(300);
 
-/// Fails, after printing the result, on a wrong answer or an unclean check.
+/// Fails, after printing the result, on a wrong answer, an unclean check or a crash.
 pub fn run(args: &Args) -> Result<()> {
     interrupt::catch()?;
     let report = measure(args)?;
@@ -74,10 +75,12 @@ fn measure(args: &Args) -> Result<Report> {
         Ok(())
     })?;
     drop(crew);
+    let crashes = site.cluster().map(Cluster::crashes).unwrap_or_default();
     site.close()?;
 
     let (oracle, verdicts) = judge.finish();
     let mut report = Report::new(args, &job, tally, verdicts, watched, earlier_runs);
+    report.crashes = crashes;
     if let Some((dir, archive)) = args.site.dir.clone().zip(archive) {
         args.tell("Checking the volume.");
         let check = interrupt::unless_interrupted(move || shoal_cluster::check(&dir))?;

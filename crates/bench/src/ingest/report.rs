@@ -58,6 +58,8 @@ pub struct Report {
     highest_tier: Option<usize>,
     failovers: Option<u64>,
     dead_processes: Vec<String>,
+    /// Of those that weren't killed, but died of a bug.
+    pub crashes: Vec<String>,
     commits: Option<u64>,
     recalls: Option<u64>,
     merge_rounds: Option<u64>,
@@ -137,6 +139,7 @@ impl Report {
             highest_tier: leaders.map(|leaders| leaders.highest_tier),
             failovers: leaders.map(|leaders| leaders.failovers()),
             dead_processes: seen.dead,
+            crashes: Vec::new(),
             commits: mark("commit"),
             recalls: mark("lock_recalled"),
             merge_rounds: mark("merge_round"),
@@ -174,6 +177,7 @@ impl Report {
             self.problems.len(),
             self.problems[0]
         );
+        ensure!(self.crashes.is_empty(), "{}", self.crashes.join("; "));
         Ok(())
     }
 }

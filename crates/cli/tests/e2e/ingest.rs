@@ -57,6 +57,28 @@ fn a_run_notices_files_that_lost_their_tags() {
 }
 
 #[test]
+fn a_run_fails_if_a_process_crashes_but_not_if_it_is_killed() {
+    for (signal, code) in [("ABRT", 1), ("KILL", 0)] {
+        let scratch = Scratch::new();
+        let run = "ulimit -c 0; shoal bench ingest --dir D --nodes 1 --via library --secs 8 --rate 100";
+        let output = std::thread::scope(|scope| {
+            let running = scope.spawn(|| scratch.run(&format!("{run} 2> log")));
+            scratch.ok("until grep -qs '^ *1  ' log; do sleep 0.1; done");
+            let processes = scratch.json("shoal ps --dir D --json");
+            let server = processes.as_array().unwrap().iter().find(|process| process["name"] == "server-2");
+            scratch.ok(&format!("kill -{signal} {}", server.unwrap()["pid"]));
+            running.join().unwrap()
+        });
+        let said = scratch.ok("cat log");
+        assert_eq!(
+            (output.status.code(), said.contains("server-2 crashed")),
+            (Some(code), code == 1),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn a_run_can_use_a_running_cluster_and_be_split_over_machines() {
     let scratch = Scratch::up("--nodes 2");
     let part = "shoal bench ingest --json --secs 2 --rate 2000 --run both --total-nodes 4";
