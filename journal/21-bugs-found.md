@@ -105,9 +105,36 @@ The rates are of random seeds, with the code and the faults as they were then.
   give up its dead connection to the store, by which alone it can find a leader. A control link now waits two seconds less.
 - **`leave` failed although everything was committed,** if the node was fenced on its way out (1 in about 3,000).
 
-**One failure is still open.** The audit allows 180 simulated seconds for reading everything back, and one seed in 100,000, with no caches and
-slow disks, was still reading, correctly, after 2,170 calls. We gave each call that deadline instead, and then also bounded the time beyond a second
+**Reading everything back took longer than the audit's 180 simulated seconds** (seed 1083843, one in 100,000: no caches, tiny pages, a slow
+network). Every answer was right. A read went on into further leaves for items that nobody had asked for, up to 1,024 of them after a look at a
+directory's stamps. And a full cache of items dropped even what had just been read, so each of a file's six or so calls descended the tree
+anew. Reading ahead now stops with the last leaf that is needed, and the cache keeps its four latest fills, even if it is set to hold nothing.
+
+| Seconds to read back, in the 283 seeds of 1,000,000 to 1,099,999 with the slowest settings | Median | 90% | 99% | Most | Seed 1083843 |
+|---|---|---|---|---|---|
+| Before (dfd89c5) | 7.4 | 59 | 131 | 178 | 178 |
+| No reading beyond the leaf | 5.5 | 36 | 78 | 151 | 151 |
+| And the latest fills kept | 3.1 | 15 | 39 | 47 | 43 |
+
+At first we had changed the test. We gave each call that deadline instead, and then also bounded the time beyond a second
 a call. An independent review found both weaker: a bug that made every call wait out a short timer would pass. The first limit is back.
+
+## Known from reading, and fixed later
+
+Each has a test that fails without its fix.
+
+- **A call for space that was sent again got a second grant,** and the first was of use to nobody until the node left. A call now says how many
+  grants the node has heard of, and the accounts keep each member's last.
+- **A fenced node ended although it had lost only the reaping of orphans,** which their items on the disk would have had somebody do again.
+  It now drops that work and joins again.
+- **Deleting on a full volume needed a free extent of 260 KiB.** With half the volume free in single sectors, the ninth node to delete got
+  "no space": the others held what was left of the reserve's large extents. Failing those, a deletion's commit is now written in pages of
+  256 bytes, into crumbs. An item that is larger than a sector, and a merge's pages, still need a few sectors in a row.
+- **Deleted tags stayed in the index until new ones pushed them up the tiers.** An index in which half the entries would cancel is now merged
+  into one file, once no tag has changed for 6.4 s.
+- **The format had changed, and its version hadn't.** It is now 2, and a volume of version 1 is refused by name.
+- **`shoal bench ingest` exited 0 though a server had crashed.** A process that it started and that panics, aborts or faults now fails the run.
+  One that is killed doesn't.
 
 **Open: `a_run_notices_files_that_lost_their_tags` failed once,** in a full run of the tests: the benchmark exited 0 while a loop was meant to be removing
 its tags. The likely cause is the test's race, since nothing makes the loop reach a file within the run's three seconds. That isn't shown: the test
