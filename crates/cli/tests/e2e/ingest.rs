@@ -43,11 +43,12 @@ fn by_mount_and_then_by_library_on_one_volume_with_one_seed() {
 #[test]
 fn a_run_notices_files_that_lost_their_tags() {
     let scratch = Scratch::up("--nodes 2");
-    // Spoils files for as long as the run lasts.
+    // The audit waits for a word from the benchmark, so while that is stopped the damage is in time.
     let script = "shoal bench ingest --mounts D/mnt/0 D/mnt/1 --secs 3 --rate 100 --change-percent 0 --json &
-        while kill -0 $! 2> /dev/null; do
-            find D/mnt/0 -type f -exec setfattr -x user.tag.station {} + 2> /dev/null || true
-        done
+        until [ $(shoal search D/mnt/0 instrument=probe-00 --count) -ge 5 ]; do kill -0 $!; done
+        kill -STOP $!
+        shoal search D/mnt/0 instrument=probe-00 --limit 5 | (cd D/mnt/0; xargs setfattr -x user.tag.station)
+        kill -CONT $!
         wait $!";
     let output = scratch.run(script);
     let said = String::from_utf8_lossy(&output.stderr);
