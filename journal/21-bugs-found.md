@@ -137,5 +137,10 @@ Each has a test that fails without its fix.
   One that is killed doesn't.
 
 **Open: `a_run_notices_files_that_lost_their_tags` failed once,** in a full run of the tests: the benchmark exited 0 while a loop was meant to be removing
+**`a_run_notices_files_that_lost_their_tags` failed once,** in a full run of the tests: the benchmark exited 0 while a loop was meant to be removing
 its tags. The likely cause is the test's race, since nothing makes the loop reach a file within the run's three seconds. That isn't shown: the test
 hides the loop's errors and kept no report. In twelve runs by hand the loop made 9 to 12 passes, and each run counted 303 to 1,105 wrong answers.
+Its replacement stops the benchmark, so that the audit can't begin, and spoils just five files, with any error shown.
+
+**A new owner was refused after a `chown` on another node, and a paused or dead node's mapped pages and ACLs could be read stale.** Random
+operations found the first and an independent check the second. [16](16-what-the-kernel-keeps-for-ever.md) has the causes and the fixes.

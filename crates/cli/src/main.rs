@@ -65,6 +65,9 @@ enum Command {
     Server(server::Server),
     /// Run a node, and mount the volume
     Mount(mount::Mount),
+    /// Started by `mount`
+    #[command(hide = true)]
+    Warden,
     /// Run a benchmark
     #[command(subcommand)]
     Bench(shoal_bench::Bench),
@@ -85,6 +88,7 @@ impl Command {
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),
+            Command::Warden => Ok(shoal_fuse::run_warden()?),
             Command::Bench(bench) => bench.run(),
         }
     }

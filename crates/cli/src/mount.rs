@@ -4,7 +4,9 @@
 //! bare directory their writes and syncs would succeed and mean nothing. For the same reason a dead
 //! mount is cleared only at the moment when the new one can take its place.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -50,6 +52,10 @@ impl Mount {
         // rest costs nothing, but a reused buffer would be zeroed by hand, and so all be resident.
         mimalloc::option_set(mimalloc::sys::mi_option_arena_max_object_size, 16 << 10 /* KiB */);
 
+        // This very program, even if its file has been replaced since.
+        let mut warden = Command::new("/proc/self/exe");
+        warden.arg0("shoal").arg("warden");
+
         let mut daemon = Daemon::start(&self.daemon)?;
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
@@ -58,7 +64,7 @@ impl Mount {
             else {
                 return Ok(());
             };
-            let mount = match shoal_fuse::Mount::new(node.clone(), &self.at) {
+            let mount = match shoal_fuse::Mount::new(node.clone(), &self.at, warden) {
                 Ok(mount) => mount,
                 Err(error) => {
                     daemon.unless_stopped(node.leave()).await;

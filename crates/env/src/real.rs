@@ -40,13 +40,6 @@ impl Threads {
     }
 }
 
-/// Puts this thread ahead of all ordinary work on the machine, where that is allowed.
-fn put_first(priority: i32) {
-    let parameter = libc::sched_param { sched_priority: priority };
-    // SAFETY: the parameter is valid for reading, and 0 is this thread.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) };
-}
-
 pub struct RealHost {
     prompt: Background,
     bulk: Background,
@@ -59,7 +52,7 @@ struct Background(Option<Runtime>, Handle);
 impl Background {
     fn new(builder: &mut Builder, name: &str, threads: usize, priority: i32) -> io::Result<Self> {
         if priority > 0 {
-            builder.on_thread_start(move || put_first(priority));
+            builder.on_thread_start(move || RealHost::put_first(priority));
         }
         let runtime = builder.worker_threads(threads).thread_name(name).build()?;
         let handle = runtime.handle().clone();
@@ -86,6 +79,22 @@ impl RealHost {
         Ok(Env::new(Arc::new(Self { prompt, bulk, keys }), Arc::default()))
     }
 
+    /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
+    pub fn now() -> Instant {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is valid for writing.
+        let failed = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+        assert_eq!(failed, 0, "Linux has had CLOCK_BOOTTIME since 2.6.39");
+        Instant::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    /// Puts this thread ahead of all ordinary work on the machine, where that is allowed.
+    pub fn put_first(priority: i32) {
+        let parameter = libc::sched_param { sched_priority: priority };
+        // SAFETY: the parameter is valid for reading, and 0 is this thread.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) };
+    }
+
     /// Sockets belong to the runtime that makes them, whichever thread polls them later.
     async fn on_runtime<T: Send + 'static>(
         &self,
@@ -97,13 +106,8 @@ impl RealHost {
 
 #[async_trait]
 impl Host for RealHost {
-    /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
     fn now(&self) -> Instant {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: `time` is valid for writing.
-        let failed = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-        assert_eq!(failed, 0, "Linux has had CLOCK_BOOTTIME since 2.6.39");
-        Instant::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        Self::now()
     }
 
     fn wall_time(&self) -> Timestamp {

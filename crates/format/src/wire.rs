@@ -93,7 +93,9 @@ pub enum ToServer {
         id: u64,
     },
     /// All that was unlocked before the doubt arrived has been reported.
-    CaughtUp(Doubt),
+    CaughtUp(Ticket),
+    /// The node's kernel knows of the new owner, or doesn't have the file.
+    Noted(Ticket),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -106,8 +108,11 @@ pub enum ToNode {
     Recall(Recall),
     /// Take over the orphans of this fenced incarnation.
     Sweep(Incarnation),
-    /// Answered by [`ToServer::CaughtUp`].
-    Doubt(Doubt),
+    /// A call is about to be refused because of one of the node's locks on the file. Answered by
+    /// [`ToServer::CaughtUp`].
+    Doubt(Ticket),
+    /// The file has a new owner. Answered by [`ToServer::Noted`].
+    NewOwner(Ticket),
 }
 
 fn are_in_order(leaves: &[LeafRef]) -> bool {
@@ -138,7 +143,7 @@ impl ToNode {
                 Reply::Snapshot(all) => all.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0)),
                 _ => true,
             },
-            ToNode::Sweep(_) | ToNode::Doubt(_) => true,
+            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::NewOwner(_) => true,
         }
     }
 }
@@ -147,11 +152,11 @@ fn are_sound(runs: &[RunRef]) -> bool {
     runs.iter().all(|run| !run.range.is_empty())
 }
 
-/// A call is about to be refused because of one of the node's locks on a file.
+/// Pairs a node's answer with the server's question about a file.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct Ticket {
     pub ino: Ino,
-    pub ticket: u64,
+    pub number: u64,
 }
 
 /// A call may be sent again on a new connection, so each is safe to repeat.
@@ -179,6 +184,8 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
+    /// This file has a new owner. [`Reply::Done`] once the other nodes know.
+    NewOwner(Ino),
 }
 
 /// Asks for at least one extent, and up to about `bytes`.

@@ -16,24 +16,29 @@ mod owners;
 mod requests;
 mod retries;
 mod revoker;
-mod undertaker;
+mod sweep;
+mod warden;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, mpsc};
 
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use shoal_node::Node;
-use tracing::{debug, error, warn};
+use tracing::{debug, error};
 
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
 pub use crate::control::{search, status};
 use crate::requests::Requests;
 use crate::revoker::Revoker;
-use crate::undertaker::Undertaker;
+use crate::warden::Warden;
+pub use crate::warden::run as run_warden;
 
 /// Whether this process can use FUSE at all.
 pub fn available() -> bool {
@@ -73,11 +78,13 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Returns when the mount can be used. It replaces a dead one.
-    pub fn new(node: Node, at: &Path) -> io::Result<Mount> {
+    /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
+    pub fn new(node: Node, at: &Path, program: Command) -> io::Result<Mount> {
         let at = std::path::absolute(at)?;
-        let revoker = Revoker::new(node.env());
-        let requests = |on_block_device| Requests::new(node.clone(), revoker.clone(), &at, on_block_device);
+        let (revoker, warden) = (Revoker::new(node.env(), &at), Arc::<Warden>::default());
+        let requests = |on_block_device| {
+            Requests::new(node.clone(), revoker.clone(), warden.clone(), &at, on_block_device)
+        };
         let session = match Detached::new() {
             Ok(mount) => {
                 Session::from_fd(requests(true), mount.attach(&at)?, SessionACL::All, Config::default())?
@@ -97,16 +104,20 @@ impl Mount {
         });
 
         let (device, (ending, ended)) = (attach::device_at(&at)?, oneshot::channel());
+        let (starting, started) = mpsc::channel();
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _undertaker = Undertaker::new(device).inspect_err(
-                |error| warn!(%error, "if this node is killed, its mount may hang until `umount -f`"),
-            );
+            let _ = starting.send(warden.start(program, &node, session.as_fd(), device));
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }
             revoker.stop();
+            warden.dismiss();
             let _ = ending.send(());
         })?;
+        if let Ok(Err(error)) = started.recv() {
+            let _ = force_unmount(&at);
+            return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
+        }
         Ok(Mount { device, at, ended: ended.shared() })
     }
 

@@ -5,8 +5,16 @@
 //! So such calls are made by a thread that has let go of all the process's descriptors.
 
 use std::ffi::CString;
+use std::fs::File;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use shoal_format::Ino;
+
+/// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
+const LOOKS: usize = 64;
 
 /// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
 pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
@@ -24,4 +32,33 @@ pub fn catch_up(at: &Path) {
     let Ok(at) = CString::new(at.as_os_str().as_bytes()) else { return };
     // SAFETY: both strings end in NUL, and a size of zero asks for no value.
     call(|| unsafe { libc::getxattr(at.as_ptr(), c"system.shoal".as_ptr(), std::ptr::null_mut(), 0) });
+}
+
+/// Has the kernel take in these files' present owners. Only root can, and only root's mounts have other users.
+pub fn look_at(at: &Path, inos: &[Ino]) {
+    let owner = |file: &OwnedFd, how| {
+        let found = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::UID | StatxFlags::GID).ok()?;
+        Some((found.stx_uid, found.stx_gid))
+    };
+    call(|| {
+        let Ok(root) = File::open(at) else { return };
+        for file in inos.iter().filter_map(|ino| open_by_number(&root, *ino)) {
+            (0..LOOKS).find(|_| {
+                let present = owner(&file, AtFlags::STATX_FORCE_SYNC);
+                present.is_none() || present == owner(&file, AtFlags::STATX_DONT_SYNC)
+            });
+        }
+    });
+}
+
+fn open_by_number(root: &File, ino: Ino) -> Option<OwnedFd> {
+    const FILEID_INO64_GEN: u32 = 0x81;
+    // A `file_handle`: its length and type, then the number's halves and its generation.
+    let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
+    // SAFETY: the handle is as long as it says, and a descriptor that comes back is ours alone.
+    unsafe {
+        let flags = libc::O_PATH | libc::O_CLOEXEC;
+        let fd = libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle.as_ptr(), flags);
+        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))
+    }
 }

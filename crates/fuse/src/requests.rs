@@ -41,6 +41,7 @@ use crate::moves::Moves;
 use crate::owners::Asker;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
+use crate::warden::Warden;
 
 /// The most that the kernel sends or asks for at once, which the node writes atomically.
 const MAX_IO: u32 = 1 << 20;
@@ -61,6 +62,7 @@ pub struct Requests(Arc<Shared>, Lane);
 struct Shared {
     node: Node,
     revoker: Revoker,
+    warden: Arc<Warden>,
     on_block_device: bool,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     at: PathBuf,
@@ -130,11 +132,12 @@ fn new(file_type: FileType, mode: Mode, umask: Mode, owner: fuser::Owner) -> New
 }
 
 impl Requests {
-    pub fn new(node: Node, revoker: Revoker, at: &Path, on_block_device: bool) -> Self {
+    pub fn new(node: Node, revoker: Revoker, warden: Arc<Warden>, at: &Path, on_block_device: bool) -> Self {
         Self(
             Arc::new(Shared {
                 node,
                 revoker,
+                warden,
                 on_block_device,
                 dirs: Mutex::default(),
                 at: at.to_owned(),
@@ -297,6 +300,11 @@ impl Shared {
         truncated.inspect_err(|_| self.node.close(found.ino))
     }
 
+    fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
+        forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
+        self.warden.forget(self.node.forget(forgotten).into_iter());
+    }
+
     fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {
         self.dirs.lock().get(&handle.0).cloned().ok_or(Error::NotDir)
     }
@@ -345,14 +353,11 @@ impl Filesystem for Requests {
     }
 
     fn forget(&self, _: &Request, file: INodeNo, count: u64) {
-        self.0.known.forget(ino(file), count);
-        self.0.node.forget([(ino(file), count)].into_iter());
+        self.0.forget([(ino(file), count)].into_iter());
     }
 
     fn batch_forget(&self, _: &Request, forgotten: &[fuser::Forget]) {
-        let forgotten = forgotten.iter().map(|forget| (ino(forget.ino()), forget.nlookup()));
-        forgotten.clone().for_each(|(ino, count)| self.0.known.forget(ino, count));
-        self.0.node.forget(forgotten);
+        self.0.forget(forgotten.iter().map(|forget| (ino(forget.ino()), forget.nlookup())));
     }
 
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
@@ -672,6 +677,7 @@ impl Filesystem for Requests {
             |fs| if by.is_some() {
                 fs.node.read(file, offset, len).await
             } else {
+                fs.warden.watch(&fs.node, file, offset + len as u64);
                 fs.node.read_pages(file, offset, len).await
             },
             |data| reply.data(&data)
@@ -888,6 +894,9 @@ impl Filesystem for Requests {
 
     fn getxattr(&self, request: &Request, file: INodeNo, n: &OsStr, room: u32, reply: ReplyXattr) {
         let (asker, file, name, none) = (Asker::of(request), ino(file), name(n), |_| Err(Error::NoAttribute));
+        if name.starts_with(b"system.posix_acl_") {
+            self.0.warden.watch(&self.0.node, file, 0);
+        }
         answer!(
             self,
             reply,

@@ -10,15 +10,19 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_node::{Cached, OuterCache, Revocation};
 
+use crate::outside;
 use crate::requests::Requests;
 
 /// How soon to look again for an inode that the kernel doesn't have yet.
@@ -29,6 +33,7 @@ const NO_PAGES: i64 = -1;
 #[derive(Clone)]
 pub struct Revoker {
     env: Env,
+    at: Arc<Path>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queues: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
     prunings: Arc<Mutex<Option<mpsc::Sender<Vec<Ino>>>>>,
@@ -41,8 +46,14 @@ struct Job {
 }
 
 impl Revoker {
-    pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), notifier: Arc::default(), queues: Arc::default(), prunings: Arc::default() }
+    pub fn new(env: &Env, at: &Path) -> Self {
+        Self {
+            env: env.clone(),
+            at: at.into(),
+            notifier: Arc::default(),
+            queues: Arc::default(),
+            prunings: Arc::default(),
+        }
     }
 
     pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {
@@ -113,7 +124,7 @@ impl Revoker {
                     }
                 }));
             }
-            Cached::Attributes(ino) => drop_attributes(device, *ino),
+            Cached::Attributes(ino) => invalidate(device, *ino, NO_PAGES, 0),
         };
         match job.revocation {
             Some(revocation) if dropped.is_ok() => revocation.done(),
@@ -143,6 +154,11 @@ impl OuterCache for Revoker {
             let _ = prunings.send(inos);
         }
     }
+
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()> {
+        let (env, at) = (self.env.clone(), self.at.clone());
+        async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
+    }
 }
 
 fn drop_pages(notifier: &Notifier, ino: Ino, except: &[Range<u64>]) -> io::Result<()> {
@@ -156,11 +172,9 @@ fn drop_pages(notifier: &Notifier, ino: Ino, except: &[Range<u64>]) -> io::Resul
     notifier.inval_inode(INodeNo(ino.0), from as i64, 0)
 }
 
-/// `Notifier::inval_inode`, except that it fails if the kernel doesn't have the inode.
-fn drop_attributes(mut device: &File, ino: Ino) -> io::Result<()> {
+/// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.
+pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Result<()> {
     const NOTIFY_INVAL_INODE: u32 = 2;
     let header = [&40u32.to_ne_bytes()[..], &NOTIFY_INVAL_INODE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
-    device.write_all(
-        &[&header[..], &ino.0.to_ne_bytes(), &NO_PAGES.to_ne_bytes(), &0i64.to_ne_bytes()].concat(),
-    )
+    device.write_all(&[&header[..], &ino.0.to_ne_bytes(), &offset.to_ne_bytes(), &len.to_ne_bytes()].concat())
 }

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, Either, pending, select};
 use shoal_env::Lane;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner, LockSet};
 use shoal_format::limits::MAX_FILE_LOCKS;
-use shoal_format::wire::{Call, Doubt, Reply, ToServer};
+use shoal_format::wire::{Call, Reply, Ticket, ToServer};
 
 use crate::state::{Core, State};
 use crate::{Error, Node, Result};
@@ -38,7 +38,7 @@ impl State {
     }
 
     /// Somebody is about to be refused because of a lock of ours.
-    pub fn answer_doubt(&mut self, doubt: Doubt) {
+    pub fn answer_doubt(&mut self, doubt: Ticket) {
         let (core, catching_up) = (self.core.clone(), self.file_locks.catch_up.as_ref().map(|start| start()));
         self.env.detach(Lane::Prompt, async move {
             futures::future::OptionFuture::from(catching_up).await;

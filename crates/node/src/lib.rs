@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Volume};
-use shoal_env::{Env, Lane, Task};
+use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::status::Status;
 use shoal_format::wire::{Call, Greeting, Purpose};
 use shoal_format::{Ino, Settings};
@@ -72,6 +72,15 @@ impl Node {
 
     pub fn env(&self) -> &Env {
         &self.core.env
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.core.settings
+    }
+
+    /// Until when its locks, and all that an attached cache has, can be trusted.
+    pub fn lease_until(&self) -> Instant {
+        self.core.with(|state| state.lease_until)
     }
 
     /// Makes all that was done through this node durable, or fails.
@@ -122,8 +131,11 @@ impl Node {
     }
 
     /// The attached cache has dropped each of these inodes, which lookups had given it so many times.
-    pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)>) {
-        self.core.with(|state| forgotten.for_each(|(ino, count)| state.forget_lookups(ino, count)));
+    /// Gives those that it hasn't been given again since.
+    pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)>) -> Vec<Ino> {
+        self.core.with(|state| {
+            forgotten.filter(|(ino, count)| state.forget_lookups(*ino, *count)).map(|(ino, _)| ino).collect()
+        })
     }
 
     /// The leader's account of the cluster. Waits out a failover, but not an outage.

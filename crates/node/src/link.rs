@@ -142,6 +142,7 @@ impl State {
             ToNode::Recall(recall) => self.recall(recall),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
+            ToNode::NewOwner(ticket) => self.note_new_owner(ticket),
         }
     }
 
@@ -178,7 +179,7 @@ impl State {
             Some(Pending { op, message: ToServer::Acquire { needs, .. }, .. }) => (*op, &needs[..]),
             _ => (None, &[][..]),
         };
-        self.take_locks(grant.ranges, grant.main.through, op, needs);
+        self.take_locks(grant.ranges, grant.main.through, grant.fresh.is_some(), op, needs);
         if let Some(fresh) = grant.fresh {
             self.receive_inos(fresh);
         }

@@ -167,6 +167,9 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
         state.hear(news);
         drop(state.heartbeat());
         state.signals.orphans_wanted.raise();
+        if !state.has_lease(core.env.now()) {
+            state.refresh_owners();
+        }
     });
     Ok(true)
 }

@@ -20,6 +20,7 @@ use tracing::{info, warn};
 
 use crate::election::Pulse;
 use crate::journal::Journal;
+use crate::notices::Notices;
 use crate::published::Published;
 use crate::reindex::{self, Reindexer};
 use crate::roster::{self, Mail, Roster};
@@ -40,6 +41,7 @@ pub struct Leader {
     pub published: RwLock<Published>,
     pub roster: Mutex<Roster>,
     pub lock_mail: mpsc::UnboundedSender<Mail>,
+    pub notices: Notices,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
     /// A member has been closed.
@@ -106,6 +108,7 @@ impl Leader {
             journal: Journal::new(volume.label(), state.accounts.clone(), superblock.journal, journal_end),
             roster: Mutex::new(Roster::new(&state.accounts, settings, took_lead, env.now())),
             published: RwLock::new(Published::new(state, journal_end, env.now())),
+            notices: Notices::default(),
             treasury,
             reindexer: Reindexer::default(),
             closed: Signal::default(),

@@ -16,6 +16,7 @@ mod locks;
 mod members;
 mod merging;
 mod mkfs;
+mod notices;
 mod published;
 mod reindex;
 mod roster;

@@ -22,7 +22,7 @@ use tracing::{debug, error, info};
 use crate::leader::Leader;
 use crate::locks::Holder;
 use crate::roster::{Declared, Mail, Matter, Roster, Unseated};
-use crate::{reindex, snapshot, space, status};
+use crate::{notices, reindex, snapshot, space, status};
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
 const MAX_CALLS: usize = 4096;
@@ -221,6 +221,7 @@ impl Session<'_> {
             ToServer::CaughtUp(doubt) => {
                 self.with_roster(|roster| roster.file_locks.caught_up(self.holder, doubt))?
             }
+            ToServer::Noted(ticket) => self.leader.notices.note(ticket, self.who),
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, call))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
@@ -261,6 +262,10 @@ impl Session<'_> {
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
             Call::Damaged(ptr) => {
                 reindex::examine(leader, ptr);
+                Ok(Reply::Done)
+            }
+            Call::NewOwner(ino) => {
+                notices::announce_owner(leader, self.who, ino).await;
                 Ok(Reply::Done)
             }
             Call::Snapshot { tags } if tags.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),

@@ -141,6 +141,10 @@ impl OuterCache for Kernel {
     }
 
     fn prune(&self, _: Vec<Ino>) {}
+
+    fn refresh(&self, _: Vec<Ino>) -> futures::future::BoxFuture<'static, ()> {
+        self.env.sleep(Duration::from_millis(1))
+    }
 }
 
 /// Short forms, for scenarios.

@@ -4,6 +4,7 @@ use shoal_env::Instant;
 use shoal_format::inode::FileType;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
+use shoal_format::wire::Call;
 use shoal_format::{Ino, Key, Kind, Timestamp};
 
 use super::File;
@@ -96,8 +97,14 @@ impl File {
     pub fn attr_at(&self, txn: &mut Txn, entry: Key) -> Attr {
         // A file's name is wanted for the few calls that follow; a directory's, by every path through it.
         let time = txn.state.settings.kernel_cache_time / if self.is_dir() { 1 } else { 10 };
-        txn.afterwards(State::count_lookup, self.ino);
+        self.count_lookup(txn);
         Attr { keep_name_until: txn.state.promise(entry, time, txn.now), ..self.attr(txn) }
+    }
+
+    /// The kernel is about to be handed this file.
+    pub fn count_lookup(&self, txn: &mut Txn) {
+        let is_plain = matches!(self.file_type, FileType::Regular | FileType::Symlink);
+        txn.afterwards(if is_plain { State::count_lookup } else { State::count_directory }, self.ino);
     }
 
     fn is_privileged(&self) -> bool {
@@ -140,7 +147,8 @@ impl Node {
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         let effect = if set.size.is_some() { Effect::Deletes } else { Effect::Adds };
         let _pages = set.size.map(|_| self.core.use_pages(ino, PageUse::Writing));
-        self.change_file(ino, effect, |txn, file| {
+        let mut must_tell = false;
+        let changing = self.change_file(ino, effect, |txn, file| {
             let now = txn.wall_time();
             if let Some(size) = set.size {
                 file.resize(txn, size)?;
@@ -152,9 +160,10 @@ impl Node {
             if let Some(mode) = set.mode {
                 file.chmod(txn, mode & 0o7777)?;
             }
-            if set.uid.is_some_and(|uid| uid != file.uid) || set.gid.is_some_and(|gid| gid != file.gid) {
-                file.lock_names(txn)?;
-            }
+            let is_given =
+                set.uid.is_some_and(|uid| uid != file.uid) || set.gid.is_some_and(|gid| gid != file.gid);
+            // Whoever unpacks or copies a tree gives away files that no other node has seen.
+            must_tell = is_given && !txn.state.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh);
             let time = |set| if let SetTime::To(time) = set { time } else { now };
             (file.uid, file.gid) = (set.uid.unwrap_or(file.uid), set.gid.unwrap_or(file.gid));
             (file.atime, file.mtime) =
@@ -162,8 +171,12 @@ impl Node {
             file.ctime = now;
             txn.reshapes |= file.is_dir() && (set.mode.is_some() || set.uid.is_some() || set.gid.is_some());
             Ok(file.attr(txn))
-        })
-        .await
+        });
+        let attr = changing.await?;
+        if must_tell {
+            Box::pin(self.core.call(Call::NewOwner(ino))).await?;
+        }
+        Ok(attr)
     }
 
     /// Keeps a file readable, even once it has no name, until [`Node::close`].

@@ -13,12 +13,8 @@ use shoal_format::{Ino, Key, Kind, Malformed};
 
 use super::attrs::SET_GID;
 use super::{Attr, File};
-use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
-
-/// The most further names that a change of owner waits for.
-const LOCKED_LINKS: usize = 15;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Owner {
@@ -117,22 +113,6 @@ impl File {
         Entry { ino: self.ino, file_type: self.file_type }.encode()
     }
 
-    /// For a change of owner. A kernel that still has the name judges a `chmod` by the owner that
-    /// it last saw, however long ago. A directory's name is left alone, since taking it would tear it
-    /// from under working directories and mounts.
-    pub fn lock_names(&self, txn: &mut Txn) -> Step<()> {
-        if self.is_dir() || self.nlink == 0 {
-            return Ok(());
-        }
-        txn.lock(Key::entry(self.parent, &self.name).only(), Intent::Write)?;
-        let more = (self.nlink as usize - 1).min(LOCKED_LINKS);
-        for (link, _) in txn.scan(&range::kind(self.ino, Kind::Link), more)? {
-            let (dir, name) = link.as_link()?;
-            txn.lock(Key::entry(dir, name).only(), Intent::Write)?;
-        }
-        Ok(())
-    }
-
     /// Takes away one of the file's names, whose entry the caller removes, and stores or deletes it.
     pub fn unname(mut self, txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<()> {
         self.ctime = txn.wall_time();
@@ -189,7 +169,7 @@ impl Node {
     pub async fn find(&self, ino: Ino) -> Result<Attr> {
         let finding = self.core.transact(Effect::Reads, |txn| match File::find(txn, ino, Intent::Pass)? {
             Some(file) if !file.is_dying() && (file.nlink > 0 || txn.state.opens.contains_key(&ino)) => {
-                txn.afterwards(State::count_lookup, ino);
+                file.count_lookup(txn);
                 Ok(file.attr(txn))
             }
             _ => Err(Error::NotFound.into()),
@@ -256,7 +236,7 @@ impl Node {
             file.nlink = 0;
             file.store(txn)?;
             txn.orphan(file.ino)?;
-            txn.afterwards(State::count_lookup, file.ino);
+            file.count_lookup(txn);
             Ok(file.attr(txn))
         });
         creating.await

@@ -3,6 +3,7 @@
 //! Invariants: held ranges don't overlap; every uncommitted change, cached item and promise to the
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
+mod owners;
 mod promises;
 mod recall;
 mod wishes;
@@ -36,6 +37,8 @@ pub struct Lock {
     used: Instant,
     /// It is kept through long idle spells, and not only through short ones.
     is_lasting: bool,
+    /// No other node has ever held it.
+    pub is_fresh: bool,
     /// The key that it was taken for, or last written under. A split leaves us this side.
     anchor: Key,
 }
@@ -178,6 +181,7 @@ impl State {
         &mut self,
         granted: Vec<Granted>,
         leaves_of: CommitNo,
+        is_fresh: bool,
         op: Option<OpId>,
         needs: &[Need],
     ) {
@@ -191,7 +195,8 @@ impl State {
                 || is_series
                 || keys != anchor.only() && self.locks.shed.contains_key(&anchor.ino);
             let whereabouts = Arc::new(Whereabouts { runs, leaves, leaves_of });
-            let new = Lock { end: keys.end.clone(), mode, whereabouts, used: now, is_lasting, anchor };
+            let new =
+                Lock { end: keys.end.clone(), mode, whereabouts, used: now, is_lasting, is_fresh, anchor };
             let mut from = keys.start.clone();
             for (start, old) in self.locks.cut(&keys) {
                 if old.mode == Mode::Joint && mode != Mode::Joint {
@@ -264,7 +269,7 @@ impl State {
         debug_assert!(!self.items.has_changes_in(&keys));
         for (start, lock) in self.locks.cut(&keys) {
             if keep_shared && lock.mode != Mode::Joint {
-                self.locks.held.insert(start, Lock { mode: Mode::Shared, ..lock });
+                self.locks.held.insert(start, Lock { mode: Mode::Shared, is_fresh: false, ..lock });
             } else {
                 self.items.forget(&(start..lock.end));
             }

@@ -10,12 +10,13 @@
 //! asks only for what can be done: the pages that the kernel has locked while it waits for us are
 //! left out, since they will be filled after the other node's change.
 
-use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use futures::future::BoxFuture;
 use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
@@ -29,13 +30,16 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// rename one another's files, waiting for promises to run out would be most of what they did.
 const RESTLESS: Duration = Duration::from_secs(30);
 
-/// A cache outside the node: the kernel's. Neither call may block.
+/// A cache outside the node: the kernel's. No call may block.
 pub trait OuterCache: Send {
     /// Something must go sooner than it was promised for.
     fn revoke(&self, revocation: Revocation);
 
     /// These inodes' promises have run out, so there is no point in keeping them.
     fn prune(&self, inos: Vec<Ino>);
+
+    /// Resolves once it has the present attributes of those of these inodes that it has at all.
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()>;
 }
 
 /// Something in the kernel's cache.
@@ -101,6 +105,8 @@ pub struct Promises {
     restless: BTreeMap<Ino, Instant>,
     /// How often the kernel has been handed each inode that it still has. Never iterated.
     lookups: HashMap<Ino, u64, FixedState>,
+    /// Those of them that programs can use without our knowing: all but regular files and links.
+    directories: BTreeSet<Ino>,
     /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
     acls: VecDeque<(Instant, Ino)>,
     busy_pages: Vec<(Ino, PageUse)>,
@@ -151,6 +157,18 @@ impl Core {
 impl Promises {
     pub fn attach(&mut self, cache: Box<dyn OuterCache>) {
         self.cache = Some(cache);
+    }
+
+    pub(super) fn has(&self, ino: Ino) -> bool {
+        ino == Ino::ROOT || self.lookups.contains_key(&ino)
+    }
+
+    pub(super) fn directories(&self) -> impl Iterator<Item = Ino> {
+        self.directories.iter().copied()
+    }
+
+    pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, ()>> {
+        self.cache.as_ref().map(|cache| cache.refresh(inos))
     }
 
     pub fn within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
@@ -212,16 +230,26 @@ impl State {
         }
     }
 
+    /// The same, for a directory or a special file.
+    pub fn count_directory(&mut self, ino: Ino) {
+        self.count_lookup(ino);
+        self.promises.directories.extend(self.promises.cache.is_some().then_some(ino));
+    }
+
     /// Only this can tell an inode that the kernel has dropped from one that it is about to take in.
-    pub fn forget_lookups(&mut self, ino: Ino, count: u64) {
-        let hash_map::Entry::Occupied(mut held) = self.promises.lookups.entry(ino) else { return };
+    /// True if it has none left.
+    pub fn forget_lookups(&mut self, ino: Ino, count: u64) -> bool {
+        let hash_map::Entry::Occupied(mut held) = self.promises.lookups.entry(ino) else { return true };
         *held.get_mut() = held.get().saturating_sub(count);
-        if *held.get() == 0 {
-            held.remove();
-            if self.promises.made.remove(&Key::inode(ino)).is_some_and(|promise| promise.revoking.is_some()) {
-                self.answer_recalls();
-            }
+        if *held.get() > 0 {
+            return false;
         }
+        held.remove();
+        self.promises.directories.remove(&ino);
+        if self.promises.made.remove(&Key::inode(ino)).is_some_and(|promise| promise.revoking.is_some()) {
+            self.answer_recalls();
+        }
+        true
     }
 
     /// Notes that the kernel is caching pages of a file that is locked.

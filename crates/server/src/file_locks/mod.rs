@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockSet};
-use shoal_format::wire::{Doubt, Reply, ToNode};
+use shoal_format::wire::{Reply, Ticket, ToNode};
 
 use crate::locks::Holder;
 
@@ -120,9 +120,9 @@ impl FileLocks {
     }
 
     /// `holder` has told us of every close that came before `doubt`.
-    pub fn caught_up(&mut self, holder: Holder, doubt: Doubt) {
+    pub fn caught_up(&mut self, holder: Holder, doubt: Ticket) {
         let queue = self.queues.get_mut(&doubt.ino).into_iter().flatten();
-        for request in queue.filter(|request| request.ticket == doubt.ticket) {
+        for request in queue.filter(|request| request.ticket == doubt.number) {
             request.doubted.insert(holder, true);
         }
         self.advance(doubt.ino);
@@ -163,7 +163,7 @@ impl FileLocks {
                 }
                 Verdict::Doubt(holder) => {
                     queue[at].doubted.insert(holder, false);
-                    self.messages.push((holder, ToNode::Doubt(Doubt { ino, ticket: queue[at].ticket })));
+                    self.messages.push((holder, ToNode::Doubt(Ticket { ino, number: queue[at].ticket })));
                     at += 1;
                 }
                 Verdict::Wait => at += 1,

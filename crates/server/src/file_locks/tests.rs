@@ -46,9 +46,9 @@ fn a_call_is_refused_only_once_the_holder_has_caught_up() {
     assert_eq!(locks.awaited(), [a].into());
 
     locks.call(a, 4, unlock(0..5));
-    locks.caught_up(a, Doubt { ino: FILE, ticket: 2 });
+    locks.caught_up(a, Ticket { ino: FILE, number: 2 });
     assert_eq!(said(&mut locks), ["4: Done", "2: Done"]);
-    locks.caught_up(a, Doubt { ino: FILE, ticket: 3 });
+    locks.caught_up(a, Ticket { ino: FILE, number: 3 });
     assert_eq!(said(&mut locks), ["3: 5..10 is held"]);
 }
 

@@ -94,15 +94,29 @@ def a_former_owner_has_no_say():
 
 
 def a_new_owner_has_a_say():
-    """At once over a file. Over a directory, once the kernel has looked or its name has run out."""
-    write(f"{A}/file"), os.mkdir(f"{A}/dir")
-    cases = [("file", lambda: None), ("dir", lambda: os.stat(f"{A}/dir")), ("dir", lambda: time.sleep(3))]
-    for name, meanwhile in cases:
-        os.chown(f"{A}/{name}", 1001, 1001), os.stat(f"{A}/{name}")
-        os.chown(f"{B}/{name}", 1002, 1002)
-        meanwhile()
+    """At once, however the kernel came by the file, and though nothing has looked at it since."""
+    write(f"{A}/file"), os.mkdir(f"{A}/dir"), os.mkfifo(f"{A}/fifo"), write(f"{A}/unlinked")
+    acl = setfacl("-m", "u:5:r,u::rwx,g::rx,o::rx", f"{A}/file") or os.getxattr(f"{A}/file", "system.posix_acl_access")
+    calls = [
+        lambda file: os.chmod(file, 0o755),
+        lambda file: os.chown(file, -1, 1002),
+        lambda file: os.utime(file, (1, 1)),
+        lambda file: os.setxattr(file, "system.posix_acl_access", acl),
+    ]
+    names = ["file", "dir", "fifo", ".", "unlinked"]
+    here, there = ([os.open(f"{mount}/{name}", os.O_NONBLOCK) for name in names] for mount in (A, B))
+    os.unlink(f"{A}/unlinked")
+    cases = [*zip(here, there), *((f"{A}/{name}", f"{B}/{name}") for name in names[:-1])]
+    for (ours, theirs), call in itertools.product(cases, calls):
+        os.chown(ours, 1001, 1001), os.stat(ours)
+        os.chown(theirs, 1002, 1001)
         with user(1002):
-            os.chmod(f"{A}/{name}", 0o700)
+            call(ours)
+
+    os.mkdir(f"{A}/tmp"), os.chmod(f"{A}/tmp", 0o1777), os.mkdir(f"{A}/tmp/dir")
+    os.chown(f"{B}/tmp/dir", 1002, 1002)
+    with user(1002):
+        os.rmdir(f"{A}/tmp/dir")
 
 
 def acls_follow_other_nodes():

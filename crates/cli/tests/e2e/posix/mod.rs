@@ -75,6 +75,9 @@ scenarios! {
     paused {
         // So that only the lease limits what the kernel may keep.
         a_paused_nodes_kernel_cache_never_answers_with_what_has_changed: "--nodes 2 --set kernel_cache_time=1h",
+        a_paused_nodes_mapped_pages_and_acls_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
+        a_dead_nodes_mapped_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
+        a_node_that_slept_through_a_chown_learns_of_it: "--nodes 2",
         a_node_that_is_cut_off_takes_back_mapped_pages: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         a_node_that_lost_changes_fails_every_form_of_sync: "--nodes 2 --set commit_interval=1h --set lock_idle_time=1h",
     }

@@ -3,11 +3,14 @@
 import ctypes
 import mmap
 import os
+import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import M, eventually, pause, pid_of, processes, read, same, shoal, write
+from cluster import *
+
+ACL = "system.posix_acl_access"
 
 
 def outcome(call):
@@ -27,7 +30,7 @@ def ask_then_resume(pid, calls):
         return outcome(calls[name])
 
     def waits_for_node(name):
-        return name in threads and b"fuse" in read(f"/proc/self/task/{threads[name]}/stack")
+        return name in threads and re.search(b"fuse|filemap_fault", read(f"/proc/self/task/{threads[name]}/stack"))
 
     threads, asked = {}, {}
     with ThreadPoolExecutor(len(calls)) as pool:
@@ -65,19 +68,78 @@ def a_paused_nodes_kernel_cache_never_answers_with_what_has_changed():
     same(ask_then_resume(pid, calls), dict(zip(calls, [5, 5, b"newer", "absent", 5, "absent", 5])))
 
 
-def a_node_that_is_cut_off_takes_back_mapped_pages():
-    def is_resident():
-        return read("/proc/self/smaps").split(path.encode())[1].split(b"Rss:")[1].split()[0] != b"0"
+def is_resident(path):
+    return read("/proc/self/smaps").split(path.encode())[1].split(b"Rss:")[1].split()[0] != b"0"
 
+
+def a_paused_nodes_mapped_pages_and_acls_are_never_read_stale():
+    """The first pages are dirty, so dropping them waits for the node. Those behind them must go all the same."""
+    here, there, pid, page = f"{M[0]}/mapped", f"{M[1]}/mapped", pid_of("node-0"), mmap.PAGESIZE
+    write(here, b"o" * 300 * page)
+    write(f"{M[0]}/acl"), setfacl("-m", "u:5:r", f"{M[0]}/acl"), write(f"{M[0]}/other"), setfacl("-m", "u:6:r", f"{M[0]}/other")
+    old, new = (os.getxattr(f"{M[0]}/{name}", ACL) for name in ("acl", "other"))
+    file, with_acl = os.open(here, os.O_RDWR), os.open(f"{M[0]}/acl", os.O_RDONLY)
+    mapping = mmap.mmap(file, 0)
+    os.fsync(file)
+    same((mapping[:], os.getxattr(with_acl, ACL)), (b"o" * 300 * page, old))
+    mapping[0] = mapping[40 * page] = ord("d")
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+
+    def byte_at(offset):
+        """Python would keep its other threads from running during the fault."""
+        into = ctypes.create_string_buffer(1)
+        return ctypes.memmove(into, address + offset, 1) and into.raw
+
+    pause(pid)
+    os.pwrite(os.open(there, os.O_WRONLY), b"n" * 200 * page, 100 * page)
+    os.setxattr(f"{M[1]}/acl", ACL, new)
+    calls = {"page": lambda: byte_at(100 * page), "last": lambda: byte_at(299 * page), "acl": lambda: os.getxattr(with_acl, ACL)}
+    same(ask_then_resume(pid, calls), {"page": b"n", "last": b"n", "acl": new})
+    mapping.flush()
+    same(read(there)[:: 20 * page], b"dodoo" + b"n" * 10)
+
+
+def a_dead_nodes_mapped_pages_are_never_read_stale():
+    def look():
+        mapping = mmap.mmap(os.open(f"{M[0]}/mapped", os.O_RDONLY), 3, prot=mmap.PROT_READ)
+        same(mapping[:], b"old")
+        os.kill(pid, signal.SIGKILL)
+        write(f"{M[1]}/mapped", b"new")
+        return mapping[:]
+
+    pid = pid_of("node-0")
+    write(f"{M[1]}/mapped", b"old")
+    same(os.WTERMSIG(os.waitpid(Child(look).pid, 0)[1]), signal.SIGBUS)
+
+
+def a_node_that_slept_through_a_chown_learns_of_it():
+    def may_chmod():
+        with user(1002):
+            return outcome(lambda: os.chmod(file, 0o600)) is None
+
+    write(f"{M[0]}/file")
+    file, pid = os.open(f"{M[0]}/file", os.O_RDONLY), pid_of("node-0")
+    leader = next(process["pid"] for process in processes() if process["leader"])
+    os.fsync(file), os.stat(file)
+    pause(pid)
+    os.chown(f"{M[1]}/file", 1002, 1002)
+    # The notice goes with the leader, if the next has fenced the node by the time that it wakes.
+    os.kill(leader, signal.SIGKILL)
+    write(f"{M[1]}/other")
+    os.kill(pid, signal.SIGCONT)
+    eventually(may_chmod)
+
+
+def a_node_that_is_cut_off_takes_back_mapped_pages():
     path, server = f"{M[0]}/mapped", pid_of("server-0")
     write(path, b"old")
     file = os.open(path, os.O_RDONLY)
     os.fsync(file)
     mapping = mmap.mmap(file, 3, prot=mmap.PROT_READ)
-    same((mapping[:], is_resident()), (b"old", True))
+    same((mapping[:], is_resident(path)), (b"old", True))
     # For all that the node can tell, another leader is about to hand on its locks.
     pause(server)
-    eventually(lambda: not is_resident())
+    eventually(lambda: not is_resident(path))
     os.kill(server, signal.SIGCONT)
     same(mapping[:], b"old")
     os.pwrite(os.open(f"{M[1]}/mapped", os.O_WRONLY), b"new", 0)

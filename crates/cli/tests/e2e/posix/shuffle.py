@@ -23,7 +23,7 @@ def describe(path):
 
 
 def choose(dice):
-    """A kind of call, the paths that it names, its description, and itself: a function of a root and its open files."""
+    """A kind of call, its description, and itself: a function of a root and its open files."""
     path, other = ["/" + "/".join(dice.choices("abc", k=dice.choice([1, 1, 2, 2, 3]))) for _ in range(2)]
     offset, length = [dice.choice([dice.randrange(600), dice.randrange(9000), dice.randrange(600_000)]) for _ in range(2)]
     data, slot, mode = dice.randbytes(length), dice.randrange(4), dice.choice([0o777, 0o777, 0o2775, 0o1777, 0o750, 0o6777])
@@ -56,20 +56,10 @@ def choose(dice):
     }
     kind = dice.choice([*calls, "open", "mkdir", "unlink", "rename", "describe"])
     words = f"{kind} {path} {other} {slot=} {flags=:o} {mode=:o} {choice=} {offset=} {length=}"
-    return kind, [path, other] if kind == "rename" else [path], words, calls[kind]
-
-
-def directory_at(path, kind):
-    """The inode number and owner of the directory that a call acts on, if it acts on one."""
-    with contextlib.suppress(OSError):
-        found = os.stat(path, follow_symlinks=kind in ("chmod", "setxattr", "removexattr"))
-        if stat.S_ISDIR(found.st_mode):
-            return found.st_ino, found.st_uid
+    return kind, words, calls[kind]
 
 
 def many_mounts_act_as_one_local_directory():
-    """With the one exception in docs/posix.md: a kernel may refuse a directory's new owner until it has looked."""
-
     def outcome(call, root, fds):
         try:
             with user(uid):
@@ -78,29 +68,13 @@ def many_mounts_act_as_one_local_directory():
             return errno.errorcode[error.errno], None
 
     dice, successes, history = random.Random(SEED), collections.Counter(), collections.deque(maxlen=20)
-    # For each node, the directories that another has given away since it last looked, and to whom.
-    unseen = [set() for _ in M]
     os.umask(0)
     for turn in range(10):
         local, ours, theirs = os.path.abspath(f"{turn}"), [-1] * 4, [-1] * 4
         os.mkdir(local), os.mkdir(f"{M[0]}/{turn}")
         for _ in range(600):
-            (kind, paths, words, call), node, uid = choose(dice), dice.randrange(len(M)), dice.choice([0, 0, 1001, 1002])
-            root, before = f"{M[node]}/{turn}", {path: directory_at(local + path, kind) for path in paths}
-            found, expected = outcome(call, root, ours), outcome(call, local, theirs)
-            given = [path for path in paths if before[path] in unseen[node] and before[path][1] == uid != 0]
-            if found != expected and found[0] == "EPERM" and given:
-                print(f"refused its new owner: {node=} {words}")
-                for path in given:
-                    os.stat(root + path)
-                    unseen[node].discard(before[path])
-                found = outcome(call, root, ours)
-            if kind == "chown" and (after := directory_at(local + paths[0], kind)) != before[paths[0]]:
-                # Never closed, so that no later directory gets its number.
-                os.open(local + paths[0], os.O_PATH)
-                for other in set(range(len(M))) - {node}:
-                    unseen[other].add(after)
-                unseen[node].discard(after)
+            (kind, words, call), node, uid = choose(dice), dice.randrange(len(M)), dice.choice([0, 0, 1001, 1002])
+            found, expected = outcome(call, f"{M[node]}/{turn}", ours), outcome(call, local, theirs)
             history.append(f"{node=} {uid=} {words}: {found[0]}")
             assert found == expected, "\n".join([*history, f"found {found}, expected {expected}"])
             successes[kind] += found[0] == "ok"
