@@ -4,6 +4,7 @@
 //! (`site`), a process for each node (`crew`), one way to use a node whether it is mounted or linked
 //! in (`client`), and a watch on the cluster while it works (`monitor`).
 
+pub mod ceiling;
 mod client;
 mod clock;
 mod crew;
@@ -25,6 +26,11 @@ pub enum Bench {
     /// One node's part of `ingest`, which starts it
     #[command(hide = true)]
     IngestWorker,
+    /// The main job's writers in their own directories: on mounts that do nothing, then on ours
+    Ceiling(Box<ingest::Args>),
+    /// One of the mounts that do nothing, for `ceiling`, which starts it
+    #[command(hide = true)]
+    CeilingMount,
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -39,6 +45,8 @@ impl Bench {
         match self {
             Bench::Ingest(args) => ingest::run(&args),
             Bench::IngestWorker => ingest::worker::run(),
+            Bench::Ceiling(args) => ceiling::run(*args),
+            Bench::CeilingMount => ceiling::serve(),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

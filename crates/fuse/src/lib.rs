@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 
-use fuser::{Config, MountOption, Session, SessionACL};
+use fuser::{Config, Filesystem, MountOption, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
@@ -36,6 +36,7 @@ use crate::attach::Detached;
 pub use crate::attach::force_unmount;
 pub use crate::control::{search, status};
 use crate::requests::Requests;
+pub use crate::requests::negotiate;
 use crate::revoker::Revoker;
 use crate::warden::Warden;
 pub use crate::warden::run as run_warden;
@@ -69,6 +70,18 @@ fn plain_config() -> Config {
     config
 }
 
+/// Mounts any file system with our options. `files` is told whether that is on a block device.
+pub fn session<F: Filesystem>(at: &Path, files: impl FnOnce(bool) -> F) -> io::Result<Session<F>> {
+    match Detached::new() {
+        Ok(mount) => Session::from_fd(files(true), mount.attach(at)?, SessionACL::All, Config::default()),
+        Err(error) => {
+            debug!(%error, "can't mount on a loop device");
+            attach::clear_if_dead(at)?;
+            Session::new(files(false), at, &plain_config())
+        }
+    }
+}
+
 /// Dropping it leaves the mount in place, so that if the process dies, programs get errors rather
 /// than the bare directory.
 pub struct Mount {
@@ -85,16 +98,7 @@ impl Mount {
         let requests = |on_block_device| {
             Requests::new(node.clone(), revoker.clone(), warden.clone(), &at, on_block_device)
         };
-        let session = match Detached::new() {
-            Ok(mount) => {
-                Session::from_fd(requests(true), mount.attach(&at)?, SessionACL::All, Config::default())?
-            }
-            Err(error) => {
-                debug!(%error, "can't mount on a loop device");
-                attach::clear_if_dead(&at)?;
-                Session::new(requests(false), &at, &plain_config())?
-            }
-        };
+        let session = session(&at, requests)?;
         revoker.start(&session)?;
         node.attach_cache(revoker.clone());
         let (env, path) = (node.env().clone(), at.clone());

@@ -318,32 +318,34 @@ fn send_xattr(reply: ReplyXattr, value: &[u8], room: u32) {
     }
 }
 
+/// What we ask of the kernel, which decides what it will ask of us.
+pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
+    let wanted = InitFlags::FUSE_DONT_MASK
+        | InitFlags::FUSE_POSIX_ACL
+        | InitFlags::FUSE_POSIX_LOCKS
+        | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_EXPORT_SUPPORT
+        | InitFlags::FUSE_PARALLEL_DIROPS
+        | InitFlags::FUSE_HAS_IOCTL_DIR
+        | InitFlags::FUSE_CACHE_SYMLINKS
+        | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+        | InitFlags::FUSE_HAS_SYNCFS;
+    let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
+    config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
+    config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
+    // Closes are sent in the background, and would otherwise queue behind slow ones.
+    config.set_max_background(1024).map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))
+}
+
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let wanted = InitFlags::FUSE_DONT_MASK
-            | InitFlags::FUSE_POSIX_ACL
-            | InitFlags::FUSE_POSIX_LOCKS
-            | InitFlags::FUSE_FLOCK_LOCKS
-            | InitFlags::FUSE_EXPORT_SUPPORT
-            | InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_HAS_IOCTL_DIR
-            | InitFlags::FUSE_CACHE_SYMLINKS
-            | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
-            | InitFlags::FUSE_HAS_SYNCFS;
         let as_block_device = self.0.on_block_device && config.kernel_abi() >= BLOCK_DEVICES_SYNC;
         if !as_block_device && !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
             warn!(
                 "`sync` and `syncfs` can't reach this mount, and will return without saving; use `fsync`, or mount as root, with loop devices, on Linux 6.18 or later"
             );
         }
-        let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
-        config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
-        config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
-        // Closes are sent in the background, and would otherwise queue behind slow ones.
-        config
-            .set_max_background(1024)
-            .map(drop)
-            .map_err(|_| io::Error::other("the kernel refuses a deep queue"))
+        negotiate(config)
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, n: &OsStr, reply: ReplyEntry) {

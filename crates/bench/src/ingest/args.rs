@@ -44,6 +44,9 @@ pub struct Args {
     /// Don't search for what earlier runs wrote to the volume
     #[arg(long, help_heading = VARIATIONS)]
     pub no_earlier_runs: bool,
+    /// For mounts that keep nothing to read back.
+    #[arg(skip)]
+    pub no_audit: bool,
     /// Kill the leader after this many seconds
     #[arg(long, help_heading = VARIATIONS, value_name = "S", conflicts_with_all = ["mounts", "config"])]
     pub kill_leader_at: Option<u64>,
@@ -125,7 +128,7 @@ impl FromStr for Payload {
 
 impl Args {
     /// Shows progress.
-    pub(super) fn tell(&self, line: &str) {
+    pub(crate) fn tell(&self, line: &str) {
         if !self.json {
             // The terminal may be gone, and there is still a cluster to stop.
             drop(writeln!(io::stderr(), "{line}"));

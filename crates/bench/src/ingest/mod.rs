@@ -50,7 +50,7 @@ pub fn run(args: &Args) -> Result<()> {
     report.verdict()
 }
 
-fn measure(args: &Args) -> Result<Report> {
+pub(crate) fn measure(args: &Args) -> Result<Report> {
     let job = args.job()?;
     let site = Site::open(&args.site)?;
     let archive = match args.site.dir.as_deref().zip(site.cluster()) {
@@ -65,8 +65,10 @@ fn measure(args: &Args) -> Result<Report> {
 
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
     let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge)?;
-    args.tell("Reading a sample back through other nodes.");
-    crew.tell_all(&())?;
+    if !args.no_audit {
+        args.tell("Reading a sample back through other nodes.");
+    }
+    crew.tell_all(&!args.no_audit)?;
     await_step(&crew, site.routes.len(), |heard| {
         if let Some((worker, event)) = heard {
             tally.count(&event);

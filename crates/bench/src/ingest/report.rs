@@ -25,7 +25,7 @@ pub struct Report {
     shape: Shape,
     earlier_runs_searched: usize,
 
-    files_per_s: f64,
+    pub files_per_s: f64,
     files_per_s_by_quarter: [f64; 4],
     /// Those that count: their sync returned in time.
     files: u64,

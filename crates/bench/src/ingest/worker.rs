@@ -158,8 +158,10 @@ impl<C: Client> Worker<C> {
         });
         say(&Event::StepDone)?;
 
-        hear::<()>()?;
-        prober.audit(clock)?;
+        let audit: bool = hear()?;
+        if audit {
+            prober.audit(clock)?;
+        }
         self.client.leave().context("can't leave the cluster")?;
         say(&Event::StepDone)
     }

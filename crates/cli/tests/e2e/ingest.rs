@@ -118,3 +118,11 @@ fn the_demo_outlives_its_leader_and_cleans_up_even_if_interrupted() {
         rmdir demo");
     assert_eq!(scratch.mounts(), 0);
 }
+
+#[test]
+fn the_ceiling_is_measured_beside_our_rate_and_leaves_no_mount() {
+    let scratch = Scratch::new();
+    let both = scratch.json("TMPDIR=$PWD shoal bench ceiling --dir D --nodes 2 --secs 3 --json");
+    assert!(both["ratio"].as_f64() > Some(0.0), "{both}");
+    assert_eq!((&both["ours"]["check_clean"], scratch.mounts()), (&true.into(), 0));
+}
