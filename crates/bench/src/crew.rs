@@ -3,6 +3,7 @@
 //! Each node has a process of its own, as it would have a machine: threads of one process would
 //! contend for its table of descriptors, and library nodes would share an allocator.
 
+use std::cell::Cell;
 use std::io::{self, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
@@ -18,13 +19,14 @@ use crate::interrupt;
 pub struct Crew<M> {
     workers: Vec<Child>,
     inbox: Receiver<(usize, Option<M>)>,
+    dismissed: Cell<Option<usize>>,
 }
 
 impl<M: DeserializeOwned + Send + 'static> Crew<M> {
     /// Starts `count` copies of this program as `shoal bench SUBCOMMAND`.
     pub fn start(subcommand: &str, count: usize) -> Result<Self> {
         let (sender, inbox) = mpsc::channel();
-        let mut crew = Self { workers: Vec::new(), inbox };
+        let mut crew = Self { workers: Vec::new(), inbox, dismissed: Cell::default() };
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
         for index in 0..count {
@@ -46,13 +48,26 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
         self.workers.iter().map(Child::id).collect()
     }
 
+    /// This worker is told nothing more, and its end is no surprise. Gives its pid.
+    pub fn dismiss(&self, worker: usize) -> u32 {
+        self.dismissed.set(Some(worker));
+        self.workers[worker].id()
+    }
+
+    pub fn dismissed(&self) -> Option<usize> {
+        self.dismissed.get()
+    }
+
     pub fn tell(&mut self, worker: usize, message: &impl Serialize) -> Result<()> {
         let pipe = self.workers[worker].stdin.as_mut().expect("it was piped");
         write_message(pipe, message).map_err(|error| anyhow!("worker {worker} is gone: {error}"))
     }
 
     pub fn tell_all(&mut self, message: &impl Serialize) -> Result<()> {
-        (0..self.workers.len()).try_for_each(|worker| self.tell(worker, message))
+        let dismissed = self.dismissed();
+        (0..self.workers.len())
+            .filter(|worker| Some(*worker) != dismissed)
+            .try_for_each(|worker| self.tell(worker, message))
     }
 
     /// The next word from any worker, which is `None` if it has exited. Waits only briefly.

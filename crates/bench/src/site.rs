@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures::executor::block_on;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use shoal_cluster::{Cluster, Config, Plan};
+use shoal_cluster::{Cluster, Config, Plan, Process};
 use shoal_disk::{Access, Device, Traffic};
 use shoal_env::{Env, Threads};
 use shoal_format::status::Status;
@@ -160,13 +160,16 @@ impl Site {
         devices.iter().map(|device| block_on(env.timeout(PATIENCE, ask(device))).ok()?.ok()?).collect()
     }
 
-    /// As `kill -9` does. Returns its name.
-    pub fn kill_leader(&self) -> Result<String> {
-        let processes = self.cluster().context("only the leader of a cluster in --dir can be killed")?.ps();
-        let leader =
-            processes.into_iter().find(|process| process.leader).context("there is no leader to kill")?;
-        kill_process(Pid::from_raw(leader.pid as i32).context("the leader has no pid")?, Signal::KILL)?;
-        Ok(leader.name)
+    pub fn leader(&self) -> Result<Process> {
+        let processes = self.cluster().context("only the leader of a cluster in --dir is known")?.ps();
+        processes.into_iter().find(|process| process.leader).context("there is no leader")
+    }
+
+    /// The pid behind a node's mount, in a cluster of our own.
+    pub fn mount_process(&self, node: usize) -> Option<u32> {
+        let (name, processes) = (format!("node-{node}"), self.cluster()?.ps());
+        let is_mounted = matches!(self.routes[node], Route::Mount(_));
+        processes.into_iter().find(|process| is_mounted && process.name == name).map(|process| process.pid)
     }
 
     /// Stops the cluster, if that is our own.
@@ -181,6 +184,10 @@ impl Drop for Site {
             eprintln!("shoal: can't stop the cluster: {error:#}");
         }
     }
+}
+
+pub fn signal(pid: u32, signal: Signal) -> Result<()> {
+    Ok(kill_process(Pid::from_raw(pid as i32).context("the process has never run")?, signal)?)
 }
 
 fn bring_up(dir: &Path, args: &SiteArgs, usual: Plan) -> Result<Cluster> {

@@ -22,7 +22,7 @@ pub fn run(mut ours: ingest::Args) -> Result<()> {
     let (scratch, mut idle) = (tempfile::tempdir()?, ours.clone());
     let mounts = Mounts::start(scratch.path(), ours.site.node_count())?;
     (idle.site.dir, idle.site.mounts) = (None, mounts.paths.clone());
-    (idle.no_audit, idle.kill_leader_at) = (true, None);
+    (idle.no_audit, idle.blows) = (true, Default::default());
     let ceiling = ingest::measure(&idle)?.files_per_s;
     drop(mounts);
 

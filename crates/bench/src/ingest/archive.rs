@@ -30,7 +30,7 @@ impl Totals {
     }
 
     /// By a run that got as far as `end`.
-    pub fn added_by(oracle: &Oracle, end: &View) -> Self {
+    fn added_by(oracle: &Oracle, end: &View) -> Self {
         let workload = &oracle.workload;
         let mut added = Self { inodes: u64::from(1 + SURVEYS + workload.job.shape.shared_dirs), tags: 0 };
         for (writer, progress) in (0..).zip(end) {
@@ -81,6 +81,16 @@ impl Archive {
         }
         runs.retain(|run| !run.history.job.shape.no_tags);
         Ok(runs)
+    }
+
+    /// What the run added. If a node was struck, that is as much of what it had begun as was `found`.
+    pub fn added(&self, oracle: &Oracle, synced: &View, begun: &View, found: Totals) -> Totals {
+        let (least, most) = (Totals::added_by(oracle, synced), Totals::added_by(oracle, begun));
+        let spared = oracle.deleted_in_doubt(synced);
+        Totals {
+            inodes: found.inodes.saturating_sub(self.before.inodes).clamp(least.inodes, most.inodes + spared),
+            tags: found.tags.saturating_sub(self.before.tags).clamp(least.tags, most.tags + 4 * spared),
+        }
     }
 
     /// What is wrong with the totals that the checker `found`, if anything.

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
+use super::blows::BlowArgs;
 use super::workload::{FileId, Job, SURVEYS};
 use crate::site::SiteArgs;
 
@@ -47,9 +48,6 @@ pub struct Args {
     /// For mounts that keep nothing to read back.
     #[arg(skip)]
     pub no_audit: bool,
-    /// Kill the leader after this many seconds
-    #[arg(long, help_heading = VARIATIONS, value_name = "S", conflicts_with_all = ["mounts", "config"])]
-    pub kill_leader_at: Option<u64>,
 
     /// A name for the run, new to the volume and the same on all machines
     #[arg(long, help_heading = MACHINES, value_name = "NAME", conflicts_with = "dir")]
@@ -63,6 +61,9 @@ pub struct Args {
 
     #[command(flatten)]
     pub site: SiteArgs,
+
+    #[command(flatten)]
+    pub blows: BlowArgs,
 }
 
 /// What is written.
@@ -98,6 +99,9 @@ pub struct Shape {
     /// Name files at random rather than in series
     #[arg(long, help_heading = VARIATIONS)]
     pub random_names: bool,
+    /// Put a file's number before its writer's, so that no writer's names sort together
+    #[arg(long, help_heading = VARIATIONS, conflicts_with = "random_names")]
+    pub interleaved_names: bool,
     /// Create each file by its path in the run, rather than in a directory kept open
     #[arg(long, help_heading = VARIATIONS)]
     pub full_paths: bool,
@@ -146,7 +150,8 @@ impl Args {
         let nodes = self.total_nodes.unwrap_or(local_nodes.end);
         ensure!(local_nodes.end <= nodes, "nodes {local_nodes:?} aren't all among --total-nodes {nodes}");
         ensure!(u64::from(nodes) * u64::from(self.shape.writers) <= FileId::MAX_WRITERS, "too many writers");
-        ensure!(self.kill_leader_at < Some(self.secs), "--kill-leader-at must be less than --secs");
+        ensure!(self.blows.at() < Some(self.secs), "a fault must come before --secs are over");
+        ensure!(nodes > 1 || !self.blows.strike_a_node(), "the only node can't be struck");
         Ok(Job { run, seed: self.seed, nodes, local_nodes, shape: self.shape.clone() })
     }
 }

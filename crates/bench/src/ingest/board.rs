@@ -19,6 +19,8 @@ use super::workload::{Change, FileId};
 
 /// A cache line for each writer's counters.
 const COUNTER_WORDS: usize = 8;
+/// The word among those that says that the writer's node has been struck.
+const LOST_WORD: usize = 6;
 /// Room for the changes of all writers. Only what is used takes memory.
 const LOG_WORDS: usize = 1 << 30;
 
@@ -95,6 +97,17 @@ impl Board {
 
     pub fn view(&self, stage: Stage) -> View {
         (0..self.writers as u32).map(|writer| self.progress(writer, stage)).collect()
+    }
+
+    /// Before its node is struck.
+    pub fn lose(&self, writer: u32) {
+        self.words()[writer as usize * COUNTER_WORDS + LOST_WORD].store(1, Release);
+    }
+
+    /// How far a writer had synced, if all that it did since is in doubt.
+    pub fn saved_by_lost(&self, writer: u32) -> Option<Progress> {
+        let is_lost = self.words()[writer as usize * COUNTER_WORDS + LOST_WORD].load(Acquire) != 0;
+        is_lost.then(|| self.progress(writer, Stage::Synced))
     }
 
     /// Notes a writer's `nth` change, which it then posts as begun.

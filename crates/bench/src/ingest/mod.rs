@@ -6,6 +6,7 @@
 
 mod archive;
 mod args;
+mod blows;
 mod board;
 mod judge;
 mod oracle;
@@ -29,6 +30,7 @@ use crate::monitor::{Monitor, Watched};
 use crate::site::Site;
 use archive::{Archive, Finished, Totals};
 pub use args::Args;
+use blows::Blows;
 use board::{Board, Stage};
 use judge::Judge;
 use oracle::History;
@@ -64,7 +66,8 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
     let judge = Judge::start(board.clone(), History::new(job.clone()), earlier);
 
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
-    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge)?;
+    let blows = Blows { args: &args.blows, job: &job, board: &board, paused: None };
+    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, blows)?;
     if !args.no_audit {
         args.tell("Reading a sample back through other nodes.");
     }
@@ -87,8 +90,9 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
         args.tell("Checking the volume.");
         let check = interrupt::unless_interrupted(move || shoal_cluster::check(&dir))?;
         let (found, end) = (Totals::of(&check), board.view(Stage::Synced));
-        report.add_check(check, archive.miscount(found, Totals::added_by(&oracle, &end)));
-        if report.verdict().is_ok() {
+        let added = archive.added(&oracle, &end, &board.view(Stage::Begun), found);
+        report.add_check(check, archive.miscount(found, added));
+        if report.verdict().is_ok() && !args.blows.strike_a_node() {
             archive.save(&Finished { history: oracle.history, end }, found)?;
         }
     }
@@ -124,7 +128,13 @@ fn prepare(args: &Args, job: &Job, site: &Site, board: &Board, earlier: &[Finish
 }
 
 /// Returns when all that was written is synced, and every search has its answer.
-fn timed_run(args: &Args, site: &Site, crew: &mut Crew<Event>, judge: &Judge) -> Result<(Tally, Watched)> {
+fn timed_run(
+    args: &Args,
+    site: &Site,
+    crew: &mut Crew<Event>,
+    judge: &Judge,
+    mut blows: Blows,
+) -> Result<(Tally, Watched)> {
     let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids()));
     let clock = Clock::starting_in(NOTICE);
     crew.tell_all(&clock)?;
@@ -135,8 +145,8 @@ fn timed_run(args: &Args, site: &Site, crew: &mut Crew<Event>, judge: &Judge) ->
         }
         for second in tally.seconds_closed() + 1..=clock.now().as_secs().min(args.secs) {
             args.tell(&tally.close_second(monitor.sample(), judge.wrong_answers()));
-            if args.kill_leader_at == Some(second) {
-                args.tell(&format!("Killed the leader, {}.", site.kill_leader()?));
+            if let Some(blow) = blows.deal(second, site, crew)? {
+                args.tell(&blow);
             }
         }
         Ok(())
@@ -152,7 +162,7 @@ fn await_step(
     mut hear: impl FnMut(Option<(usize, Event)>) -> Result<()>,
 ) -> Result<()> {
     let (mut done, mut last_word) = (0, Instant::now());
-    while done < workers {
+    while done + usize::from(crew.dismissed().is_some()) < workers {
         let Some((worker, event)) = crew.listen()? else {
             ensure!(
                 last_word.elapsed() < PATIENCE,
@@ -163,6 +173,11 @@ fn await_step(
             continue;
         };
         last_word = Instant::now();
+        if crew.dismissed() == Some(worker)
+            && matches!(event, None | Some(Event::Failed(_) | Event::StepDone))
+        {
+            continue;
+        }
         match event.with_context(|| format!("the worker of node {worker} died"))? {
             Event::StepDone => done += 1,
             Event::Failed(why) => bail!("on node {worker}: {why}"),

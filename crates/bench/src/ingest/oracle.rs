@@ -132,6 +132,15 @@ impl Oracle {
         self.history.changes.iter().filter(|(_, noted)| noted.change == Change::Delete).map(|(&file, _)| file)
     }
 
+    /// The deletions that may have done nothing: they, or their files, are not in `synced`.
+    pub fn deleted_in_doubt(&self, synced: &View) -> u64 {
+        let is_in_doubt = |file: &FileId| {
+            let Noted { writer, nth, .. } = self.history.changes[file];
+            !holds(synced, *file) || u64::from(nth) >= synced[writer as usize].changes
+        };
+        self.deleted().filter(is_in_doubt).count() as u64
+    }
+
     /// The states in which an operation may have seen a file. `None` is the file as written.
     fn states(&self, file: FileId, bounds: &Bounds) -> [Option<Change>; 3] {
         if !self.workload.job.is_local(file.writer()) {
@@ -208,12 +217,14 @@ impl Oracle {
         }
     }
 
-    /// The file had been written whole before it was read.
+    /// The file had been written whole before it was read. If that isn't sure, its node was struck
+    /// before a sync, and the later steps of writing it may be lost.
     pub fn judge_reading(&self, reading: Reading) -> Result<(), Wrong> {
         let Reading { file, found, bounds } = reading;
         let states = self.states(file, &bounds);
+        let is_in_doubt = !holds(&bounds.sure, file);
         let Some((hash, mut tags)) = found else {
-            let may_be_gone = states.contains(&Some(Change::Delete));
+            let may_be_gone = is_in_doubt || states.contains(&Some(Change::Delete));
             return if may_be_gone { Ok(()) } else { Err(Wrong::Missing(self.workload.name(file))) };
         };
         if states == [Some(Change::Delete); 3] {
@@ -221,12 +232,13 @@ impl Oracle {
         }
         let mut contents = Vec::new();
         self.workload.contents(file, &mut contents);
-        if hash != xxh3_64(&contents) {
+        if hash != xxh3_64(&contents) && !(is_in_doubt && tags.is_empty() && hash == xxh3_64(&[])) {
             return Err(Wrong::Contents(self.workload.name(file)));
         }
         tags.sort();
         let has_these = |&state| {
             let mut right: Vec<_> = self.workload.labels(file, state).map(|l| self.workload.tag(l)).collect();
+            right.truncate(if is_in_doubt { tags.len() } else { usize::MAX });
             right.sort();
             right == tags
         };

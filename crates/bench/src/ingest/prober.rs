@@ -217,10 +217,10 @@ impl<'a, C: Client> Prober<'a, C> {
         }
     }
 
-    /// A read sees what any node has done, synced or not.
+    /// A read sees what any node has done, synced or not, unless that node has been struck since.
     fn read(&self, file: FileId) -> Result<()> {
         let Worker { workload, board, client, top, .. } = self.worker;
-        let sure = board.view(Stage::Done);
+        let mut sure = board.view(Stage::Done);
         let found = match client.read(top, &workload.path(file)) {
             Ok((contents, tags)) => Some((xxh3_64(&contents), tags)),
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {
@@ -228,6 +228,11 @@ impl<'a, C: Client> Prober<'a, C> {
             }
             Err(error) => return Err(error).with_context(|| format!("can't read {}", workload.name(file))),
         };
+        for (writer, sure) in (0..).zip(&mut sure) {
+            if let Some(saved) = board.saved_by_lost(writer) {
+                (sure.files, sure.changes) = (sure.files.min(saved.files), sure.changes.min(saved.changes));
+            }
+        }
         say(&Event::Found(Reading { file, found, bounds: self.bounds(sure) }))
     }
 

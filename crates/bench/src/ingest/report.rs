@@ -9,8 +9,9 @@ use shoal_disk::Traffic;
 
 use super::args::{Args, Shape};
 use super::judge::Verdicts;
-use super::tally::{Second, Tally};
+use super::tally::{Second, Stalls, Tally};
 use super::workload::Job;
+use super::writer::Step;
 use crate::monitor::Watched;
 use crate::site::Via;
 
@@ -36,6 +37,7 @@ pub struct Report {
     sync_p50_ms: Option<f64>,
     sync_p99_ms: Option<f64>,
     sync_max_ms: Option<f64>,
+    writer_stalls: BTreeMap<Step, Stalls>,
 
     searches: u64,
     search_p50_ms: Option<f64>,
@@ -48,6 +50,7 @@ pub struct Report {
     /// Of another node's files, half of them just written.
     read_p50_ms: Option<f64>,
     read_p99_ms: Option<f64>,
+    read_max_ms: Option<f64>,
     #[serde(flatten)]
     verdicts: Verdicts,
 
@@ -130,6 +133,8 @@ impl Report {
             scan_hits_per_s: per_s(tally.scan_hits),
             read_p50_ms: tally.reads.quantile_ms(0.5),
             read_p99_ms: tally.reads.quantile_ms(0.99),
+            read_max_ms: tally.reads.quantile_ms(1.0),
+            writer_stalls: tally.stalls,
             verdicts,
 
             max_unmerged_runs: leaders.map(|leaders| leaders.worst.runs),
@@ -200,6 +205,7 @@ impl fmt::Display for Report {
         line("Searches", spread(self.search_p50_ms, self.search_p99_ms).map(searches))?;
         line("Scan", (self.scans > 0).then(|| format!("{:.0} paths a second", self.scan_hits_per_s)))?;
         line("Reads", spread(self.read_p50_ms, self.read_p99_ms))?;
+        line("Longest", self.longest())?;
         line("Backlog", self.backlog())?;
         line("Died", (!self.dead_processes.is_empty()).then(|| self.dead_processes.join(", ")))?;
         line("Cost", self.cost())?;
@@ -218,6 +224,14 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    fn longest(&self) -> Option<String> {
+        let calls = [("sync", self.sync_max_ms), ("search", self.search_max_ms), ("read", self.read_max_ms)];
+        let calls = calls.into_iter().filter_map(|(call, ms)| Some(format!("{call} {:.0} ms", ms?)));
+        let steps = (self.writer_stalls.iter())
+            .map(|(step, Stalls { count, max_ms })| format!("{step:?} {max_ms} ms ({count} over a second)"));
+        calls.chain(steps).reduce(|all, next| format!("{all}, {next}"))
+    }
+
     fn backlog(&self) -> Option<String> {
         let (runs, lag) = (self.max_unmerged_runs?, self.max_merge_lag_s?);
         let (merges, tier, failovers) = (self.merge_rounds?, self.highest_tier?, self.failovers?);

@@ -1,11 +1,13 @@
 //! Adds up what the workers report of the timed run.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use super::worker::Event;
+use super::writer::Step;
 use crate::monitor::Sample;
 
 pub const HEADING: &str =
@@ -45,6 +47,13 @@ pub struct Second {
     pub cluster: Sample,
 }
 
+/// Of one kind of step, those that took a second or more.
+#[derive(Debug, Default, Serialize)]
+pub struct Stalls {
+    pub count: u64,
+    pub max_ms: u64,
+}
+
 /// Work counts if it was finished within the window. A latency counts if it began there.
 #[derive(Default)]
 pub struct Tally {
@@ -58,6 +67,7 @@ pub struct Tally {
     pub syncs: Latencies,
     pub searches: Latencies,
     pub reads: Latencies,
+    pub stalls: BTreeMap<Step, Stalls>,
     pub search_hits: u64,
     /// Of searches and scans.
     pub retries: u64,
@@ -94,6 +104,11 @@ impl Tally {
                 self.search_hits += hits;
             }
             Event::Read { due, returned } => self.reads.record(due, returned),
+            Event::Stalled { step, took } => {
+                let stalls = self.stalls.entry(step).or_default();
+                (stalls.count, stalls.max_ms) =
+                    (stalls.count + 1, stalls.max_ms.max(took.as_millis() as u64));
+            }
             Event::Scanning { at, ref files } if at < self.window => self.scan_hits += files.len() as u64,
             Event::Scanned(ref answer) if answer.complete => self.scans += 1,
             Event::Scanned(ref answer) | Event::Answered { ref answer, .. } if !answer.complete => {

@@ -15,7 +15,7 @@ use super::board::{Board, Stage, View};
 use super::oracle::{Answer, Reading};
 use super::prober::Prober;
 use super::workload::{Directory, FileId, Job, SURVEYS, Workload};
-use super::writer::Writer;
+use super::writer::{Step, Writer};
 use crate::client::{Client, Library, Mounted, Route};
 use crate::clock::Clock;
 use crate::crew::{hear, say, start_own_session};
@@ -59,6 +59,11 @@ pub enum Event {
     Read {
         due: Duration,
         returned: Duration,
+    },
+    /// A writer's step that took a second or more.
+    Stalled {
+        step: Step,
+        took: Duration,
     },
     /// Hits that belong to this worker's next [`Event::Scanned`].
     Scanning {

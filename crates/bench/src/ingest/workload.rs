@@ -337,6 +337,8 @@ impl Workload {
     pub fn append_name(&self, out: &mut Vec<u8>, file: FileId) {
         if self.job.shape.random_names {
             append!(out, "{:016x}", draw::scramble(file.0));
+        } else if self.job.shape.interleaved_names {
+            append!(out, "{:08}.{:04}", file.serial(), file.writer());
         } else {
             append!(out, "{:04}-{:08}", file.writer(), file.serial());
         }
@@ -366,7 +368,8 @@ impl Workload {
         let file = if self.job.shape.random_names {
             FileId(draw::scramble(u64::from_str_radix(name, 16).ok()?))
         } else {
-            let (writer, serial) = name.split_once('-')?;
+            let (writer, serial) =
+                name.split_once('-').or_else(|| name.split_once('.').map(|(a, b)| (b, a)))?;
             FileId::new(writer.parse().ok()?, serial.parse().ok()?)
         };
         (file.writer() < self.job.writers() && self.path(file) == path).then_some(file)

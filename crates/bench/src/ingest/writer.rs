@@ -10,16 +10,32 @@ use anyhow::{Context, Result};
 use foldhash::HashSet;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::board::{Progress, Stage};
-use super::worker::Worker;
+use super::worker::{Event, Worker};
 use super::workload::{Change, Directory, FileId};
 use crate::client::Client;
 use crate::clock::Clock;
+use crate::crew::say;
 use crate::draw::mix;
 
 /// A paced writer that is ahead sleeps at least this long, and then writes what has come due.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(10);
+/// A step that takes this long is reported.
+const STALL: Duration = Duration::from_secs(1);
+
+/// What a writer can be held up in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    OwnFile,
+    SharedFile,
+    /// With its first file.
+    NewDirectory,
+    Change,
+}
 
 pub struct Writer<'a, C: Client> {
     worker: &'a Worker<C>,
@@ -60,8 +76,12 @@ impl<'a, C: Client> Writer<'a, C> {
             let file = FileId::new(self.id, self.done.files);
             self.done.files += 1;
             board.post(self.id, Stage::Begun, self.done);
-            self.write(file).with_context(|| format!("can't write {}", self.worker.workload.name(file)))?;
+            let mut began = clock.now();
+            let step = self
+                .write(file)
+                .with_context(|| format!("can't write {}", self.worker.workload.name(file)))?;
             board.post(self.id, Stage::Done, self.done);
+            began = time(step, began, clock)?;
 
             // A change for which there is no file yet stays owed.
             while self.done.changes < self.done.files * orders.job.shape.change_percent / 100
@@ -70,10 +90,11 @@ impl<'a, C: Client> Writer<'a, C> {
                 board.note_change(self.id, self.done.changes, file, change)?;
                 self.done.changes += 1;
                 board.post(self.id, Stage::Begun, self.done);
-                self.change(file, change).with_context(|| {
+                self.change(file, change).or_else(|error| self.excuse(file, error)).with_context(|| {
                     format!("can't change {} ({change:?})", self.worker.workload.name(file))
                 })?;
                 board.post(self.id, Stage::Done, self.done);
+                began = time(Step::Change, began, clock)?;
             }
         }
         Ok(())
@@ -91,16 +112,16 @@ impl<'a, C: Client> Writer<'a, C> {
         now.max(due) < orders.window
     }
 
-    fn write(&mut self, file: FileId) -> Result<()> {
+    fn write(&mut self, file: FileId) -> Result<Step> {
         let Worker { workload, client, top, shared, .. } = self.worker;
         let directory = workload.directory(file);
-        let dir = match (directory, &self.own) {
-            (Directory::Shared { survey }, _) => &shared[survey as usize],
-            (_, Some((own, dir))) if *own == directory => dir,
+        let (step, dir) = match (directory, &self.own) {
+            (Directory::Shared { survey }, _) => (Step::SharedFile, &shared[survey as usize]),
+            (_, Some((own, dir))) if *own == directory => (Step::OwnFile, dir),
             _ => {
                 let path = workload.directory_path(directory);
                 client.make_dir(top, &path).context("can't make its directory")?;
-                &self.own.insert((directory, client.open_dir(top, &path)?)).1
+                (Step::NewDirectory, &self.own.insert((directory, client.open_dir(top, &path)?)).1)
             }
         };
 
@@ -118,7 +139,8 @@ impl<'a, C: Client> Writer<'a, C> {
             workload.append_value(value, label);
             (label.xattr(), &value[..])
         });
-        Ok(client.create(at, &self.path, &self.contents, xattrs)?)
+        client.create(at, &self.path, &self.contents, xattrs)?;
+        Ok(step)
     }
 
     /// Any closed file of any node, synced or not.
@@ -151,4 +173,25 @@ impl<'a, C: Client> Writer<'a, C> {
         };
         client.replace_xattr(top, &path, label.xattr(), &workload.tag(label).value())
     }
+
+    /// A file, or its tag, may be missing if its node was struck before it had synced it.
+    fn excuse(&self, file: FileId, error: std::io::Error) -> std::io::Result<()> {
+        let saved = self.worker.board.saved_by_lost(file.writer());
+        let is_missing =
+            [Errno::NOENT, Errno::STALE, Errno::NODATA].iter().any(|errno| errno.kind() == error.kind());
+        if is_missing && saved.is_some_and(|saved| file.serial() >= saved.files) {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    }
+}
+
+/// Reports a step that has stalled, and gives the time.
+fn time(step: Step, began: Duration, clock: Clock) -> Result<Duration> {
+    let now = clock.now();
+    if now - began >= STALL {
+        say(&Event::Stalled { step, took: now - began })?;
+    }
+    Ok(now)
 }

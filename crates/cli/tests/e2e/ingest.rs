@@ -80,6 +80,21 @@ fn a_run_fails_if_a_process_crashes_but_not_if_it_is_killed() {
 }
 
 #[test]
+fn a_run_outlives_a_paused_leader_and_a_lost_node() {
+    let runs = [
+        ("--pause-leader-at 1", "took_lead"),
+        ("--kill-node-at 1", "node_fenced"),
+        ("--pause-node-at 1 --via library", "node_fenced"),
+    ];
+    for (fault, mark) in runs {
+        let flags = format!("--dir D --nodes 4 --secs 9 --rate 2000 --change-percent 10 {fault}");
+        let report = ingest(&Scratch::new(), &flags);
+        assert_eq!(report["check_clean"], true);
+        assert!(report["marks"][mark].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
 fn a_run_can_use_a_running_cluster_and_be_split_over_machines() {
     let scratch = Scratch::up("--nodes 2");
     let part = "shoal bench ingest --json --secs 2 --rate 2000 --run both --total-nodes 4";

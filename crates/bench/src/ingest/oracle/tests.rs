@@ -173,4 +173,14 @@ fn a_file_reads_back_as_it_was_written_and_changed() {
     assert!(matches!(judge(None, Some((hash, tags[..3].to_vec()))), Err(Wrong::Tags(..))));
     assert!(matches!(judge(retag, Some(found(None))), Err(Wrong::Tags(..))));
     assert!(matches!(judge(Some(Change::Delete), Some(found(None))), Err(Wrong::Removed(_))));
+
+    // Of a file that its node had not synced when it was struck, the later steps may be missing.
+    let in_doubt = |found| {
+        oracle(None).judge_reading(Reading { file, found, bounds: between(view(0, 0), view(1000, 0)) })
+    };
+    for found in [None, Some((xxh3_64(&[]), vec![])), Some((hash, tags[..2].to_vec()))] {
+        assert_eq!(in_doubt(found), Ok(()));
+    }
+    assert!(matches!(in_doubt(Some((xxh3_64(&[]), tags.clone()))), Err(Wrong::Contents(_))));
+    assert!(matches!(in_doubt(Some((hash, tags[1..].to_vec()))), Err(Wrong::Tags(..))));
 }

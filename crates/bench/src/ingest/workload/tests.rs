@@ -76,7 +76,7 @@ fn a_station_lists_exactly_the_files_that_can_be_in_it() {
 
 #[test]
 fn only_its_own_path_identifies_a_file() {
-    for flags in ["--nodes 3", "--nodes 3 --random-names"] {
+    for flags in ["--nodes 3", "--nodes 3 --random-names", "--nodes 3 --interleaved-names"] {
         let workload = Workload::for_test(flags);
         for file in files(&workload, 50) {
             let name = workload.name(file);
