@@ -17,6 +17,9 @@ pub struct Args {
     /// Pieces of work offered a second in all, each of a few calls [default: 200 a node, 1500 at most]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1_000_000))]
     pub rate: Option<u64>,
+    /// Fill the volume, and empty it again, every half minute. Give a small --size
+    #[arg(long)]
+    pub fill: bool,
     /// Decides the order of the faults, and what clients choose to do
     #[arg(long, value_name = "X", default_value_t = 1)]
     pub seed: u64,

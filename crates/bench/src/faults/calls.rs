@@ -1,58 +1,73 @@
 //! Each [`Call`] as system calls on a mount.
 //!
 //! ```text
-//! RUN/SHELF/{Data,Name,Tag,Counter}        the registers
+//! RUN/SHELF/{Data,Name,Tag,Counter,Mapped} the registers
 //! RUN/quiet/SHELF                          and `Time`, on a path that the kernel may cache whole
 //! RUN/SHELF/EPOCH/                         a group: its items, and `log`
-//! RUN/own/NODE                             a file to sync
+//! RUN/own/NODE                             a file to sync, and beside it the node's hoard
 //! ```
 
+use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use memmap2::{MmapOptions, MmapRaw};
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FlockOperation, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
 
-use super::item::{Facet, Item, Phase, Stage, Stages};
+use super::item::{Facet, Item, Name, Phase, Stage, Stages};
 use super::record::{Answer, Call, Group, Kind, Life, Register, Sync, Value};
+use super::worker::Job;
 use crate::draw::fill;
 
 /// Shoal reads this much atomically, and nothing here is larger.
 const ONE_READ: usize = 256 << 10;
 const LOG_ENTRY: usize = 48;
+const HOARD_BYTES: usize = 1 << 20;
 
 /// The run's directory on one mount. Held open, so that no call can stray onto the mount's successor.
 pub struct Place {
     root: File,
     run: String,
     node: u32,
+    may_fill: bool,
+    /// By shelf.
+    mappings: Mutex<HashMap<u32, Arc<MmapRaw>>>,
 }
 
 impl Place {
-    pub fn open(mount: &Path, run: &str, node: u32) -> io::Result<Self> {
-        Ok(Self { root: File::open(mount.join(run))?, run: run.into(), node })
+    pub fn open(mount: &Path, job: &Job, node: u32) -> io::Result<Self> {
+        let root = File::open(mount.join(&job.run))?;
+        Ok(Self { root, run: job.run.clone(), node, may_fill: job.fill, mappings: Mutex::default() })
     }
 
     /// Makes the run's directory, which appears whole and synced.
-    pub fn lay_out(mount: &Path, run: &str, shelves: u32) -> io::Result<()> {
-        let draft = format!("{run}.draft");
-        std::fs::create_dir(mount.join(&draft))?;
-        let place = Place { run: run.into(), ..Self::open(mount, &draft, 0)? };
+    pub fn lay_out(mount: &Path, job: &Job) -> io::Result<()> {
+        let draft = Job { run: format!("{}.draft", job.run), ..job.clone() };
+        std::fs::create_dir(mount.join(&draft.run))?;
+        let place = Place { run: job.run.clone(), ..Self::open(mount, &draft, 0)? };
         place.make_dir("own")?;
         place.make_dir("quiet")?;
-        for shelf in 0..shelves {
+        // So that no sync has to make its file on a full volume.
+        for node in (0..job.nodes).filter(|_| job.fill) {
+            place.file(&format!("own/{node}"), OFlags::CREATE)?;
+        }
+        for shelf in 0..job.shelves() {
             place.make_dir(&shelf.to_string())?;
-            for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Counter] {
+            for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Counter, Kind::Mapped] {
                 place.file(&path(Register { shelf, kind }), OFlags::CREATE)?;
                 place.write(Register { shelf, kind }, Value::default())?;
             }
         }
-        std::fs::rename(mount.join(draft), mount.join(run))?;
+        std::fs::rename(mount.join(draft.run), mount.join(&job.run))?;
         place.root.sync_all()
     }
 
@@ -71,16 +86,19 @@ impl Place {
             Call::Write { register, value, .. } => self.write(register, value).map(done),
             Call::Find { register, value, .. } => self.find(register, value).map(Answer::Found),
             Call::Advance(item, stage) => self.advance(item, stage).map(done),
-            Call::Inspect { item, moved, facet } => {
-                if_there(self.inspect(item, moved, facet)).map(Answer::Seen)
+            Call::Inspect { item, name, facet } => {
+                if_there(self.inspect(item, name, facet)).map(Answer::Seen)
             }
             Call::List(group) => self.list(&group.path()).and_then(items),
             Call::Search(group, phase) => self.search_items(group, phase).and_then(items),
             Call::Append(group, value) => self.append(group, value).map(done),
             Call::ReadLog(group) => self.read_log(group).map(Answer::Values),
+            Call::Hoard => self.hoard().map(done),
+            Call::Release => if_there(self.unlink(&self.hoard_path())).map(|_| Answer::Done),
         };
         answer.unwrap_or_else(|error| match error.kind() {
             ErrorKind::WouldBlock if matches!(call, Call::Search(..) | Call::Find { .. }) => Answer::Retry,
+            ErrorKind::StorageFull if self.may_fill => Answer::Full,
             ErrorKind::InvalidData => Answer::Garbled(error.to_string().into()),
             _ => Answer::Failed(error.raw_os_error().unwrap_or(Errno::IO.raw_os_error())),
         })
@@ -95,6 +113,19 @@ impl Place {
             Err(Errno::EXIST) => Ok(()),
             made => Ok(made?),
         }
+    }
+
+    fn unlink(&self, path: &str) -> io::Result<()> {
+        Ok(fs::unlinkat(&self.root, path, AtFlags::empty())?)
+    }
+
+    fn hoard_path(&self) -> String {
+        format!("own/{}.hoard", self.node)
+    }
+
+    fn hoard(&self) -> io::Result<()> {
+        let flags = OFlags::CREATE | OFlags::WRONLY | OFlags::APPEND;
+        self.file(&self.hoard_path(), flags)?.write_all(&spell(Value::default(), HOARD_BYTES))
     }
 
     fn sync(&self, form: Sync) -> io::Result<()> {
@@ -121,6 +152,7 @@ impl Place {
                 let contents = read_whole(&self.file(&path, OFlags::RDONLY)?)?;
                 unspell(&contents, register_bytes(register))
             }
+            Kind::Mapped => unspell(&self.read_mapped(register)?, register_bytes(register)),
             Kind::Time => {
                 let status = fs::statat(&self.root, path, AtFlags::empty())?;
                 let life = Life { node: (status.st_mtime >> 32) as u32, born_ms: status.st_mtime as u32 };
@@ -134,10 +166,31 @@ impl Place {
         }
     }
 
+    /// The kernel does the copying, so that it is all from one page, and a dead mount raises no signal.
+    fn read_mapped(&self, register: Register) -> io::Result<Vec<u8>> {
+        let len = register_bytes(register);
+        let known = self.mappings.lock().get(&register.shelf).cloned();
+        let mapping = match known {
+            Some(mapping) => mapping,
+            None => {
+                let file = self.file(&path(register), OFlags::RDONLY)?;
+                let mapping = Arc::new(MmapOptions::new().len(len).map_raw_read_only(&file)?);
+                self.mappings.lock().insert(register.shelf, mapping.clone());
+                mapping
+            }
+        };
+        let (mut bytes, from) = (vec![0; len], RemoteIoVec { base: mapping.as_ptr().addr(), len });
+        process_vm_readv(nix::unistd::getpid(), &mut [IoSliceMut::new(&mut bytes)], &[from])
+            .map_err(|error| if error == nix::Error::EFAULT { nix::Error::EIO } else { error })?;
+        Ok(bytes)
+    }
+
     fn write(&self, register: Register, value: Value) -> io::Result<()> {
         let (path, contents) = (path(register), || spell(value, register_bytes(register)));
         match register.kind {
-            Kind::Data | Kind::Counter => self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0),
+            Kind::Data | Kind::Counter | Kind::Mapped => {
+                self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0)
+            }
             Kind::Name => {
                 let draft = format!("{path}.{value}");
                 self.file(&draft, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?.write_all(&contents())?;
@@ -165,14 +218,16 @@ impl Place {
     }
 
     fn advance(&self, item: Item, stage: Stage) -> io::Result<()> {
-        let path = item.path(stage > Stage::Moved);
+        let name = if stage < Stage::Moved { Name::Created } else { Name::Linked };
+        let path = item.path(name);
+        let rename = |from: String, to: String| Ok(fs::renameat(&self.root, from, &self.root, to)?);
         let open = |flags| self.file(&path, OFlags::WRONLY | flags);
         let file = || open(OFlags::empty());
         match stage {
             Stage::Unborn => Ok(()),
             Stage::Created => {
                 self.make_dir(&item.group.path())?;
-                self.make_dir(&item.directory(false))?;
+                self.make_dir(&item.directory(name))?;
                 open(OFlags::CREATE | OFlags::EXCL).map(drop)
             }
             Stage::Written | Stage::Overwritten => file()?.write_all(&item.piece(stage)),
@@ -181,18 +236,31 @@ impl Place {
                 self.set_tag(&file()?, "phase", &format!("{:?}", stage.phase()))
             }
             Stage::Appended => open(OFlags::APPEND)?.write_all(&item.piece(stage)),
-            Stage::Moved => Ok(fs::renameat(&self.root, &path, &self.root, item.path(true))?),
+            Stage::Moved => rename(item.path(Name::Created), item.path(Name::Moved)),
+            Stage::Linked => {
+                self.make_dir(&item.directory(name))?;
+                Ok(fs::linkat(&self.root, item.path(Name::Moved), &self.root, &path, AtFlags::empty())?)
+            }
             Stage::Truncated => file()?.set_len(item.contents()[stage as usize].len() as u64),
-            Stage::Deleted => Ok(fs::unlinkat(&self.root, &path, AtFlags::empty())?),
+            Stage::Unlinked => self.unlink(&item.path(Name::Moved)),
+            Stage::Carried => rename(item.directory(name), item.directory(Name::Carried)),
+            Stage::Deleted => {
+                self.unlink(&item.path(Name::Carried))?;
+                Ok(fs::unlinkat(&self.root, item.directory(Name::Carried), AtFlags::REMOVEDIR)?)
+            }
         }
     }
 
-    fn inspect(&self, item: Item, moved: bool, facet: Facet) -> io::Result<Stages> {
-        let (path, contents) = (item.path(moved), item.contents());
+    fn inspect(&self, item: Item, name: Name, facet: Facet) -> io::Result<Stages> {
+        let (path, contents) = (item.path(name), item.contents());
         Ok(match facet {
             Facet::Size => {
                 let size = fs::statat(&self.root, path, AtFlags::empty())?.st_size;
                 Stages::those(|stage| contents[stage as usize].len() as i64 == size)
+            }
+            Facet::Links => {
+                let links = fs::statat(&self.root, path, AtFlags::empty())?.st_nlink;
+                Stages::those(|stage| stage.links() == links as usize)
             }
             Facet::Contents => {
                 let found = read_whole(&self.file(&path, OFlags::RDONLY)?)?;
@@ -211,7 +279,9 @@ impl Place {
         for entry in fs::Dir::new(open)? {
             match &*entry?.file_name().to_string_lossy() {
                 "." | ".." | "log" => {}
-                name if name.ends_with(".home") => paths.extend(self.list(&format!("{dir}/{name}"))?),
+                name if name.ends_with(".home") || name.ends_with(".box") => {
+                    paths.extend(self.list(&format!("{dir}/{name}"))?)
+                }
                 name => paths.push(format!("{dir}/{name}")),
             }
         }
@@ -278,9 +348,14 @@ fn path(register: Register) -> String {
     }
 }
 
-/// In an inode, or over several blocks.
+/// In an inode, or over several blocks. Through a mapping only one page can be read at once.
 fn register_bytes(register: Register) -> usize {
-    [64, 10_000, 40_000][register.shelf as usize % if register.kind == Kind::Data { 3 } else { 2 }]
+    let sizes: &[usize] = match register.kind {
+        Kind::Data => &[64, 10_000, 40_000],
+        Kind::Mapped => &[64, 4096],
+        _ => &[64, 10_000],
+    };
+    sizes[register.shelf as usize % sizes.len()]
 }
 
 /// Bytes that name `value`, every one of which depends on it.

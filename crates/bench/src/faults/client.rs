@@ -45,7 +45,10 @@ impl<'a> Client<'a> {
     /// One piece of work, of a few calls.
     pub fn act(&mut self) {
         let shelf = self.shelf();
-        let register = Register { shelf, kind: self.pick(&[Kind::Data, Kind::Time, Kind::Name, Kind::Tag]) };
+        let register = Register {
+            shelf,
+            kind: self.pick(&[Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Mapped]),
+        };
         match self.random.random_range(0..100) {
             0..10 => self.start_item(),
             10..35 => self.grow_item(),
@@ -57,20 +60,28 @@ impl<'a> Client<'a> {
             77..82 => drop(self.call(Call::Append(self.session.job.group_now(shelf), self.fresh()))),
             _ => self.look(shelf),
         }
+        if self.session.job.fill && self.random.random_ratio(1, 10) {
+            let is_emptying = self.session.job.group_now(shelf).epoch % 3 == 2;
+            self.call(if is_emptying { Call::Release } else { Call::Hoard });
+        }
         if self.random.random_ratio(1, 20) {
             self.sync();
         }
     }
 
     /// Asks only what the kernel may answer from its cache, and so goes on when the node is paused.
-    pub fn watch(&mut self) {
-        self.call(Call::Read(Register { shelf: self.home(), kind: Kind::Time }));
+    pub fn watch(&mut self, kind: Kind) -> bool {
+        matches!(self.call(Call::Read(Register { shelf: self.home(), kind })), Answer::Value(_))
     }
 
     pub fn sync(&mut self) -> bool {
         let form = self.pick(&[Sync::File, Sync::Data, Sync::Directory, Sync::Write, Sync::Mount]);
         let start = self.session.job.now();
-        let synced = self.call(Call::Sync(form)) == Answer::Done;
+        let synced = match self.call(Call::Sync(form)) {
+            // The write under `O_SYNC` found no space.
+            Answer::Full => self.call(Call::Sync(Sync::File)) == Answer::Done,
+            answer => answer == Answer::Done,
+        };
         if synced {
             tell(&Event::Synced(start));
         }
@@ -84,15 +95,15 @@ impl<'a> Client<'a> {
             self.insist(Call::Search(Some(group), phase));
         }
         let Answer::Items(items) = self.call(Call::List(group)) else { return };
-        for (item, moved) in items {
-            for facet in [Facet::Contents, Facet::Phase] {
-                self.call(Call::Inspect { item, moved, facet });
+        for (item, name) in items {
+            for facet in [Facet::Contents, Facet::Phase, Facet::Links] {
+                self.call(Call::Inspect { item, name, facet });
             }
         }
     }
 
     pub fn audit_shelf(&mut self, shelf: u32) {
-        for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Counter] {
+        for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Counter, Kind::Mapped] {
             self.call(Call::Read(Register { shelf, kind }));
         }
         self.find(shelf);
@@ -113,8 +124,8 @@ impl<'a> Client<'a> {
     /// Some are left at each stage, and over half are deleted in the end.
     fn grow_item(&mut self) {
         let Some((item, mut stage)) = self.growing.pop_front() else { return };
-        for _ in 0..self.random.random_range(1..=3) {
-            let Some(next) = stage.next().filter(|_| !self.random.random_ratio(1, 12)) else { return };
+        for _ in 0..self.random.random_range(1..=5) {
+            let Some(next) = stage.next().filter(|_| !self.random.random_ratio(1, 18)) else { return };
             if self.call(Call::Advance(item, next)) != Answer::Done {
                 return;
             }
@@ -158,10 +169,10 @@ impl<'a> Client<'a> {
         let (early, late) = (search(Some(Phase::Early)), search(Some(Phase::Late)));
         let call = self.pick(&[Call::List(group), Call::ReadLog(group), search(None), early, late]);
         let Answer::Items(items) = self.call(call) else { return };
-        if let Some(&(item, moved)) = items.choose(&mut self.random) {
+        if let Some(&(item, name)) = items.choose(&mut self.random) {
             for _ in 0..2 {
-                let facet = self.pick(&[Facet::Size, Facet::Contents, Facet::Phase]);
-                self.call(Call::Inspect { item, moved, facet });
+                let facet = self.pick(&[Facet::Size, Facet::Links, Facet::Contents, Facet::Phase]);
+                self.call(Call::Inspect { item, name, facet });
             }
         }
     }

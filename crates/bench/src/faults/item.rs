@@ -26,12 +26,31 @@ pub enum Stage {
     Retagged,
     Overwritten,
     Moved,
+    /// It has a second link, in a directory of its own: its box.
+    Linked,
     Truncated,
+    /// Only that link is left.
+    Unlinked,
+    /// The box has been moved.
+    Carried,
     Deleted,
 }
 
+/// The paths that an item has, each from the stage of that name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Name {
+    Created,
+    Moved,
+    Linked,
+    Carried,
+}
+
+impl Name {
+    pub const ALL: [Name; 4] = [Name::Created, Name::Moved, Name::Linked, Name::Carried];
+}
+
 impl Stage {
-    pub const ALL: [Stage; 11] = {
+    pub const ALL: [Stage; 14] = {
         use Stage::*;
         [
             Unborn,
@@ -43,7 +62,10 @@ impl Stage {
             Retagged,
             Overwritten,
             Moved,
+            Linked,
             Truncated,
+            Unlinked,
+            Carried,
             Deleted,
         ]
     };
@@ -52,8 +74,18 @@ impl Stage {
         Self::ALL.get(self as usize + 1).copied()
     }
 
-    pub fn has_name(self, moved: bool) -> bool {
-        (Stage::Created..Stage::Deleted).contains(&self) && moved == (self >= Stage::Moved)
+    pub fn has_name(self, name: Name) -> bool {
+        let stages = match name {
+            Name::Created => Stage::Created..Stage::Moved,
+            Name::Moved => Stage::Moved..Stage::Unlinked,
+            Name::Linked => Stage::Linked..Stage::Carried,
+            Name::Carried => Stage::Carried..Stage::Deleted,
+        };
+        stages.contains(&self)
+    }
+
+    pub fn links(self) -> usize {
+        Name::ALL.into_iter().filter(|&name| self.has_name(name)).count()
     }
 
     /// A file that is open keeps it after it is deleted.
@@ -72,6 +104,7 @@ pub enum Phase {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Facet {
     Size,
+    Links,
     Contents,
     Phase,
 }
@@ -105,23 +138,32 @@ impl Group {
 }
 
 impl Item {
-    /// Half are born in a directory of their mount's own. All move into the one that is shared.
-    pub fn directory(self, moved: bool) -> String {
-        let at_home = !moved && self.id.noise(0).is_multiple_of(2);
-        if at_home { format!("{}/{}.home", self.group.path(), self.id.life) } else { self.group.path() }
+    /// The directory of its mount's own.
+    pub fn home(self) -> String {
+        format!("{}/{}.home", self.group.path(), self.id.life)
     }
 
-    pub fn path(self, moved: bool) -> String {
-        format!("{}/{}{}", self.directory(moved), self.id, if moved { ".moved" } else { "" })
+    /// Half are born at home, and all move into the directory that is shared. Boxes are renamed there,
+    /// but for a few that go home: that takes a lock which the whole volume shares.
+    pub fn directory(self, name: Name) -> String {
+        let (shared, one_in) = (self.group.path(), |times| self.id.noise(0).is_multiple_of(times));
+        match name {
+            Name::Created if one_in(2) => self.home(),
+            Name::Created | Name::Moved => shared,
+            Name::Carried if one_in(16) => format!("{}/{}.box", self.home(), self.id),
+            Name::Linked | Name::Carried => format!("{shared}/{}.{name:?}.box", self.id),
+        }
     }
 
-    pub fn at_path(path: &str) -> Option<(Item, bool)> {
+    pub fn path(self, name: Name) -> String {
+        format!("{}/{}{}", self.directory(name), self.id, if name == Name::Moved { ".moved" } else { "" })
+    }
+
+    pub fn at_path(path: &str) -> Option<(Item, Name)> {
         let mut parts = path.split('/');
         let group = Group { shelf: parts.next()?.parse().ok()?, epoch: parts.next()?.parse().ok()? };
-        let name = parts.next_back()?;
-        let (id, moved) = name.strip_suffix(".moved").map_or((name, false), |id| (id, true));
-        let item = Item { group, id: Value::parse(id)? };
-        (item.path(moved) == path).then_some((item, moved))
+        let item = Item { group, id: Value::parse(parts.next_back()?.trim_end_matches(".moved"))? };
+        Name::ALL.into_iter().find(|&name| item.path(name) == path).map(|name| (item, name))
     }
 
     /// Most fit in an inode, some take a block or three, and a few take many.

@@ -76,7 +76,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
 
     let job = job(args, format!("faults{}", rand::random::<u32>()), Clock::starting_in(Duration::ZERO), dir)?;
     let mounts: Vec<_> = (0..job.nodes as usize).map(|node| keeper.cluster.mount(node)).collect();
-    Place::lay_out(&mounts[0], &job.run, job.shelves())?;
+    Place::lay_out(&mounts[0], &job)?;
     let mut workers = Workers::start(&job, 0, &mounts)?;
     let diary = File::options().create(true).append(true).open(keeper.cluster.log("faults"))?;
     let nemesis = Nemesis::new(&keeper, firewall.as_ref(), job.clock, args.seed, diary);
@@ -154,7 +154,7 @@ fn run_clients(args: &Args) -> Result<()> {
     let job = job(args, format!("faults{start}"), clock, Path::new(""))?;
     // A mount that can't say is one that died in the run, long after that was laid out.
     if args.first_node == 0 && mounts[0].join(&job.run).try_exists().is_ok_and(|exists| !exists) {
-        Place::lay_out(&mounts[0], &job.run, job.shelves())?;
+        Place::lay_out(&mounts[0], &job)?;
     }
     clock.sleep_until(Duration::ZERO);
     let mut workers = Workers::start(&job, args.first_node, mounts)?;
@@ -173,7 +173,7 @@ fn job(args: &Args, run: String, clock: Clock, dir: &Path) -> Result<Job> {
     let record = args.record.clone().unwrap_or_else(|| dir.join("record").join(&run));
     fs::create_dir_all(&record).with_context(|| format!("can't make {}", record.display()))?;
     let rate = args.rate.unwrap_or((200 * u64::from(nodes)).min(1500));
-    Ok(Job { run, seed: args.seed, nodes, rate, clock, record })
+    Ok(Job { run, seed: args.seed, nodes, rate, fill: args.fill, clock, record })
 }
 
 fn say(args: &Args, line: &str) {

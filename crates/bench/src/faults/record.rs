@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::item::{Facet, Item, Phase, Stage, Stages};
+use super::item::{Facet, Item, Name, Phase, Stage, Stages};
 
 /// Microseconds from the start of the run.
 pub type Time = i64;
@@ -63,6 +63,8 @@ pub enum Kind {
     Tag,
     /// Like `Data`, but only changed under `flock`, having been read under it.
     Counter,
+    /// Like `Data`, but read through a mapping that lasts as long as the mount.
+    Mapped,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,13 +97,17 @@ pub enum Call {
     Advance(Item, Stage),
     Inspect {
         item: Item,
-        moved: bool,
+        name: Name,
         facet: Facet,
     },
     List(Group),
     Search(Option<Group>, Option<Phase>),
     Append(Group, Value),
     ReadLog(Group),
+    /// Takes up space, in a file that nobody reads.
+    Hoard,
+    /// Deletes that file.
+    Release,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,8 +117,7 @@ pub enum Answer {
     Found(bool),
     /// Whether the name was there, and the stages at which the facet is as it was seen.
     Seen(Option<Stages>),
-    /// Each with whether it had its second name.
-    Items(Box<[(Item, bool)]>),
+    Items(Box<[(Item, Name)]>),
     Values(Box<[Value]>),
     /// A search was refused, as P5 allows.
     Retry,
@@ -121,6 +126,8 @@ pub enum Answer {
     Failed(i32),
     /// The record ends first.
     Pending,
+    /// There was no space, in a run that sets out to use it up.
+    Full,
 }
 
 #[derive(Debug, Clone)]

@@ -33,8 +33,11 @@ pub struct Report {
     /// Those that were answered, by kind.
     pub calls: BTreeMap<&'static str, u64>,
     pub calls_failed: u64,
+    pub calls_without_space: u64,
     pub search_retries: u64,
     pub max_call_s: f64,
+    /// To be held against the faults of their time.
+    pub longest_calls: Vec<String>,
     pub faults: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -51,17 +54,21 @@ impl Report {
             match op.answer {
                 Answer::Pending => {}
                 Answer::Failed(_) => report.calls_failed += 1,
+                Answer::Full => report.calls_without_space += 1,
                 Answer::Retry => report.search_retries += 1,
                 _ => *report.calls.entry(kind(op.call)).or_default() += 1,
             }
         }
         let ended = || ops.iter().filter(|op| op.end < NEVER);
-        report.max_call_s = seconds(ended().map(|op| op.end - op.start).max().unwrap_or(0));
+        let mut slowest = Vec::from_iter(ended());
+        slowest.sort_unstable_by_key(|op| op.start - op.end);
+        report.max_call_s = seconds(slowest.first().map_or(0, |op| op.end - op.start));
+        report.longest_calls = slowest.iter().take(5).map(ToString::to_string).collect();
         report.secs = seconds(ended().map(|op| op.end).max().unwrap_or(0).min(end));
         report.nodes = HashSet::from_iter(ops.iter().map(|op| op.life.node)).len();
         report.mounts = HashSet::from_iter(ops.iter().map(|op| op.life)).len();
 
-        let syncs = ops.iter().filter(|op| matches!(op.call, Call::Sync(_)) && op.is_answered());
+        let syncs = ops.iter().filter(|op| matches!(op.call, Call::Sync(_)) && op.answer == Answer::Done);
         let mut times: Vec<Time> = syncs.map(|op| op.end.min(end)).collect();
         times.sort_unstable();
         report.max_stall_s = seconds(times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0));
@@ -83,7 +90,7 @@ fn kind(call: Call) -> &'static str {
     match call {
         Call::Sync(_) => "syncs",
         Call::Lock(_) => "locks",
-        Call::Write { .. } | Call::Advance(..) | Call::Append(..) => "changes",
+        Call::Write { .. } | Call::Advance(..) | Call::Append(..) | Call::Hoard | Call::Release => "changes",
         Call::Read(_) | Call::Inspect { .. } | Call::ReadLog(_) => "reads",
         Call::List(_) => "listings",
         Call::Search(..) | Call::Find { .. } => "searches",

@@ -11,12 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use super::calls::Place;
 use super::client::{Client, Session};
-use super::record::{Group, Life, Recorder, SECOND, Time};
+use super::record::{Group, Kind, Life, Recorder, SECOND, Time};
 use crate::clock::Clock;
 use crate::crew::{hear, say, start_own_session};
 
-/// On each node, besides the one that watches.
+/// On each node, besides those that watch.
 const CLIENTS: u8 = 2;
+/// Each by a client of its own, since the kernel may go on answering for one and not the other.
+const WATCHED: [Kind; 2] = [Kind::Time, Kind::Mapped];
+/// How long a dead mount is watched, if the kernel goes on answering for it.
+const WAKE: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a group is written.
 const EPOCH: Time = 10 * SECOND;
@@ -30,6 +34,8 @@ pub struct Job {
     pub nodes: u32,
     /// Pieces of work a second, likewise.
     pub rate: u64,
+    /// Whether clients fill the volume.
+    pub fill: bool,
     pub clock: Clock,
     pub record: PathBuf,
 }
@@ -80,7 +86,7 @@ pub fn run() -> Result<()> {
         });
         worker.until_it_works(worker.mount(), |session| {
             thread::scope(|scope| {
-                for index in 0..=CLIENTS {
+                for index in 0..CLIENTS + WATCHED.len() as u8 {
                     let (worker, stop) = (&worker, &stop);
                     scope.spawn(move || worker.keep_busy(session, index, stop));
                 }
@@ -108,7 +114,7 @@ impl<'a> Worker<'a> {
         loop {
             // Which also gives each life a time of birth of its own.
             thread::sleep(Duration::from_millis(100));
-            let Ok(place) = Place::open(&self.mount, &self.job.run, self.node) else { continue };
+            let Ok(place) = Place::open(&self.mount, self.job, self.node) else { continue };
             let life = Life { node: self.node, born_ms: (self.job.now() / 1000) as u32 };
             let recorder = Recorder::create(&self.job.record, life)
                 .unwrap_or_else(|error| fail(&format!("can't start a record: {error}")));
@@ -137,20 +143,24 @@ impl<'a> Worker<'a> {
     fn keep_busy(&self, session: &Session, index: u8, stop: &AtomicBool) {
         let mut client = Client::new(session, index);
         let clients = self.job.nodes * u32::from(CLIENTS);
-        let is_watcher = index == CLIENTS;
-        let interval = if is_watcher {
+        let watched = index.checked_sub(CLIENTS).map(|watcher| WATCHED[usize::from(watcher)]);
+        let interval = if watched.is_some() {
             WATCH_INTERVAL
         } else {
             Duration::from_secs(clients.into()) / self.job.rate as u32
         };
         while !stop.load(Relaxed) && !session.is_dead.load(Relaxed) {
             let next = self.job.clock.now() + interval.mul_f64(client.random.random_range(0.0..2.0));
-            if is_watcher {
-                client.watch()
-            } else {
-                client.act()
+            match watched {
+                Some(kind) => drop(client.watch(kind)),
+                None => client.act(),
             }
             self.job.clock.sleep_until(next);
+        }
+        let end = self.job.clock.now() + WAKE;
+        while !stop.load(Relaxed) && self.job.clock.now() < end && watched.is_some_and(|it| client.watch(it))
+        {
+            thread::sleep(interval);
         }
     }
 

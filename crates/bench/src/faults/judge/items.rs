@@ -5,7 +5,7 @@
 use foldhash::HashMap;
 
 use super::{Lives, Offence, Verdict};
-use crate::faults::item::{Item, Stage, Stages};
+use crate::faults::item::{Item, Name, Stage, Stages};
 use crate::faults::record::{Answer, Call, Group, NEVER, Op, Time, Value};
 
 pub struct Items<'a>(HashMap<Group, HashMap<Value, Vec<Step<'a>>>>);
@@ -39,10 +39,10 @@ impl<'a> Items<'a> {
 
     /// Each thing that `op` says, as the stages of an item of which it is true.
     fn claims(&self, op: &Op) -> Vec<(Item, Stages)> {
-        let named = |moved, there| Stages::those(|stage| stage.has_name(moved) == there);
+        let named = |name, there| Stages::those(|stage| stage.has_name(name) == there);
         let (group, given) = match (op.call, &op.answer) {
-            (Call::Inspect { item, moved, .. }, &Answer::Seen(seen)) => {
-                return [Some(named(moved, seen.is_some())), seen]
+            (Call::Inspect { item, name, .. }, &Answer::Seen(seen)) => {
+                return [Some(named(name, seen.is_some())), seen]
                     .into_iter()
                     .flatten()
                     .map(|it| (item, it))
@@ -52,11 +52,10 @@ impl<'a> Items<'a> {
             (Call::Search(group, _), Answer::Items(given)) => (group, given),
             _ => return Vec::new(),
         };
-        let mut left: HashMap<(Item, bool), u32> = HashMap::default();
+        let mut left: HashMap<(Item, Name), u32> = HashMap::default();
         given.iter().for_each(|&hit| *left.entry(hit).or_default() += 1);
 
-        let (mut claims, names) =
-            (Vec::new(), [false, true].map(|moved| [false, true].map(|it| named(moved, it))));
+        let (mut claims, names) = (Vec::new(), Name::ALL.map(|name| [false, true].map(|it| named(name, it))));
         let matches = match op.call {
             Call::Search(_, phase) => Some([false, true].map(|found| {
                 let is_live = |stage| (Stage::Grouped..Stage::Deleted).contains(&stage);
@@ -71,12 +70,12 @@ impl<'a> Items<'a> {
         for item in
             groups.into_iter().flat_map(|(&group, items)| items.keys().map(move |&id| Item { group, id }))
         {
-            let times = [false, true].map(|moved| left.remove(&(item, moved)).unwrap_or(0));
-            // A listing may meet a file under both names or neither, as it is renamed. A search may not.
+            let times = Name::ALL.map(|name| left.remove(&(item, name)).unwrap_or(0));
+            // A listing may meet a file under two names or none, as it is renamed. A search may not.
             let once_at_most =
-                if matches.is_some() { times[0] + times[1] } else { times[0].max(times[1]) } <= 1;
+                times.iter().all(|&it| it <= 1) && (matches.is_none() || times.iter().sum::<u32>() <= 1);
             claims.extend((!once_at_most).then_some((item, Stages::those(|_| false))));
-            claims.extend(matches.map(|matches| (item, matches[usize::from(times != [0, 0])])));
+            claims.extend(matches.map(|matches| (item, matches[usize::from(times != [0; _])])));
             for (names, times) in names.iter().zip(times).filter(|&(_, times)| times > 0 || matches.is_none())
             {
                 claims.push((item, names[usize::from(times > 0)]));
@@ -138,7 +137,7 @@ impl<'a> Items<'a> {
                     );
                     format!(
                         "{op} has {} as one of {said:?}, but it was {owed:?}{step}, and at most {begun:?}",
-                        item.path(false)
+                        item.path(Name::Created)
                     )
                 });
             }

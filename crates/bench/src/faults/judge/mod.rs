@@ -3,6 +3,7 @@
 //! The volume must behave as one machine's would, with one allowance: a mount that dies may lose its
 //! last changes. A change is past losing, or *kept*, once its mount has synced, or another mount has
 //! seen it or anything that its mount did later. Searches owe only what was synced.
+//! A change that finds no space must leave no trace.
 
 mod items;
 mod logs;
@@ -10,13 +11,15 @@ mod registers;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use rustix::io::Errno;
 use serde::Serialize;
 
-use super::record::{Answer, Call, Life, NEVER, Op, Time};
+use super::item::Stage;
+use super::record::{Answer, Call, Life, NEVER, Op, Sync, Time};
 
 /// Of each kind, so many are described.
 const EXAMPLES: u64 = 8;
@@ -56,13 +59,22 @@ impl Verdict {
 
 /// `ops` are in the order of their starts. The clocks of two mounts differ by `skew` at most.
 pub fn judge(ops: &[Op], skew: Time) -> Verdict {
+    let (mut verdict, mut ops) = (Verdict::default(), Cow::Borrowed(ops));
+    let is_full = |op: &Op| op.answer == Answer::Full;
+    for op in ops.iter().filter(|op| is_full(op) && !takes_space(op.call)) {
+        verdict.add(Offence::Error, || format!("{op}, though it must work on a full volume"));
+    }
+    if ops.iter().any(is_full) {
+        ops.to_mut().retain(|op| !is_full(op));
+    }
+
+    let ops = &*ops;
     let mut lives = Lives::new(ops, skew);
     let (mut items, registers, logs) = (items::Items::new(ops), registers::gather(ops), logs::gather(ops));
     items.note_what_was_seen(ops, &mut lives);
     registers.values().for_each(|register| register.note_what_was_seen(&mut lives));
     logs.values().for_each(|log| log.note_what_was_seen(&mut lives));
 
-    let mut verdict = Verdict::default();
     items.check(ops, &lives, &mut verdict);
     registers.values().for_each(|register| register.check(&lives, &mut verdict));
     logs.values().for_each(|log| log.check(&lives, &mut verdict));
@@ -81,6 +93,13 @@ pub fn judge(ops: &[Op], skew: Time) -> Verdict {
         }
     }
     verdict
+}
+
+fn takes_space(call: Call) -> bool {
+    match call {
+        Call::Advance(_, stage) => !matches!(stage, Stage::Unlinked | Stage::Deleted),
+        _ => matches!(call, Call::Write { .. } | Call::Append(..) | Call::Hoard | Call::Sync(Sync::Write)),
+    }
 }
 
 /// What is known of how much each mount saved.

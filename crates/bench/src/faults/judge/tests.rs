@@ -3,6 +3,7 @@
 use rustix::io::Errno;
 
 use super::Offence::{self, *};
+use crate::faults::item::Name::{self, *};
 use crate::faults::item::{Facet, Item, Phase, Stage, Stages};
 use crate::faults::record::{Answer, Call, Group, Kind, Life, NEVER, Op, Register, Sync, Time, Value};
 
@@ -78,20 +79,25 @@ impl Story {
     fn inspect(&self, life: Life, stage: Stage) -> Self {
         let contents = ITEM.contents();
         let seen = Stages::those(|other| contents[other as usize] == contents[stage as usize]);
-        let call = Call::Inspect { item: ITEM, moved: false, facet: Facet::Contents };
+        let call = Call::Inspect { item: ITEM, name: Created, facet: Facet::Contents };
         self.call(life, call, Answer::Seen((stage != Stage::Unborn).then_some(seen)))
     }
 
-    /// Gives the item once for each of `names`, which says whether it has moved.
-    fn gives(&self, life: Life, call: Call, names: &[bool]) -> Self {
-        self.call(life, call, Answer::Items(names.iter().map(|&moved| (ITEM, moved)).collect()))
+    fn links(&self, life: Life, name: Name, links: usize) -> Self {
+        let seen = Stages::those(|stage| stage.links() == links);
+        self.call(life, Call::Inspect { item: ITEM, name, facet: Facet::Links }, Answer::Seen(Some(seen)))
     }
 
-    fn list(&self, life: Life, names: &[bool]) -> Self {
+    /// Gives the item once for each of `names`.
+    fn gives(&self, life: Life, call: Call, names: &[Name]) -> Self {
+        self.call(life, call, Answer::Items(names.iter().map(|&name| (ITEM, name)).collect()))
+    }
+
+    fn list(&self, life: Life, names: &[Name]) -> Self {
         self.gives(life, Call::List(GROUP), names)
     }
 
-    fn search(&self, life: Life, phase: Phase, names: &[bool]) -> Self {
+    fn search(&self, life: Life, phase: Phase, names: &[Name]) -> Self {
         self.gives(life, Call::Search(Some(GROUP), Some(phase)), names)
     }
 
@@ -142,7 +148,7 @@ fn what_another_mount_has_seen_is_not_lost_nor_is_anything_before_it() {
     story().write(A1).read(B, A1).read(C, FIRST).is(Stale);
     story().write(A1).append(A2).log(B, &[]).read(C, FIRST).is_fine();
     story().write(A1).append(A2).log(B, &[A2]).read(C, FIRST).is(Stale);
-    story().write(A1).advance_to(Stage::Created).list(B, &[false]).read(C, FIRST).is(Stale);
+    story().write(A1).advance_to(Stage::Created).list(B, &[Created]).read(C, FIRST).is(Stale);
     story().advance_to(Stage::Created).write(A1).read(B, A1).list(C, &[]).is(Stale);
 }
 
@@ -184,8 +190,8 @@ fn nothing_is_read_that_was_not_written() {
     story().read(B, A1).is(Invented);
     story().read(B, A1).write(A1).is(Invented);
     story().read(B, A1).answered(Answer::Garbled("half of each".into())).is(Invented);
-    story().list(B, &[false]).is(Invented);
-    story().advance_to(Stage::Created).list(B, &[false, false]).is(Invented);
+    story().list(B, &[Created]).is(Invented);
+    story().advance_to(Stage::Created).list(B, &[Created, Created]).is(Invented);
     story().advance_to(Stage::Written).inspect(B, Stage::Appended).is(Invented);
     story().log(B, &[A1]).is(Invented);
     story().append(A1).log(B, &[A1, A1]).is(Invented);
@@ -219,17 +225,54 @@ fn an_item_never_goes_back() {
 #[test]
 fn renames_and_deletions_stay_done() {
     let moved = story().advance_to(Stage::Moved);
-    moved.clone().slowly().list(B, &[false, true]).is_fine();
-    moved.sync(A).list(B, &[true]).is_fine();
-    moved.sync(A).list(B, &[false, true]).is(LostSynced);
+    moved.clone().slowly().list(B, &[Created, Moved]).is_fine();
+    moved.sync(A).list(B, &[Moved]).is_fine();
+    moved.sync(A).list(B, &[Created, Moved]).is(LostSynced);
     moved.sync(A).inspect(B, Stage::Overwritten).is(LostSynced);
-    moved.advance_to(Stage::Deleted).sync(A).list(B, &[true]).is(LostSynced);
+    moved.advance_to(Stage::Deleted).sync(A).list(B, &[Moved]).is(LostSynced);
+}
+
+#[test]
+fn a_file_with_two_links_is_listed_twice_and_found_once() {
+    let linked = story().advance_to(Stage::Linked).sync(A);
+    linked.list(B, &[Moved, Linked]).links(B, Moved, 2).search(B, Phase::Late, &[Linked]).is_fine();
+    linked.list(B, &[Moved]).is(LostSynced);
+    linked.links(B, Moved, 1).is(LostSynced);
+    linked.links(B, Moved, 3).is(Invented);
+    linked.search(B, Phase::Late, &[Moved, Linked]).is(WrongSearch);
+    let unlinked = linked.advance_to(Stage::Unlinked).sync(A);
+    unlinked.links(B, Linked, 1).search(B, Phase::Late, &[Linked]).is_fine();
+    unlinked.links(B, Linked, 2).is(LostSynced);
+    unlinked.search(B, Phase::Late, &[]).is(WrongSearch);
+    unlinked.search(B, Phase::Late, &[Moved]).is(WrongSearch);
+}
+
+#[test]
+fn a_directory_that_is_moved_takes_its_file_along() {
+    let carried = story().advance_to(Stage::Unlinked).sync(A).advance_to(Stage::Carried);
+    carried.links(B, Linked, 1).is_fine();
+    carried.links(B, Linked, 1).sync(A).is(Stale);
+    carried.sync(A).list(B, &[Carried]).search(B, Phase::Late, &[Carried]).is_fine();
+    carried.sync(A).list(B, &[]).is(LostSynced);
+    carried.sync(A).search(B, Phase::Late, &[Linked]).is(WrongSearch);
+}
+
+#[test]
+fn a_full_volume_refuses_only_what_adds_to_it_and_that_leaves_no_trace() {
+    let refused = story().write(A1).answered(Answer::Full).sync(A);
+    refused.read(B, FIRST).is_fine();
+    refused.read(B, A1).is(Invented);
+    story().advance_to(Stage::Created).answered(Answer::Full).list(A, &[Created]).is(Invented);
+    story().write(A1).failing(Errno::NOSPC).is(Error);
+    story().write(A1).sync(A).answered(Answer::Full).is(Error);
+    story().read(A, FIRST).answered(Answer::Full).is(Error);
+    story().advance_to(Stage::Deleted).answered(Answer::Full).is(Error);
 }
 
 #[test]
 fn a_search_gives_what_was_synced_and_what_its_own_mount_did() {
     let tagged = story().advance_to(Stage::Tagged);
-    tagged.search(B, Phase::Early, &[]).search(B, Phase::Early, &[false]).sync(A).is_fine();
+    tagged.search(B, Phase::Early, &[]).search(B, Phase::Early, &[Created]).sync(A).is_fine();
     tagged.search(A, Phase::Early, &[]).is(WrongSearch);
     tagged.sync(A).search(B, Phase::Early, &[]).is(WrongSearch);
     tagged.sync(A).search(B, Phase::Early, &[]).answered(Answer::Retry).is_fine();
@@ -239,14 +282,14 @@ fn a_search_gives_what_was_synced_and_what_its_own_mount_did() {
 #[test]
 fn a_search_gives_nothing_else() {
     let tagged = story().advance_to(Stage::Tagged).sync(A);
-    tagged.search(B, Phase::Late, &[false]).is(WrongSearch);
-    tagged.search(B, Phase::Early, &[false, false]).is(WrongSearch);
-    tagged.search(B, Phase::Early, &[true]).is(WrongSearch);
+    tagged.search(B, Phase::Late, &[Created]).is(WrongSearch);
+    tagged.search(B, Phase::Early, &[Created, Created]).is(WrongSearch);
+    tagged.search(B, Phase::Early, &[Moved]).is(WrongSearch);
     let retagged = tagged.advance_to(Stage::Retagged);
-    retagged.search(B, Phase::Early, &[false]).is_fine();
-    retagged.sync(A).search(B, Phase::Early, &[false]).is(WrongSearch);
-    retagged.advance_to(Stage::Moved).search(B, Phase::Late, &[false, true]).is(WrongSearch);
-    retagged.advance_to(Stage::Deleted).sync(A).search(B, Phase::Late, &[true]).is(WrongSearch);
+    retagged.search(B, Phase::Early, &[Created]).is_fine();
+    retagged.sync(A).search(B, Phase::Early, &[Created]).is(WrongSearch);
+    retagged.advance_to(Stage::Moved).search(B, Phase::Late, &[Created, Moved]).is(WrongSearch);
+    retagged.advance_to(Stage::Deleted).sync(A).search(B, Phase::Late, &[Moved]).is(WrongSearch);
 }
 
 #[test]
