@@ -5,25 +5,44 @@
 
 use fuser::Request;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, Node, Result, SetAttr, SetTime};
+use shoal_node::{Attr, Caller, Error, FileType, Node, Result, SetAttr, SetTime};
 
 const PRIVILEGES: u16 = 0o6000;
 const STICKY: u16 = 0o1000;
+const CHOWN: u64 = 1 << 0;
+const DAC_OVERRIDE: u64 = 1 << 1;
+const FOWNER: u64 = 1 << 3;
 
 /// Who made a request.
 #[derive(Clone, Copy)]
 pub struct Asker {
     uid: u32,
+    gid: Option<u32>,
     pub thread: u32,
 }
 
 impl Asker {
     pub fn of(request: &Request) -> Self {
-        Self { uid: request.uid().unwrap_or(u32::MAX), thread: request.pid() }
+        Self { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid(), thread: request.pid() }
     }
 
     fn check_owns(self, file: &Attr) -> Result<()> {
         if file.uid == self.uid || may_act_as_owner(self.thread) { Ok(()) } else { Err(Error::NotPermitted) }
+    }
+
+    /// Setting both times to now is for the owner, and for whoever may write.
+    async fn check_touch(self, node: &Node, file: &Attr) -> Result<()> {
+        if file.uid == self.uid || self.gid.is_none() {
+            return Ok(());
+        }
+        // Of a thread that we can't see, the kernel's word must do.
+        let status = status(self.thread);
+        let Some(groups) = field(&status, "Groups:").filter(|_| !has_any(&status, DAC_OVERRIDE | FOWNER))
+        else {
+            return Ok(());
+        };
+        let groups = groups.split_whitespace().filter_map(|group| group.parse().ok()).chain(self.gid);
+        node.check_writer(file.ino, &Caller { uid: self.uid, groups: groups.collect() }).await
     }
 
     /// For setting or removing an attribute.
@@ -60,6 +79,8 @@ impl Asker {
             let sets_times = [set.atime, set.mtime].iter().any(|time| matches!(time, Some(SetTime::To(_))));
             if is_chmod || sets_times || set.uid.is_some() || set.gid.is_some() {
                 self.check_owns(&file)?;
+            } else if set.atime.is_some() && set.size.is_none() {
+                self.check_touch(node, &file).await?;
             }
             set.drop_privileges |= set.size.is_some();
         }
@@ -77,10 +98,19 @@ impl Asker {
 
 /// Whether a thread other than root's may change the owner, mode or times of other users' files.
 fn may_act_as_owner(thread: u32) -> bool {
-    const CHOWN_OR_FOWNER: u64 = 1 << 0 | 1 << 3;
-    let status = std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    let mask =
-        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("CapEff:")?.trim(), 16).ok());
-    mask.is_some_and(|mask| mask & CHOWN_OR_FOWNER != 0)
+    has_any(&status(thread), CHOWN | FOWNER)
+}
+
+/// Empty if the thread can't be seen from here.
+fn status(thread: u32) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default()).into()
+}
+
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name))
+}
+
+fn has_any(status: &str, capabilities: u64) -> bool {
+    let mask = field(status, "CapEff:").and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & capabilities != 0)
 }

@@ -31,6 +31,8 @@ pub enum Error {
     PastEnd,
     #[error("not permitted")]
     NotPermitted,
+    #[error("permission denied")]
+    Denied,
     #[error("not supported")]
     Unsupported,
     #[error("invalid argument: {0}")]
@@ -91,6 +93,7 @@ impl Error {
             Error::AttributeTooLarge | Error::BadTag(BadTag::ValueTooLong) => libc::E2BIG,
             Error::PastEnd => libc::ENXIO,
             Error::NotPermitted => libc::EPERM,
+            Error::Denied => libc::EACCES,
             Error::Unsupported => libc::EOPNOTSUPP,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::NoSpace => libc::ENOSPC,

@@ -4,11 +4,13 @@
 //! class (`u16`), permissions (`u16`) and id (`u32`), all little-endian. Three of its entries mirror
 //! the mode's three triplets, and the two are changed together.
 
+use shoal_format::Ino;
 use shoal_format::inode::Inode;
+use shoal_format::lock::Intent;
 
 use super::File;
-use crate::Error;
-use crate::txn::{Step, Txn};
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Result};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
@@ -110,7 +112,7 @@ impl File {
     }
 }
 
-/// On whose behalf a search runs.
+/// On whose behalf a search runs, or a file is touched.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Caller {
     pub uid: u32,
@@ -122,6 +124,7 @@ impl Caller {
     /// Sees everything.
     pub const ROOT: Caller = Caller { uid: 0, groups: Vec::new() };
     pub(crate) const READ: u16 = 4;
+    const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
 
     /// Whether the kernel would allow `wanted` on a file with this inode and access ACL.
@@ -145,5 +148,16 @@ impl Caller {
         };
         let mut ours = rules.iter().filter(is_ours).peekable();
         if ours.peek().is_some() { ours.any(masked) } else { grants(inode.mode) }
+    }
+}
+
+impl Node {
+    /// Fails unless the file's mode and ACL let `caller` write to it.
+    pub async fn check_writer(&self, ino: Ino, caller: &Caller) -> Result<()> {
+        let checking = self.core.transact(Effect::Reads, |txn| {
+            let file = File::load(txn, ino, Intent::Pass)?;
+            Ok(caller.may(Caller::WRITE, &file, file.xattr(txn, ACCESS_ACL)?.as_deref()))
+        });
+        if checking.await? { Ok(()) } else { Err(Error::Denied) }
     }
 }

@@ -103,8 +103,7 @@ impl File {
 
     /// The kernel is about to be handed this file.
     pub fn count_lookup(&self, txn: &mut Txn) {
-        let is_plain = matches!(self.file_type, FileType::Regular | FileType::Symlink);
-        txn.afterwards(if is_plain { State::count_lookup } else { State::count_directory }, self.ino);
+        txn.afterwards(State::count_lookup, self.ino);
     }
 
     fn is_privileged(&self) -> bool {

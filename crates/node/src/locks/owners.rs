@@ -2,7 +2,6 @@
 //! the kernel must be made to look again. `server/notices.rs` says why, and tells us when.
 
 use shoal_env::Lane;
-use shoal_format::Ino;
 use shoal_format::wire::{Ticket, ToServer};
 
 use crate::state::State;
@@ -22,8 +21,7 @@ impl State {
 
     /// For a new connection, when notices may have been lost with the last.
     pub fn refresh_owners(&mut self) {
-        let in_use = self.opens.keys().copied().chain(self.promises.directories()).chain([Ino::ROOT]);
-        if let Some(looking) = self.promises.refresh(in_use.collect()) {
+        if let Some(looking) = self.promises.refresh(self.promises.inodes()) {
             self.env.detach(Lane::Prompt, looking);
         }
     }

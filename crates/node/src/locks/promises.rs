@@ -10,7 +10,7 @@
 //! asks only for what can be done: the pages that the kernel has locked while it waits for us are
 //! left out, since they will be filled after the other node's change.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
@@ -103,10 +103,8 @@ pub struct Promises {
     cache: Option<Box<dyn OuterCache>>,
     made: BTreeMap<Key, Promise>,
     restless: BTreeMap<Ino, Instant>,
-    /// How often the kernel has been handed each inode that it still has. Never iterated.
+    /// How often the kernel has been handed each inode that it still has.
     lookups: HashMap<Ino, u64, FixedState>,
-    /// Those of them that programs can use without our knowing: all but regular files and links.
-    directories: BTreeSet<Ino>,
     /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
     acls: VecDeque<(Instant, Ino)>,
     busy_pages: Vec<(Ino, PageUse)>,
@@ -163,8 +161,11 @@ impl Promises {
         ino == Ino::ROOT || self.lookups.contains_key(&ino)
     }
 
-    pub(super) fn directories(&self) -> impl Iterator<Item = Ino> {
-        self.directories.iter().copied()
+    /// Any of them may be in use without our knowing, through `O_PATH`.
+    pub(super) fn inodes(&self) -> Vec<Ino> {
+        let mut inos = Vec::from_iter(self.lookups.keys().copied().chain([Ino::ROOT]));
+        inos.sort_unstable();
+        inos
     }
 
     pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, ()>> {
@@ -230,12 +231,6 @@ impl State {
         }
     }
 
-    /// The same, for a directory or a special file.
-    pub fn count_directory(&mut self, ino: Ino) {
-        self.count_lookup(ino);
-        self.promises.directories.extend(self.promises.cache.is_some().then_some(ino));
-    }
-
     /// Only this can tell an inode that the kernel has dropped from one that it is about to take in.
     /// True if it has none left.
     pub fn forget_lookups(&mut self, ino: Ino, count: u64) -> bool {
@@ -245,7 +240,6 @@ impl State {
             return false;
         }
         held.remove();
-        self.promises.directories.remove(&ino);
         if self.promises.made.remove(&Key::inode(ino)).is_some_and(|promise| promise.revoking.is_some()) {
             self.answer_recalls();
         }

@@ -113,21 +113,45 @@ def a_dead_nodes_mapped_pages_are_never_read_stale():
 
 
 def a_node_that_slept_through_a_chown_learns_of_it():
-    def may_chmod():
+    def may_chmod(file):
         with user(1002):
             return outcome(lambda: os.chmod(file, 0o600)) is None
 
-    write(f"{M[0]}/file")
+    write(f"{M[0]}/file"), write(f"{M[0]}/held")
+    held = f"/proc/self/fd/{os.open(f'{M[0]}/held', os.O_PATH)}"
     file, pid = os.open(f"{M[0]}/file", os.O_RDONLY), pid_of("node-0")
     leader = next(process["pid"] for process in processes() if process["leader"])
     os.fsync(file), os.stat(file)
     pause(pid)
-    os.chown(f"{M[1]}/file", 1002, 1002)
+    os.chown(f"{M[1]}/file", 1002, 1002), os.chown(f"{M[1]}/held", 1002, 1002)
     # The notice goes with the leader, if the next has fenced the node by the time that it wakes.
     os.kill(leader, signal.SIGKILL)
     write(f"{M[1]}/other")
     os.kill(pid, signal.SIGCONT)
-    eventually(may_chmod)
+    eventually(lambda: may_chmod(file))
+    eventually(lambda: may_chmod(held))
+
+
+def a_paused_node_does_not_let_a_former_owner_touch_a_file():
+    """Its kernel passes the calls on, as the owner's. The last two are allowed for other reasons."""
+    files, pid = {}, pid_of("node-0")
+    for name in ("plain", "group", "acl"):
+        write(f"{M[0]}/{name}"), os.chown(f"{M[0]}/{name}", 1001, 7), os.chmod(f"{M[0]}/{name}", 0o644)
+        files[name] = os.open(f"{M[0]}/{name}", os.O_RDONLY)
+    os.chmod(files["group"], 0o664), setfacl("-m", "u:1001:w", f"{M[0]}/acl")
+    os.fsync(files["plain"])
+    pause(pid)
+    for name in files:
+        os.chown(f"{M[1]}/{name}", 1002, 7)
+
+    def touch(file):
+        """As another user, on this thread alone."""
+        libc.setfsgid(1001), libc.setfsuid(1001)
+        return os.utime(file)
+
+    os.setgroups([7])
+    calls = {name: lambda file=file: touch(file) for name, file in files.items()}
+    same(ask_then_resume(pid, calls), {"plain": "failed", "group": None, "acl": None})
 
 
 def a_node_that_is_cut_off_takes_back_mapped_pages():
