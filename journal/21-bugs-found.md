@@ -136,11 +136,22 @@ Each has a test that fails without its fix.
 - **`shoal bench ingest` exited 0 though a server had crashed.** A process that it started and that panics, aborts or faults now fails the run.
   One that is killed doesn't.
 
-**Open: `a_run_notices_files_that_lost_their_tags` failed once,** in a full run of the tests: the benchmark exited 0 while a loop was meant to be removing
 **`a_run_notices_files_that_lost_their_tags` failed once,** in a full run of the tests: the benchmark exited 0 while a loop was meant to be removing
-its tags. The likely cause is the test's race, since nothing makes the loop reach a file within the run's three seconds. That isn't shown: the test
-hides the loop's errors and kept no report. In twelve runs by hand the loop made 9 to 12 passes, and each run counted 303 to 1,105 wrong answers.
-Its replacement stops the benchmark, so that the audit can't begin, and spoils just five files, with any error shown.
+its tags. That run kept no report. Its replacement stops the benchmark, so that the audit can't begin, and spoils just five files, with any error shown.
+An independent review found that **the test was wrong, and its replacement is stricter:**
+
+- The loop removed nothing until `find` had walked 2,000 directories. With 24 busy loops on its two cores, the old script exited 0 in two runs of three. In
+  both, the first removal began after the benchmark had ended. In the seven runs in which it began earlier, if only by 0.4 s, the benchmark failed as it should.
+- The replacement asks for the same verdict on 5 spoiled files instead of up to 300. Under that load it held in eight runs of eight. The benchmark
+  also noticed each of the five files alone, by 61 to 70 wrong answers. So nothing suggests that it had missed any.
+- It must still stop the benchmark within three seconds. If it doesn't, the test can fail wrongly, but can't pass wrongly.
+- `a_run_notices_files_that_vanish` is unchanged. It deletes as it walks a small tree, and held in eight runs of eight under the same load.
 
 **A new owner was refused after a `chown` on another node, and a paused or dead node's mapped pages and ACLs could be read stale.** Random
 operations found the first and an independent check the second. [16](16-what-the-kernel-keeps-for-ever.md) has the causes and the fixes.
+Attacking those fixes, the same check found two holes, each of which now has a test that fails without its fix:
+
+- **A former owner could set a file's times to now,** with no right to write, if the call was made while its node was paused. The node checked again
+  only what needs an owner. It now checks this too, by mode and ACL.
+- **A file held only by `O_PATH` kept its old owner** on a node that had been paused and fenced during the `chown`. On waking, the node refreshed
+  only open files, directories and special files. It now refreshes all that the kernel has.
