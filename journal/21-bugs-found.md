@@ -155,3 +155,6 @@ Attacking those fixes, the same check found two holes, each of which now has a t
   only what needs an owner. It now checks this too, by mode and ACL.
 - **A file held only by `O_PATH` kept its old owner** on a node that had been paused and fenced during the `chown`. On waking, the node refreshed
   only open files, directories and special files. It now refreshes all that the kernel has.
+
+**The first form of that fix made `set_attr` wait after it had taken effect,** and so return attributes that were out of date, and promise them to the
+kernel. The simulation found it in 52 of 1,000 seeds. The change is one step again, and the wait is another, which the mount makes.

@@ -84,7 +84,13 @@ impl Asker {
             }
             set.drop_privileges |= set.size.is_some();
         }
-        node.set_attr(ino, set).await
+        if set.uid.is_none() && set.gid.is_none() {
+            return node.set_attr(ino, set).await;
+        }
+        let attr = node.set_attr(ino, set).await?;
+        node.owner_known(ino).await?;
+        // They may have been revoked meanwhile, before the kernel had them.
+        Ok(Attr { keep_until: Default::default(), ..attr })
     }
 
     /// For a change of contents that is neither a write nor a truncation.

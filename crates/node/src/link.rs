@@ -84,7 +84,9 @@ impl Link {
     }
 
     pub fn abandon_calls(&mut self) {
-        self.pending.clear();
+        // The change may have been committed, and the next incarnation can tell of it just as well.
+        self.pending
+            .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::NewOwner(_), .. }));
     }
 
     pub fn call(&mut self, call: Call, now: Instant) -> Answer {
@@ -163,6 +165,7 @@ impl State {
                 self.finish_commit();
             }
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
+            (ToServer::Call { call: Call::NewOwner(_), .. }, _) => self.signals.progress.raise(),
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
                 self.file_locks.held.apply((), &call)
             }

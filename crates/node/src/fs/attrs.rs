@@ -146,8 +146,7 @@ impl Node {
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         let effect = if set.size.is_some() { Effect::Deletes } else { Effect::Adds };
         let _pages = set.size.map(|_| self.core.use_pages(ino, PageUse::Writing));
-        let mut must_tell = false;
-        let changing = self.change_file(ino, effect, |txn, file| {
+        self.change_file(ino, effect, |txn, file| {
             let now = txn.wall_time();
             if let Some(size) = set.size {
                 file.resize(txn, size)?;
@@ -162,7 +161,9 @@ impl Node {
             let is_given =
                 set.uid.is_some_and(|uid| uid != file.uid) || set.gid.is_some_and(|gid| gid != file.gid);
             // Whoever unpacks or copies a tree gives away files that no other node has seen.
-            must_tell = is_given && !txn.state.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh);
+            if is_given && !txn.state.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh) {
+                txn.afterwards(State::announce_owner, ino);
+            }
             let time = |set| if let SetTime::To(time) = set { time } else { now };
             (file.uid, file.gid) = (set.uid.unwrap_or(file.uid), set.gid.unwrap_or(file.gid));
             (file.atime, file.mtime) =
@@ -170,12 +171,15 @@ impl Node {
             file.ctime = now;
             txn.reshapes |= file.is_dir() && (set.mode.is_some() || set.uid.is_some() || set.gid.is_some());
             Ok(file.attr(txn))
-        });
-        let attr = changing.await?;
-        if must_tell {
-            Box::pin(self.core.call(Call::NewOwner(ino))).await?;
-        }
-        Ok(attr)
+        })
+        .await
+    }
+
+    /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file.
+    /// Until then, they may refuse the new owner.
+    pub async fn owner_known(&self, ino: Ino) -> Result<()> {
+        let is_notice = |call: &Call| matches!(call, Call::NewOwner(file) if *file == ino);
+        self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(())).await
     }
 
     /// Keeps a file readable, even once it has no name, until [`Node::close`].

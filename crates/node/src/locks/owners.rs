@@ -2,11 +2,16 @@
 //! the kernel must be made to look again. `server/notices.rs` says why, and tells us when.
 
 use shoal_env::Lane;
-use shoal_format::wire::{Ticket, ToServer};
+use shoal_format::Ino;
+use shoal_format::wire::{Call, Ticket, ToServer};
 
 use crate::state::State;
 
 impl State {
+    pub fn announce_owner(&mut self, ino: Ino) {
+        drop(self.link.call(Call::NewOwner(ino), self.env.now()));
+    }
+
     pub fn note_new_owner(&mut self, ticket: Ticket) {
         let looking =
             self.promises.has(ticket.ino).then(|| self.promises.refresh(vec![ticket.ino])).flatten();
