@@ -32,6 +32,9 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    CensusTaken,
+    /// A name was granted along with the word that it doesn't exist.
+    VacancyGranted,
     NodeFenced,
     MergeBegun,
     MergeRound,

@@ -70,6 +70,8 @@ pub struct Need {
 pub struct Granted {
     pub range: KeyRange,
     pub mode: Mode,
+    /// No tree has anything in it, so there is no need to read.
+    pub is_vacant: bool,
     /// The unmerged runs that touch it.
     pub runs: Vec<RunRef>,
     /// The first few leaves of the main tree that hold it.

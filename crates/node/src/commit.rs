@@ -23,7 +23,7 @@ use crate::{Error, Result};
 const WRITE_BYTES: u64 = 1 << 20;
 const WRITES: usize = 16;
 /// A run's ranges are coarsened to fit this. They stay in the server's memory until it is merged.
-const TOUCHES_BYTES: u64 = 32 << 10;
+const TOUCHES_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Commits {
@@ -33,6 +33,8 @@ pub struct Commits {
     wanted: u64,
     /// What `done` was when this incarnation began.
     inherited: u64,
+    /// About what the ranges of names granted since the last freeze will take in the next run's.
+    touch_bytes: u64,
 }
 
 impl Commits {
@@ -44,7 +46,13 @@ impl Commits {
     /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
         let last = self.frozen.max(self.wanted);
-        *self = Self { frozen: last, done: last, wanted: last, inherited: last };
+        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0 };
+    }
+}
+
+impl Life {
+    fn touches_bytes(&self) -> u64 {
+        TOUCHES_BYTES.min(self.max_commit / 4)
     }
 }
 
@@ -68,6 +76,16 @@ impl State {
         target
     }
 
+    /// Commits before a run's ranges would have to be coarsened. Among random names, that would have
+    /// every reader of the directory consult the run.
+    pub fn expect_touch(&mut self, names: &KeyRange) {
+        self.commits.touch_bytes += (names.start.rest.len() + names.end.rest.len() + 16) as u64;
+        if self.commits.touch_bytes > self.life().touches_bytes() / 2 {
+            self.commits.touch_bytes = 0;
+            self.want_commit();
+        }
+    }
+
     fn is_commit_urgent(&self) -> bool {
         self.commits.wanted > self.commits.frozen || self.is_commit_due_by_size()
     }
@@ -76,6 +94,7 @@ impl State {
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;
+        self.commits.touch_bytes = 0;
         self.charge(COMMIT_COST, self.env.now());
         self.signals.progress.raise();
         let counter = self.commits.in_flight().expect("it was just frozen");
@@ -144,7 +163,7 @@ async fn commit_or_drop(core: &Core) -> Result<()> {
 async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let Frozen { changes, counter, mut touches, log, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
-    coarsen(&mut touches, TOUCHES_BYTES.min(life.max_commit / 4));
+    coarsen(&mut touches, life.touches_bytes());
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
     let ((), (run, chunk)) =
         futures::try_join!(write_data(volume, &changes), write_logs(writer, &changes, touches, settings))?;

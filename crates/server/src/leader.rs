@@ -25,7 +25,7 @@ use crate::published::Published;
 use crate::reindex::{self, Reindexer};
 use crate::roster::{self, Mail, Roster};
 use crate::space::Treasury;
-use crate::{Server, checkpoint, compacting, members, merging, session, space};
+use crate::{Server, census, checkpoint, compacting, members, merging, session, space};
 
 pub struct Leader {
     pub server: Server,
@@ -135,6 +135,7 @@ impl Elect {
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),
             env.start(Lane::Bulk, compacting::purge(leader.clone())),
+            env.start(Lane::Bulk, census::run(leader.clone())),
             env.start(Lane::Bulk, reindex::run(leader.clone())),
         ];
         duties.extend(

@@ -6,6 +6,7 @@
 //! remember is on the disk, so a standby holds nothing and any one server is enough.
 
 mod backlog;
+mod census;
 mod checkpoint;
 mod compacting;
 mod election;

@@ -16,6 +16,7 @@ use shoal_format::{Incarnation, Ino, KeyRange, Settings};
 use shoal_tree::cached_leaves;
 use tokio::sync::mpsc;
 
+use crate::census::Censuses;
 use crate::file_locks::FileLocks;
 use crate::leader::Leader;
 use crate::locks::{Action, Holder, Locks};
@@ -26,6 +27,7 @@ const LEAVES: usize = 4;
 pub struct Roster {
     pub seats: BTreeMap<Incarnation, Seat>,
     pub locks: Locks,
+    pub censuses: Censuses,
     pub file_locks: FileLocks,
     pub outboxes: BTreeMap<Holder, Outbox>,
     /// Which connection was asked to take over a fenced member's orphans.
@@ -79,6 +81,7 @@ impl Roster {
         Self {
             seats,
             locks,
+            censuses: Censuses::default(),
             file_locks,
             outboxes: BTreeMap::new(),
             sweepers: BTreeMap::new(),
@@ -174,7 +177,8 @@ impl Leader {
         for action in roster.locks.take_actions() {
             match action {
                 Action::Grant { to, id, serial, ranges } => {
-                    roster.send(to, &self.grant(id, serial, ranges, None))
+                    let grant = self.grant(&mut roster.censuses, id, serial, ranges, None);
+                    roster.send(to, &grant)
                 }
                 Action::Recall { from, recall } => {
                     self.env.mark(Mark::LockRecalled);
@@ -193,6 +197,7 @@ impl Leader {
     /// acknowledged. So what is published now is all that has ever been done to these ranges.
     pub fn grant(
         &self,
+        censuses: &mut Censuses,
         id: u64,
         serial: u64,
         ranges: Vec<(KeyRange, Mode)>,
@@ -201,12 +206,16 @@ impl Leader {
         self.env.mark(Mark::LockGranted);
         let (View { main, upto }, index) = self.view();
         let with_runs = |(range, mode)| {
+            if censuses.grant(&range, mode, self.env.now()) && main.lost.is_empty() {
+                self.env.mark(Mark::VacancyGranted);
+                return Granted { range, mode, is_vacant: true, runs: Vec::new(), leaves: Vec::new() };
+            }
             let runs = index.touching(&range, main.through, upto).collect();
             let leaves = main
                 .root
                 .filter(|_| fresh.is_none())
                 .map(|root| cached_leaves(&self.volume, root, &range, LEAVES));
-            Granted { range, mode, runs, leaves: leaves.unwrap_or_default() }
+            Granted { range, mode, is_vacant: false, runs, leaves: leaves.unwrap_or_default() }
         };
         let ranges = ranges.into_iter().map(with_runs).collect();
         ToNode::Grant(Grant { id, serial, ranges, fresh, main })

@@ -347,10 +347,9 @@ impl Session<'_> {
             let keys = range::inodes(fresh.clone());
             let sent = self.with_roster(|roster| {
                 let serial = roster.locks.grant_fresh(self.holder, &keys)?;
-                roster.send(
-                    self.holder,
-                    &self.leader.grant(id, serial, vec![(keys, Mode::Exclusive)], Some(fresh)),
-                );
+                let ranges = vec![(keys, Mode::Exclusive)];
+                let grant = self.leader.grant(&mut roster.censuses, id, serial, ranges, Some(fresh));
+                roster.send(self.holder, &grant);
                 Some(())
             });
             if sent?.is_some() {

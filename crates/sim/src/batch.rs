@@ -16,7 +16,7 @@ use crate::Outcome;
 const STUCK: Duration = Duration::from_secs(120);
 
 /// The paths that a batch must reach, or it has proved too little.
-const RARE: [Mark; 23] = [
+const RARE: [Mark; 24] = [
     Mark::FencedIoRefused,
     Mark::WritesResent,
     Mark::StoreSilent,
@@ -25,6 +25,7 @@ const RARE: [Mark; 23] = [
     Mark::DuplicateCommit,
     Mark::LocksRedeclared,
     Mark::DirectoryBusy,
+    Mark::VacancyGranted,
     Mark::NodeFenced,
     Mark::CompactionResumed,
     Mark::HardLimit,

@@ -93,7 +93,7 @@ impl Plan {
 fn settings(random: &mut Random) -> Settings {
     let heartbeat = millis(random, &[100, 250]);
     let lease = heartbeat * one_of(random, &[8, 14]);
-    Settings {
+    let drawn = Settings {
         page_bytes: one_of(random, &[128, 256, KIB, 4 * KIB, 16 * KIB]),
         inline_data_bytes: one_of(random, &[0, 64, 4 * KIB, 512]),
         inline_xattr_bytes: one_of(random, &[0, 64, 4 * KIB, 512]),
@@ -132,5 +132,6 @@ fn settings(random: &mut Random) -> Settings {
         pool_bytes: one_of(random, &[0, 2048 * MIB]),
         pool_extents: one_of(random, &[16, 64 * KIB]),
         ..Settings::default()
-    }
+    };
+    Settings { census_misses: drawn.max_locks / 8, ..drawn }
 }

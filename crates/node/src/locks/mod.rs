@@ -68,7 +68,7 @@ impl Locks {
         self.held.range(..=key).next_back().map(|(_, lock)| lock).filter(|lock| *key < lock.end)
     }
 
-    fn overlapping<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = (&'a Key, &'a Lock)> {
+    fn overlapping<'a>(&'a self, keys: &'a KeyRange) -> impl DoubleEndedIterator<Item = (&'a Key, &'a Lock)> {
         let straddling = self.held.range(..&keys.start).next_back().filter(|(_, lock)| lock.end > keys.start);
         straddling.into_iter().chain(self.held.range(&keys.start..&keys.end))
     }
@@ -186,7 +186,13 @@ impl State {
         needs: &[Need],
     ) {
         let now = self.env.now();
-        for Granted { range: keys, mode, runs, leaves } in granted {
+        for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
+            if is_vacant {
+                self.items.know(keys.clone());
+            }
+            if mode == Mode::Exclusive && keys.start.kind == Kind::Entry {
+                self.expect_touch(&keys);
+            }
             let need = needs.iter().find(|need| range::covers(&keys, &need.range));
             let anchor = need.map_or(&keys.start, |need| &need.range.start).clone();
             let is_series =

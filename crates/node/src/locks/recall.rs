@@ -108,9 +108,6 @@ impl State {
 
     /// The first and the last key, of each of several kinds, that we can't give up unasked.
     fn keys_in_use(&self, keys: &KeyRange, keep_shared: bool) -> Vec<Key> {
-        fn ends(mut keys: impl DoubleEndedIterator<Item = Key>) -> impl Iterator<Item = Key> {
-            keys.next().into_iter().chain(keys.next_back())
-        }
         let mut in_use = Vec::new();
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
@@ -142,7 +139,9 @@ impl State {
             });
             let anchors =
                 anchored.map(|(_, lock)| lock.anchor.clone()).filter(|anchor| side.contains(anchor));
-            kept.extend(self.keys_in_use(side, keep_shared).into_iter().chain(anchors).map(|key| unit(&key)));
+            kept.extend(
+                self.keys_in_use(side, keep_shared).into_iter().chain(ends(anchors)).map(|key| unit(&key)),
+            );
         }
         let cut = |low: &Key, high: &Key, otherwise: &Key| {
             if low < high { low.separator(high) } else { otherwise.clone() }
@@ -155,8 +154,17 @@ impl State {
                 wish.end = cut(&needed.end, &kept.start, &needed.end);
             }
         }
-        wish
+        // The server looks at every lock within what we release, and in a crowd most are not ours.
+        let held = ends(self.locks.overlapping(&wish));
+        let hull = held.fold(needed.clone(), |hull, (start, lock)| {
+            hull.start.min(start.clone())..hull.end.max(lock.end.clone())
+        });
+        range::clip(&wish, &hull)
     }
+}
+
+fn ends<T>(mut all: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
+    all.next().into_iter().chain(all.next_back())
 }
 
 /// The range that is locked in order to use `key`. A body is never cut in two.

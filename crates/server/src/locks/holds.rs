@@ -71,6 +71,14 @@ impl Holds {
         self.table.overlapping(keys).flat_map(|(_, set)| self.live(set))
     }
 
+    pub fn exclusive<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
+        let is_exclusive = |set| self.live(set).any(|hold| hold.mode == Mode::Exclusive);
+        self.table
+            .overlapping(keys)
+            .filter(move |(_, set)| is_exclusive(set))
+            .map(|(part, _)| range::clip(part, keys))
+    }
+
     pub fn mode_of(&self, holder: Holder, key: &Key) -> Option<Mode> {
         let set = self.table.get(key)?;
         set.binary_search_by_key(&holder, |hold| hold.holder).ok().map(|at| set[at].mode)

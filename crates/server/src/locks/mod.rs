@@ -98,6 +98,11 @@ impl Locks {
         (self.holds.len(), self.waiters.values().map(Vec::len).sum())
     }
 
+    /// The parts of `keys` that some node may be changing.
+    pub fn held_exclusively<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
+        self.holds.exclusive(keys)
+    }
+
     /// A new connection, which holds `locks`, in place of the same node's `earlier` one.
     /// `None` if another holder has any of them.
     pub fn enter(
