@@ -40,6 +40,10 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
             if now - before > settings.heartbeat + settings.lease / 4 {
                 roster.listening_since = now;
             }
+            let is_silent =
+                |seat: &&Seat| now - seat.last_heard.max(roster.listening_since) > 2 * settings.heartbeat;
+            let silent = roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect();
+            roster.locks.work_round(silent, now);
             roster.locks.tick(now);
             assign_sweeps(&leader, roster);
             judge(&leader, roster, stepped_aside, now)

@@ -4,7 +4,8 @@
 //! - Two holders never have the same key in modes that don't allow each other.
 //! - The server believes that a holder has at least what the holder believes.
 //! - Of two requests that overlap, the earlier is granted first. But opening a file doesn't wait
-//!   behind a deletion, which may itself wait for a close for ever.
+//!   behind a deletion, which may itself wait for a close for ever; and nobody waits behind
+//!   a request that is *stuck* on a silent node, or one death would stall all who pass that way.
 //!
 //! There is no deadlock, because all of a request's needs are in one inode and are granted together,
 //! and an operation that waits keeps only locks on lower inodes from being recalled.
@@ -72,6 +73,8 @@ pub struct Locks {
     /// Directories that nodes have queued for, and until when they count as busy.
     busy: BTreeMap<Ino, Instant>,
     busy_time: Duration,
+    /// Holders that may well be dead.
+    silent: BTreeSet<Holder>,
     /// Some node has yet to say what it holds.
     recovering: bool,
     actions: Vec<Action>,
@@ -79,8 +82,8 @@ pub struct Locks {
 
 impl Locks {
     pub fn new(busy_time: Duration, recovering: bool) -> Self {
-        let (holds, waiters, busy, actions) = Default::default();
-        Self { holds, waiters, busy, busy_time, recovering, actions }
+        let (holds, waiters, busy, silent, actions) = Default::default();
+        Self { holds, waiters, busy, busy_time, silent, recovering, actions }
     }
 
     /// What must be sent, in this order.
@@ -196,6 +199,34 @@ impl Locks {
         }
     }
 
+    /// These holders haven't been heard lately. Others are given what goes with their locks, if that
+    /// will do: so a directory that one of them holds jointly stays busy.
+    pub fn work_round(&mut self, silent: BTreeSet<Holder>, now: Instant) {
+        if silent.is_empty() && self.silent.is_empty() {
+            return;
+        }
+        self.silent = silent;
+        let dirs = self.busy.keys().chain(self.waiters.keys()).copied();
+        for dir in Vec::from_iter(dirs.filter(|dir| self.is_held_in_silence(*dir, Mode::Joint))) {
+            self.busy.insert(dir, now + self.busy_time);
+        }
+        self.advance_all();
+    }
+
+    fn is_held_in_silence(&self, ino: Ino, mode: Mode) -> bool {
+        self.silent.iter().any(|holder| self.holds.mode_of(*holder, &Key::inode(ino)) == Some(mode))
+    }
+
+    fn is_stuck(&self, waiter: &Waiter) -> bool {
+        let is_stuck = |need: &Need| {
+            let mode = self.mode_for(waiter.holder, need);
+            self.holds
+                .blocking(waiter.holder, &need.range, mode)
+                .any(|hold| self.silent.contains(&hold.holder))
+        };
+        !self.silent.is_empty() && waiter.needs.iter().any(is_stuck)
+    }
+
     /// Recalls the joint locks on directories that have gone quiet, so that their times are exact again.
     pub fn tick(&mut self, now: Instant) {
         let quiet: Vec<Ino> =
@@ -227,6 +258,9 @@ impl Locks {
 
     fn mode_for(&self, holder: Holder, need: &Need) -> Mode {
         match (need.intent, self.busy.contains_key(&need.range.start.ino)) {
+            (Intent::Pass, true) if self.is_held_in_silence(need.range.start.ino, Mode::Shared) => {
+                Mode::Shared
+            }
             (Intent::Pass | Intent::Stamp, true) => match self.holds.mode_of(holder, &need.range.start) {
                 // Asked for again along with another need. Turning it joint would cost a commit.
                 Some(Mode::Exclusive) => Mode::Exclusive,
@@ -260,8 +294,12 @@ impl Locks {
             .collect();
         let mut at = 0;
         while at < queue.len() {
-            let is_first =
-                || queue[at].opens() || !queue[..at].iter().any(|earlier| earlier.overlaps(&queue[at]));
+            let is_first = || {
+                let mut ahead = queue[..at].iter().filter(|earlier| earlier.overlaps(&queue[at])).peekable();
+                queue[at].opens()
+                    || ahead.peek().is_none()
+                    || !self.is_stuck(&queue[at]) && ahead.all(|earlier| self.is_stuck(earlier))
+            };
             if !(stirred[at] && is_first() && self.recall_for(&mut queue[at])) {
                 at += 1;
                 continue;

@@ -105,3 +105,34 @@ fn nothing_is_granted_until_every_node_has_declared() {
     locks.depart([b]);
     assert_eq!(said(&mut locks, &[a, b]), ["grant 0 Shared"]);
 }
+
+#[test]
+fn nobody_waits_behind_a_request_that_is_stuck_on_a_silent_node() {
+    let (mut locks, all @ [dead, maker, passer]) = table();
+    locks.acquire(dead, 1, body(Intent::Pass), START);
+    locks.acquire(maker, 1, body(Intent::Stamp), START);
+    locks.acquire(passer, 1, body(Intent::Pass), START);
+    assert_eq!(said(&mut locks, &all), ["grant 0 Shared", "recall 0", "busy"]);
+    locks.work_round([dead].into(), START);
+    assert_eq!(
+        (said(&mut locks, &all), locks.awaited().contains(&dead)),
+        (vec!["grant 2 Shared".into()], true)
+    );
+    locks.depart([dead]);
+    assert_eq!(said(&mut locks, &all), ["recall 2"]);
+}
+
+#[test]
+fn a_directory_that_a_silent_node_holds_jointly_stays_busy() {
+    let (mut locks, [maker]) = table();
+    let dead = locks.enter(None, &[(range::body(DIR), Mode::Joint)], START).unwrap();
+    let later = START + BUSY_TIME;
+    locks.tick(later);
+    locks.acquire(maker, 1, body(Intent::Stamp), later);
+    assert_eq!(said(&mut locks, &[maker, dead]), ["recall 1", "recall 1"]);
+    locks.work_round([dead].into(), later);
+    assert_eq!(said(&mut locks, &[maker, dead]), ["grant 0 Joint"]);
+    locks.work_round([dead].into(), later + BUSY_TIME);
+    locks.tick(later + BUSY_TIME);
+    assert!(locks.take_actions().is_empty() && locks.awaited().is_empty());
+}
