@@ -60,6 +60,7 @@ pub enum Mark {
     Rejoined,
     ChangesLost,
     LockSplit,
+    NamesGuessed,
     CommitForRecall,
     CommitInCrumbs,
     ViewRefreshed,

@@ -178,7 +178,8 @@ impl Op<'_> {
                 used.retain(|(keys, _)| rank_of(keys) < rank);
                 let now = state.env.now();
                 let need = |(range, intent)| state.locks.need(range, intent, now);
-                let needs = wanted.into_iter().map(need).collect();
+                let mut needs = wanted.into_iter().map(need).collect();
+                state.add_guesses(&mut needs, now);
                 Wait::Grant(state.link.acquire(needs, id, now))
             }
             Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),

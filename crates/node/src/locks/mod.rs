@@ -3,6 +3,7 @@
 //! Invariants: held ranges don't overlap; every uncommitted change, cached item and promise to the
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
+mod counters;
 mod owners;
 mod promises;
 mod recall;
@@ -11,12 +12,13 @@ mod wishes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shoal_env::Instant;
+use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
 use shoal_format::lock::{Granted, Intent, LeafRef, Mode, Need, RunRef};
 use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind};
 use smallvec::SmallVec;
 
+use self::counters::Counters;
 pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
 use self::wishes::Wishes;
@@ -59,6 +61,7 @@ pub struct Locks {
     last_op: u64,
     recalls: Vec<Recalled>,
     wishes: Wishes,
+    counters: Counters,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
 }
@@ -101,6 +104,7 @@ impl Locks {
                 lock.anchor = keys.start.clone();
                 if keys.start.kind == Kind::Entry && lock.end == keys.end {
                     self.wishes.note_name(&keys.start, now);
+                    self.counters.note(&keys.start, now);
                 }
             }
             if keys.end <= lock.end {
@@ -176,6 +180,25 @@ impl Locks {
 }
 
 impl State {
+    /// To a request for one name, adds those that we expect to make next.
+    pub fn add_guesses(&mut self, needs: &mut Vec<Need>, now: Instant) {
+        let [need] = &mut needs[..] else { return };
+        if need.range.start.kind != Kind::Entry || need.wish != need.range.start.only() {
+            return;
+        }
+        let names = self.locks.counters.after(&need.range.start, self.settings.lock_idle_time / 40, now);
+        if !names.is_empty() {
+            self.env.mark(Mark::NamesGuessed);
+            need.intent = Intent::Write;
+            let lacking = names.iter().filter(|name| self.locks.at(name).is_none());
+            needs.extend(lacking.map(|name| Need {
+                range: name.only(),
+                intent: Intent::Write,
+                wish: name.only(),
+            }));
+        }
+    }
+
     /// Takes in a grant, and keeps `needs` for `op` until it has run.
     pub fn take_locks(
         &mut self,

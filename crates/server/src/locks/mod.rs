@@ -360,7 +360,7 @@ impl Locks {
                 mode = Mode::Exclusive;
             }
             let mut keys = need.range.clone();
-            if mode != Mode::Joint {
+            if mode != Mode::Joint && need.wish != need.range {
                 // What is only wished for must not get in the way of what is needed.
                 let mut wish = need.wish.clone();
                 let elsewhere =

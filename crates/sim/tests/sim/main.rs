@@ -5,6 +5,7 @@
 
 mod backlog;
 mod checkpoints;
+mod crowds;
 mod failover;
 mod fencing;
 mod searches;
