@@ -10,6 +10,7 @@ mod census;
 mod checkpoint;
 mod compacting;
 mod election;
+mod errands;
 mod file_locks;
 mod journal;
 mod leader;
