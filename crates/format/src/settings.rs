@@ -58,8 +58,6 @@ settings! {
     /// A directory stays busy for this long after the last word of a change to it.
     #[serde(with = "humantime_serde")]
     busy_time: Duration = ms(750),
-    /// If not 0, names in busy directories are made by one node for all. Not safe against crashes.
-    forwarding: u64 = 0,
     /// The server takes a census of a directory once nodes have had to read for more than this many
     /// single names in it, and for more in a large one.
     census_misses: u64 = 256,

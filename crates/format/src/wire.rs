@@ -94,10 +94,6 @@ pub enum ToServer {
     },
     /// All that was unlocked before the doubt arrived has been reported.
     CaughtUp(Ticket),
-    Ran {
-        ticket: u64,
-        found: Found,
-    },
     /// The node's kernel knows of the new owner, or doesn't have the file.
     Noted(Ticket),
 }
@@ -117,11 +113,6 @@ pub enum ToNode {
     Doubt(Ticket),
     /// The file has a new owner. Answered by [`ToServer::Noted`].
     NewOwner(Ticket),
-    Errand {
-        ticket: u64,
-        dir: Ino,
-        errand: Errand,
-    },
 }
 
 fn are_in_order(leaves: &[LeafRef]) -> bool {
@@ -152,7 +143,7 @@ impl ToNode {
                 Reply::Snapshot(all) => all.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0)),
                 _ => true,
             },
-            ToNode::Errand { .. } | ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::NewOwner(_) => true,
+            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::NewOwner(_) => true,
         }
     }
 }
@@ -193,22 +184,9 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
-    /// [`Reply::Ran`].
-    Forward { dir: Ino, errand: Errand },
     /// This file has a new owner. [`Reply::Done`] once the other nodes know.
     NewOwner(Ino),
 }
-
-/// For the node that holds a directory's names.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Errand {
-    Look(Vec<u8>),
-    Add(Vec<u8>, crate::item::Entry),
-    Sync,
-}
-
-/// What the name led to before the errand.
-pub type Found = Result<Option<crate::item::Entry>, String>;
 
 /// Asks for at least one extent, and up to about `bytes`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -253,7 +231,6 @@ pub enum Reply {
     Refused(Refusal),
     InTheWay(FileLock),
     Deadlock,
-    Ran(Found),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -8,7 +8,6 @@
 //! An operation that finds all it needs finishes within one poll, on the caller's thread.
 
 mod commit;
-mod errands;
 mod error;
 mod file_locks;
 mod fill;
@@ -90,15 +89,11 @@ impl Node {
         if self.core.with(|state| state.leaving) {
             return Err(Error::Left);
         }
-        self.core.sync_everywhere().await
+        self.core.sync().await
     }
 
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
     pub async fn leave(&self) -> Result<()> {
-        // No other node takes over our directories, so we stay while errands come.
-        while self.core.with(|state| std::mem::take(&mut state.link.had_errand)) {
-            self.core.env.sleep(self.core.settings.lease).await;
-        }
         self.core.with(|state| state.check_alive().map(|()| state.leaving = true))?;
         match self.sync_and_leave().await {
             // We were fenced on the way out, with everything committed.

@@ -27,9 +27,6 @@ pub struct Link {
     pub last_heard: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,
-    /// Directories whose holders have made names for us.
-    pub forwarded: BTreeSet<Ino>,
-    pub had_errand: bool,
 }
 
 struct Pending {
@@ -145,7 +142,6 @@ impl State {
             ToNode::Reply { id, reply } => self.receive_reply(id, reply),
             ToNode::Grant(grant) => self.receive_grant(grant),
             ToNode::Recall(recall) => self.recall(recall),
-            ToNode::Errand { ticket, dir, errand } => self.take_errand(ticket, dir, errand),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::NewOwner(ticket) => self.note_new_owner(ticket),

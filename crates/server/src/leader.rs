@@ -42,7 +42,6 @@ pub struct Leader {
     pub roster: Mutex<Roster>,
     pub lock_mail: mpsc::UnboundedSender<Mail>,
     pub notices: Notices,
-    pub errands: Mutex<crate::errands::Errands>,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
     /// A member has been closed.
@@ -100,7 +99,6 @@ impl Leader {
         let (lock_mail, mailbox) = mpsc::unbounded_channel();
         let leader = Leader {
             lock_mail,
-            errands: Mutex::default(),
             server: server.clone(),
             env: env.clone(),
             settings: settings.clone(),

@@ -10,7 +10,6 @@ mod census;
 mod checkpoint;
 mod compacting;
 mod election;
-mod errands;
 mod file_locks;
 mod journal;
 mod leader;

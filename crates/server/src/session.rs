@@ -215,10 +215,6 @@ impl Session<'_> {
                 }
                 self.with_roster(|roster| roster.file_locks.call(self.holder, id, call))?;
             }
-            ToServer::Call { id, call: Call::Forward { dir, errand } } => {
-                self.leader.errands.lock().forward(&self.outbox, id, dir, errand)
-            }
-            ToServer::Ran { ticket, found } => self.leader.errands.lock().answer(ticket, found),
             ToServer::Withdraw { ino, id } => {
                 self.with_roster(|roster| roster.file_locks.withdraw(self.holder, ino, id))?
             }
@@ -260,7 +256,7 @@ impl Session<'_> {
                 }
                 Ok(Reply::News(leader.news()))
             }
-            Call::Forward { .. } | Call::FileLock(_) => unreachable!("it is handled as it is received"),
+            Call::FileLock(_) => unreachable!("it is handled as it is received"),
             Call::Commit(commit) => self.commit(commit).await,
             Call::Space(call) => space::grant(leader, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),

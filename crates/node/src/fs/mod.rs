@@ -22,4 +22,3 @@ pub use self::overtaken::Overtaken;
 pub use self::read::{SectorCache, Whence};
 pub use self::rename::Rename;
 pub use self::xattrs::Existing;
-pub(crate) use names::entry;

@@ -154,10 +154,6 @@ impl Node {
     }
 
     async fn look_up(&self, dir: Ino, name: &[u8], open: bool) -> Result<Attr> {
-        let errand = || shoal_format::wire::Errand::Look(name.to_vec());
-        if self.core.forwards(dir) && Box::pin(self.core.forward(dir, errand())).await?.is_none() {
-            return Err(Error::NotFound);
-        }
         let looking = self.core.transact(Effect::Reads, |txn| {
             let (key, found) = entry(txn, dir, name, Intent::Read)?;
             let file = File::load(txn, found.ok_or(Error::NotFound)?.ino, Intent::Pass)?;
@@ -220,9 +216,6 @@ impl Node {
     }
 
     pub async fn create(&self, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
-        if new.file_type == FileType::Regular && self.core.forwards(dir) {
-            return Box::pin(self.core.create_by_errand(dir, name, new)).await;
-        }
         let creating = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
             let mut file = File::make(txn, &parent, name, &new)?;

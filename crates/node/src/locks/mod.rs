@@ -62,8 +62,6 @@ pub struct Locks {
     recalls: Vec<Recalled>,
     wishes: Wishes,
     counters: Counters,
-    /// Directories whose names we keep for others.
-    pub homes: std::collections::BTreeSet<Ino>,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
 }
@@ -118,11 +116,11 @@ impl Locks {
 
     /// What to ask the server for, in order to use `keys`.
     pub fn need(&mut self, keys: KeyRange, intent: Intent, now: Instant) -> Need {
-        let is_busy = self.is_busy(keys.start.ino) && !self.homes.contains(&keys.start.ino);
+        let is_busy = self.is_busy(keys.start.ino);
         self.wishes.need(keys, intent, is_busy, now)
     }
 
-    pub fn is_busy(&self, dir: Ino) -> bool {
+    fn is_busy(&self, dir: Ino) -> bool {
         self.at(&Key::inode(dir)).is_some_and(|lock| lock.mode == Mode::Joint)
     }
 

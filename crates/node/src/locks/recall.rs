@@ -51,8 +51,7 @@ impl State {
     pub fn recall(&mut self, mut recall: Recall) {
         // Where names are asked for one at a time, we would otherwise be asked for each of them.
         let (dir, names) = (recall.range.start.ino, range::kind(recall.range.start.ino, Kind::Entry));
-        if self.locks.is_busy(dir) && !self.locks.homes.contains(&dir) && range::covers(&names, &recall.wish)
-        {
+        if self.locks.is_busy(dir) && range::covers(&names, &recall.wish) {
             recall.wish = names;
             recall.keep_shared &= self.promises.within(&recall.range).next().is_some();
         }
