@@ -69,10 +69,15 @@ also let their bug through at first, and were sharpened.
 
 ## 100,000 seeds
 
-Run twice, on separate machines. The first run (0bdcdc2) failed about 17 seeds, in three ways: a full volume that
+Run twice on separate machines, and a third time on one. The first run (0bdcdc2) failed about 17 seeds, in three ways: a full volume that
 could not be emptied, a torn superblock that the checker called damage, and the audit's own deadline
 ([the list](21-bugs-found.md)). The second (045ff5b, seeds from 1,000,000) failed none.
 
 The second is not a repeat of the first. Its audit had a looser deadline, since withdrawn, and seeds that fill their
 volume now do so more often (a weight of a sixth, up from a sixteenth). With the first run's deadline and weight, four
 of the seeds that failed (1009384, 1011900, 1030956, 1052286) pass, but their traces have changed with the code.
+
+The third (08fdc7e, seeds from 5,000,000) had the first run's deadline, after [the read-back was made faster](21-bugs-found.md).
+It was stopped for lack of time after 94,000 seeds. None gave a wrong answer or missed a simulated deadline. Two (5088174, 5088356) were reported as
+stuck by the batch's watchdog, which allows a seed 120 real seconds. Other work had then taken the machine to a load of 800, and the
+batch's sixteen threads were getting about one core. Replayed with the same program, which gives the same trace, both pass, in 11 and 3 s of CPU.
