@@ -3,10 +3,10 @@
 //! Each node has a process of its own, as it would have a machine: threads of one process would
 //! contend for its table of descriptors, and library nodes would share an allocator.
 
-use std::cell::Cell;
 use std::io::{self, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -19,14 +19,23 @@ use crate::interrupt;
 pub struct Crew<M> {
     workers: Vec<Child>,
     inbox: Receiver<(usize, Option<M>)>,
-    dismissed: Cell<Option<usize>>,
+    dismissed: Arc<OnceLock<usize>>,
+}
+
+/// Once it is given, one worker is told nothing more, and its end is no surprise.
+pub struct Dismissal(usize, Arc<OnceLock<usize>>);
+
+impl Dismissal {
+    pub fn give(&self) {
+        self.1.get_or_init(|| self.0);
+    }
 }
 
 impl<M: DeserializeOwned + Send + 'static> Crew<M> {
     /// Starts `count` copies of this program as `shoal bench SUBCOMMAND`.
     pub fn start(subcommand: &str, count: usize) -> Result<Self> {
         let (sender, inbox) = mpsc::channel();
-        let mut crew = Self { workers: Vec::new(), inbox, dismissed: Cell::default() };
+        let mut crew = Self { workers: Vec::new(), inbox, dismissed: Arc::default() };
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
         for index in 0..count {
@@ -48,14 +57,12 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
         self.workers.iter().map(Child::id).collect()
     }
 
-    /// This worker is told nothing more, and its end is no surprise. Gives its pid.
-    pub fn dismiss(&self, worker: usize) -> u32 {
-        self.dismissed.set(Some(worker));
-        self.workers[worker].id()
+    pub fn dismissal(&self, worker: usize) -> Dismissal {
+        Dismissal(worker, self.dismissed.clone())
     }
 
     pub fn dismissed(&self) -> Option<usize> {
-        self.dismissed.get()
+        self.dismissed.get().copied()
     }
 
     pub fn tell(&mut self, worker: usize, message: &impl Serialize) -> Result<()> {

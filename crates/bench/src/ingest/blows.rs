@@ -3,18 +3,24 @@
 //! A node that is struck is out of the run for good, and what it had not synced is *in doubt*: it may
 //! be there, or partly there, or not. Everything else is judged as strictly as ever.
 
-use anyhow::Result;
-use rustix::process::Signal;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use shoal_cluster::Process;
+
+use super::Args;
 use super::board::Board;
 use super::worker::Event;
 use super::workload::Job;
-use crate::crew::Crew;
+use crate::clock::Clock;
+use crate::crew::{Crew, Dismissal};
 use crate::site::{Site, signal};
 
 const FAULTS: &str = "Faults, each after so many seconds";
 /// Long enough for another server to have taken over, and short enough for the old to come back to a run.
-const LEADER_PAUSE_SECS: u64 = 8;
+const LEADER_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone, Default, clap::Args)]
 #[command(next_help_heading = FAULTS)]
@@ -44,50 +50,71 @@ impl BlowArgs {
     }
 }
 
-/// Dropping it ends a pause: the leader goes on, and a node is killed.
-pub struct Blows<'a> {
-    pub args: &'a BlowArgs,
-    pub job: &'a Job,
-    pub board: &'a Board,
-    pub paused: Option<u32>,
+/// A fault with its target found, since on a crowded machine that takes seconds.
+pub struct Blow<'a> {
+    args: &'a Args,
+    board: &'a Board,
+    name: String,
+    pid: u32,
+    node: Option<Victim>,
 }
 
-impl Blows<'_> {
-    /// Deals what is due at the end of `second`, and says what that was.
-    pub fn deal(&mut self, second: u64, site: &Site, crew: &Crew<Event>) -> Result<Option<String>> {
-        if self.args.pause_leader_at.is_some_and(|at| at + LEADER_PAUSE_SECS == second) {
-            self.end_pause();
-        }
-        if self.args.at() != Some(second) {
+struct Victim {
+    writers: Vec<u32>,
+    worker_pid: u32,
+    dismissal: Dismissal,
+}
+
+impl<'a> Blow<'a> {
+    pub fn aim(
+        args: &'a Args,
+        job: &Job,
+        board: &'a Board,
+        site: &Site,
+        crew: &Crew<Event>,
+    ) -> Result<Option<Self>> {
+        if args.blows.at().is_none() {
             return Ok(None);
         }
-        let (name, pid) = if self.args.strike_a_node() {
-            let node = site.routes.len() - 1;
-            self.job.writers_of(node as u32).for_each(|writer| self.board.lose(writer));
-            let worker = crew.dismiss(node);
-            let mount = site.mount_process(node);
-            if mount.is_some() {
-                signal(worker, Signal::KILL)?;
-            }
-            (format!("node {node}"), mount.unwrap_or(worker))
-        } else {
-            site.leader().map(|leader| (format!("the leader, {}", leader.name), leader.pid))?
-        };
-        let pauses = self.args.pause_leader_at.or(self.args.pause_node_at).is_some();
-        signal(pid, if pauses { Signal::STOP } else { Signal::KILL })?;
-        self.paused = pauses.then_some(pid);
-        Ok(Some(format!("{} {name}.", if pauses { "Paused" } else { "Killed" })))
-    }
-
-    fn end_pause(&mut self) {
-        if let Some(pid) = self.paused.take() {
-            drop(signal(pid, if self.args.strike_a_node() { Signal::KILL } else { Signal::CONT }));
+        if !args.blows.strike_a_node() {
+            let Process { name, pid, .. } = site.leader()?;
+            return Ok(Some(Self { args, board, name: format!("the leader, {name}"), pid, node: None }));
         }
+        let last = site.routes.len() - 1;
+        let (writers, worker_pid) = (job.writers_of(last as u32).collect(), crew.pids()[last]);
+        let (name, pid) = (format!("node {last}"), site.mount_process(last).unwrap_or(worker_pid));
+        let node = Some(Victim { writers, worker_pid, dismissal: crew.dismissal(last) });
+        Ok(Some(Self { args, board, name, pid, node }))
     }
-}
 
-impl Drop for Blows<'_> {
-    fn drop(&mut self) {
-        self.end_pause();
+    /// Says when it struck. Once the run is `over`, a paused leader goes on and a paused node is killed.
+    pub fn deal(self, clock: Clock, over: Receiver<()>) -> Result<Duration> {
+        let Self { args: Args { blows, .. }, pid, .. } = self;
+        let due = Duration::from_secs(blows.at().unwrap_or(0));
+        // The clock stands still until the start.
+        clock.sleep_until(Duration::ZERO);
+        let is_due = over.recv_timeout(due.saturating_sub(clock.now())) == Err(RecvTimeoutError::Timeout);
+        ensure!(is_due, "the run was over before {} was struck", self.name);
+        if let Some(Victim { writers, worker_pid, dismissal }) = &self.node {
+            writers.iter().for_each(|writer| self.board.lose(*writer));
+            dismissal.give();
+            if *worker_pid != pid {
+                signal(*worker_pid, Signal::KILL)?;
+            }
+        }
+        let pauses = blows.pause_leader_at.or(blows.pause_node_at).is_some();
+        signal(pid, if pauses { Signal::STOP } else { Signal::KILL })?;
+        let struck = clock.now();
+        self.args.tell(&format!("{} {}.", if pauses { "Paused" } else { "Killed" }, self.name));
+        if pauses {
+            let (time, end) = if self.node.is_some() {
+                (Duration::MAX, Signal::KILL)
+            } else {
+                (LEADER_PAUSE, Signal::CONT)
+            };
+            let _ = over.recv_timeout(time);
+            signal(pid, end)?;
+        }
+        Ok(struck)
     }
 }

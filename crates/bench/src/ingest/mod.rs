@@ -17,7 +17,7 @@ pub(crate) mod worker;
 mod workload;
 mod writer;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,7 +30,7 @@ use crate::monitor::{Monitor, Watched};
 use crate::site::Site;
 use archive::{Archive, Finished, Totals};
 pub use args::Args;
-use blows::Blows;
+use blows::Blow;
 use board::{Board, Stage};
 use judge::Judge;
 use oracle::History;
@@ -66,8 +66,8 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
     let judge = Judge::start(board.clone(), History::new(job.clone()), earlier);
 
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
-    let blows = Blows { args: &args.blows, job: &job, board: &board, paused: None };
-    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, blows)?;
+    let blow = Blow::aim(args, &job, &board, &site, &crew)?;
+    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, blow)?;
     if !args.no_audit {
         args.tell("Reading a sample back through other nodes.");
     }
@@ -133,23 +133,27 @@ fn timed_run(
     site: &Site,
     crew: &mut Crew<Event>,
     judge: &Judge,
-    mut blows: Blows,
+    blow: Option<Blow>,
 ) -> Result<(Tally, Watched)> {
     let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids()));
     let clock = Clock::starting_in(NOTICE);
     crew.tell_all(&clock)?;
-    await_step(crew, site.routes.len(), |heard| {
-        if let Some((worker, event)) = heard {
-            tally.count(&event);
-            judge.submit(worker, event);
-        }
-        for second in tally.seconds_closed() + 1..=clock.now().as_secs().min(args.secs) {
-            args.tell(&tally.close_second(monitor.sample(), judge.wrong_answers()));
-            if let Some(blow) = blows.deal(second, site, crew)? {
-                args.tell(&blow);
+    // The fault has a thread of its own, since this one falls behind on a crowded machine.
+    tally.struck_at = std::thread::scope(|scope| {
+        let (running, over) = mpsc::channel();
+        let dealing = blow.map(|blow| scope.spawn(move || blow.deal(clock, over)));
+        await_step(crew, site.routes.len(), |heard| {
+            if let Some((worker, event)) = heard {
+                tally.count(&event);
+                judge.submit(worker, event);
             }
-        }
-        Ok(())
+            while tally.seconds_closed() < clock.now().as_secs().min(args.secs) {
+                args.tell(&tally.close_second(monitor.sample(), judge.wrong_answers()));
+            }
+            Ok(())
+        })?;
+        drop(running);
+        dealing.map(|dealing| dealing.join().expect("the fault's thread panicked")).transpose()
     })?;
     Ok((tally, monitor.finish(site)))
 }

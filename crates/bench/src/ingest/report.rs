@@ -37,6 +37,8 @@ pub struct Report {
     sync_p50_ms: Option<f64>,
     sync_p99_ms: Option<f64>,
     sync_max_ms: Option<f64>,
+    /// When the fault came.
+    struck_at_s: Option<f64>,
     writer_stalls: BTreeMap<Step, Stalls>,
 
     searches: u64,
@@ -134,6 +136,7 @@ impl Report {
             read_p50_ms: tally.reads.quantile_ms(0.5),
             read_p99_ms: tally.reads.quantile_ms(0.99),
             read_max_ms: tally.reads.quantile_ms(1.0),
+            struck_at_s: tally.struck_at.map(|at| at.as_secs_f64()),
             writer_stalls: tally.stalls,
             verdicts,
 

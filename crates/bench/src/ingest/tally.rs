@@ -67,6 +67,7 @@ pub struct Tally {
     pub syncs: Latencies,
     pub searches: Latencies,
     pub reads: Latencies,
+    pub struck_at: Option<Duration>,
     pub stalls: BTreeMap<Step, Stalls>,
     pub search_hits: u64,
     /// Of searches and scans.
