@@ -1,4 +1,4 @@
-//! The current items: the main tree with the unmerged runs laid over it.
+//! The current items: the main tree with its middle level and the unmerged runs laid over it.
 //!
 //! A crash under backlog can leave tens of thousands of runs that all touch one busy directory, and
 //! a cursor on each would hold a page of each. So the runs are instead folded one at a time, oldest
@@ -85,11 +85,13 @@ impl<'a> Items<'a> {
         let size =
             |key: &Key, value: Option<&[u8]>| ITEM_OVERHEAD + key.rest.len() + value.map_or(0, <[u8]>::len);
         let (mut window, mut bytes) = (self.rest.clone(), 0);
-        for (number, run) in state.catalog.runs.iter() {
-            if first_touch_after(run, &window.start).is_none_or(|touch| touch.start >= window.end) {
+        let runs = state.catalog.runs.iter().map(|(number, run)| (tree_of(*number, run), Some(run)));
+        for (tree, run) in [(middle_of(self.subject), None)].into_iter().chain(runs) {
+            let is_beyond = |touch: &KeyRange| touch.start >= window.end;
+            if run.is_some_and(|run| first_touch_after(run, &window.start).is_none_or(is_beyond)) {
                 continue;
             }
-            let mut walk = Walk::new(volume, tree_of(*number, run), bounds(&window), Caching::Keep);
+            let mut walk = Walk::new(volume, tree, bounds(&window), Caching::Keep);
             while let Some((key, value)) = walk.next(None).await? {
                 let Ok(key) = Key::decode(key) else { continue };
                 if key >= window.end {
@@ -133,6 +135,25 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
         }
     }
     Ok(())
+}
+
+/// Checks the middle level by itself.
+pub async fn check_middle(subject: &Subject, tally: &mut Tally) -> Result<()> {
+    let mut walk = Walk::new(&subject.volume, middle_of(subject), Bounds::default(), Caching::Skip);
+    while let Some((key, _)) = walk.next(Some(tally)).await? {
+        demand!(
+            tally.problems,
+            Key::decode(key).is_ok_and(|key| key.ino < subject.state.catalog.main.end),
+            Structure,
+            "the middle level has a key that readers miss: {}",
+            key.escape_ascii()
+        );
+    }
+    Ok(())
+}
+
+fn middle_of(subject: &Subject) -> Tree<'static> {
+    Tree { root: subject.state.catalog.main.middle.root, owner: Owner::Middle, space: None }
 }
 
 fn tree_of(number: CommitNo, run: &Run) -> Tree<'_> {

@@ -51,6 +51,7 @@ pub struct Subject {
 
 enum Job {
     Space,
+    Middle,
     Items(Range<Ino>),
     /// By its place in the catalog.
     Run(usize),
@@ -96,8 +97,11 @@ impl Subject {
             }
         }
         jobs.sort_by_key(|(_, size)| std::cmp::Reverse(*size));
-        // Nothing tells how large the free tree is.
-        jobs.insert(0, (Job::Space, 1));
+        // Nothing tells how large the free tree and the middle level are.
+        jobs.splice(
+            ..0,
+            [(Job::Space, 1)].into_iter().chain(catalog.main.middle.root.map(|_| (Job::Middle, 1))),
+        );
         jobs
     }
 
@@ -105,6 +109,7 @@ impl Subject {
         let catalog = &self.state.catalog;
         match *job {
             Job::Space => space::check(self, tally).await,
+            Job::Middle => items::check_middle(self, tally).await,
             Job::Items(ref inos) => files::check(self, inos.clone(), tally).await,
             Job::Run(at) => items::check_run(self, catalog.runs[at].0, &catalog.runs[at].1, tally).await,
             Job::Segment(file, body, at) => {

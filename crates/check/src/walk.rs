@@ -122,7 +122,7 @@ impl<'a> Walk<'a> {
             ),
             None => tally.claim(extent, owner),
         }
-        if owner == Owner::MainTree {
+        if matches!(owner, Owner::MainTree | Owner::Middle) {
             tally.totals.main_tree_bytes += extent.len;
         }
     }

@@ -39,6 +39,8 @@ pub enum Mark {
     MergeBegun,
     MergeRound,
     MergeRoundShrunk,
+    /// A round left changes in the middle level.
+    MiddleLevel,
     RunLost,
     CompactionBegun,
     IndexFrozen,

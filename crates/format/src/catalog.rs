@@ -1,7 +1,8 @@
 //! Where the items and the tag index are.
 //!
-//! The items are the main tree with the unmerged runs laid over it, oldest first. The index is the
-//! sum of the entries of all sorted files. A commit's chunk is a sorted file of tier 0.
+//! The items are the main tree, with its middle level and then the unmerged runs laid over it, oldest
+//! first. The index is the sum of the entries of all sorted files.
+//! A commit's chunk is a sorted file of tier 0.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ pub struct Catalog {
     pub ledgers: Ledgers,
 }
 
-/// The main tree is exactly the commits up to `through`.
+/// The main tree, with its middle level, is exactly the commits up to `through`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MainTree {
     pub root: Option<Ptr>,
@@ -32,6 +33,25 @@ pub struct MainTree {
     pub end: Ino,
     /// Keys that a damaged run or page took with it. Reading them fails.
     pub lost: Vec<KeyRange>,
+    pub middle: Middle,
+}
+
+/// Merged changes that have yet to reach their leaves. There are none unless rounds are scattered widely.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Middle {
+    /// Like a run's, but its pages have sectors of their own. It has no key from [`MainTree::end`] on.
+    pub root: Option<Ptr>,
+    /// What it will add to the ledger of the leaves.
+    pub owed: Ledger,
+    /// That of the last round, by which the next is planned.
+    pub scatter: Scatter,
+}
+
+/// The leaves for which a round had less than a page of changes, and the bytes of those changes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scatter {
+    pub leaves: u64,
+    pub bytes: u64,
 }
 
 impl MainTree {

@@ -100,6 +100,11 @@ settings! {
     merge_round_bytes: u64 = 384 * MIB,
     /// The key space of a round is split into this many parts, which are merged side by side.
     merge_parts: u64 = 16,
+    /// A round rewrites this many leaves for the sake of a few changes each, which takes a core some two
+    /// seconds. Beyond it such changes gather in a middle level, which costs readers one more read.
+    scatter_leaves: u64 = 32 * KIB,
+    /// The middle level is kept to about this many bytes of items. Each round holds and rewrites it.
+    middle_bytes: u64 = 384 * MIB,
     /// A merge gives up the keys of a block, for good, only once the block has been unreadable for
     /// this long. A disk that is back sooner costs nothing but a backlog.
     #[serde(with = "humantime_serde")]

@@ -49,6 +49,7 @@ pub enum Purpose {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Greeting {
     /// First, so that its encoding never changes.
     WrongVersion {

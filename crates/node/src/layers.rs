@@ -1,4 +1,4 @@
-//! Reads committed items from the disk: the main tree, with some runs laid over it.
+//! Reads committed items from the disk: the main tree, with its middle level and some runs laid over it.
 
 use std::collections::BTreeMap;
 
@@ -76,8 +76,8 @@ impl Layers {
             .filter(|run| range::overlap(&run.range, window))
             .map(|run| (run.commit, run.root))
             .collect();
-        let oldest_first =
-            main.filter(|_| window.start.ino < self.main.end).into_iter().chain(runs.into_values());
+        let merged = main.into_iter().chain(self.main.middle.root);
+        let oldest_first = merged.filter(|_| window.start.ino < self.main.end).chain(runs.into_values());
         let pages =
             try_join_all(oldest_first.map(|root| read_page(volume, root, window, enough, most))).await?;
 
@@ -128,11 +128,14 @@ impl Layers {
     ) -> Result<()> {
         let (mut in_leaves, mut trees) = (Vec::new(), BTreeMap::<(CommitNo, Ptr), Vec<usize>>::new());
         for (place, run) in looks {
+            if let (None, Some(middle)) = (run, self.main.middle.root) {
+                trees.entry((self.main.through, middle)).or_default().push(place);
+            }
             match (run, self.leaf_of(&keys[place]), self.main.root) {
                 (Some(run), ..) => trees.entry((run.commit, run.root)).or_default().push(place),
                 _ if keys[place].ino >= self.main.end => {}
                 (None, Some(leaf), _) => in_leaves.push((leaf.page, place)),
-                (None, None, Some(root)) => trees.entry((self.main.through, root)).or_default().push(place),
+                (None, None, Some(root)) => trees.entry((CommitNo(0), root)).or_default().push(place),
                 (None, None, None) => {}
             }
         }

@@ -157,8 +157,9 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
 async fn take(leader: &Leader, ino: Ino, room: u64) -> Result<()> {
     let (names, (View { main, upto }, index)) = (range::kind(ino, Kind::Entry), leader.view());
     // Taken apart, because a tree that is left out here would have its names made twice.
-    let MainTree { root, through, lost, end: _ } = main;
-    let trees: Vec<Ptr> = index.touching(&names, through, upto).map(|run| run.root).chain(root).collect();
+    let MainTree { root, through, lost, middle, end: _ } = main;
+    let trees: Vec<Ptr> =
+        index.touching(&names, through, upto).map(|run| run.root).chain(root).chain(middle.root).collect();
     let (mut found, mut count) = (Census::new(room), 0);
     let is_whole = match count_names(&leader.volume, &trees, &names, &mut found, &mut count).await {
         Ok(()) => count <= room && !lost.iter().any(|lost| range::overlap(lost, &names)),

@@ -13,8 +13,10 @@ use std::time::Duration;
 use shoal_disk::{Error, Result};
 use shoal_env::{Instant, Mark};
 use shoal_format::catalog::MainTree;
+use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Run};
-use shoal_format::{CommitNo, KeyRange, Ledger};
+use shoal_format::{CommitNo, KeyRange, Settings};
+use shoal_tree::Merged;
 use tracing::{debug, error, warn};
 
 use crate::leader::Leader;
@@ -95,6 +97,18 @@ fn due_round(leader: &Leader, most_runs: usize) -> Option<Round> {
     Some(round)
 }
 
+/// The settings, with a middle level so small that a full volume's reserve can still rewrite and drain it.
+/// Taking fewer runs would not help with that.
+fn means(leader: &Leader) -> Settings {
+    let settings = &leader.settings;
+    let pages = leader.treasury.reserve() / 4 / settings.page_bytes.max(SECTOR);
+    Settings {
+        middle_bytes: settings.middle_bytes.min(pages * settings.page_bytes),
+        scatter_leaves: settings.scatter_leaves.min(if leader.treasury.is_low() { pages } else { u64::MAX }),
+        ..settings.clone()
+    }
+}
+
 async fn merge(
     leader: &Arc<Leader>,
     round: &Round,
@@ -104,7 +118,7 @@ async fn merge(
     env.mark(Mark::MergeBegun);
     let started = env.now();
     let loan = Arc::new(Loan::new(leader, Need::Merging));
-    let merged = shoal_tree::merge(env, volume, loan.clone(), &round.main, &round.runs, settings).await;
+    let merged = shoal_tree::merge(env, volume, loan.clone(), &round.main, &round.runs, &means(leader)).await;
     // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
     volume.flush().await?;
     let mut merged = match merged {
@@ -122,18 +136,20 @@ async fn merge(
         }
         error!(lost = ?merged.lost, "giving these keys up; run `shoal check`");
     }
-    if !merged.dropped && merged.ledger != round.runs.iter().map(|run| run.ledger).sum::<Ledger>() {
+    if !merged.balances(&round.main, &round.runs) {
         env.mark(Mark::Unbalanced);
         return Ok(Err(Setback::Failed("its ledger doesn't balance".into())));
     }
 
     round.runs.iter().for_each(|run| merged.space.freed.insert_all(&run.space));
     let used = merged.space.used.clone();
-    let main = MainTree { root: merged.root, through: round.through, end: merged.end, lost: merged.lost };
-    if let Err(refusal) = loan.spend(&used, Record::Merged { main, space: merged.space }).await {
+    let Merged { root, middle, end, lost, space, .. } = merged;
+    let main = MainTree { root, through: round.through, end, lost, middle };
+    if let Err(refusal) = loan.spend(&used, Record::Merged { main, space }).await {
         return Ok(Err(Setback::Failed(refusal.0)));
     }
     env.mark(Mark::MergeRound);
-    debug!(runs = round.runs.len(), written = used.bytes(), extents = used.len(), took = ?(env.now() - started), "merged");
+    env.marks().add(Mark::MiddleLevel, middle.root.is_some().into());
+    debug!(runs = round.runs.len(), written = used.bytes(), extents = used.len(), ?middle.scatter, took = ?(env.now() - started), "merged");
     Ok(Ok(()))
 }

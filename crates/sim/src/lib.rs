@@ -19,5 +19,6 @@ mod world;
 pub use batch::Batch;
 pub use client::{Client, Searching};
 pub use cluster::{Cluster, Shape};
+pub use plan::MIDDLE_SEEDS;
 pub use run::run;
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

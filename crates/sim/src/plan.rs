@@ -18,6 +18,9 @@ use crate::world::{Physics, Random};
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
+/// In seeds from this one on, merging puts all that it can into the middle level.
+pub const MIDDLE_SEEDS: u64 = 1 << 40;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -52,7 +55,7 @@ impl Plan {
         let random = &mut Random::seed_from_u64(!seed);
         let fills = random.random_ratio(1, 12);
         let micros = |random: &mut Random, choices| Duration::from_micros(one_of(random, choices));
-        let shape = Shape {
+        let mut shape = Shape {
             settings: settings(random),
             physics: Physics {
                 network_delay: micros(random, &[50, 500, 500, 5000]),
@@ -63,6 +66,11 @@ impl Plan {
             disk_bytes: if fills { 64 * MIB } else { one_of(random, &[256 * MIB, 1 << 30, 1 << 51]) },
             servers: random.random_range(1..=3),
         };
+        if seed >= MIDDLE_SEEDS {
+            shape.settings.page_bytes = one_of(random, &[256, KIB, KIB]);
+            shape.settings.scatter_leaves = one_of(random, &[0, 0, 2]);
+            shape.settings.middle_bytes = one_of(random, &[KIB, 384 * MIB]);
+        }
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);
         let mut deeds: Vec<_> = Deed::iter().map(|deed| (deed, weight(deed.usual_weight()))).collect();

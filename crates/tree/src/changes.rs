@@ -38,6 +38,12 @@ impl Changes {
         Some(&self.bytes[start + key_len as usize..][..value_len.checked_sub(1)? as usize])
     }
 
+    /// The size of their keys and values.
+    pub fn bytes(&self, range: &Range<usize>) -> usize {
+        let start = |index| self.places.get(index).map_or(self.bytes.len(), |place: &Place| place.start);
+        start(range.end) - start(range.start)
+    }
+
     /// Cuts those below `end` off the front of `range`. With no end, that is all.
     pub fn split_below(&self, range: &mut Range<usize>, end: Option<&[u8]>) -> Range<usize> {
         let is_below = |place: &Place| end.is_none_or(|end| self.key_at(place) < end);

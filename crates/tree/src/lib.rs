@@ -1,6 +1,6 @@
 //! Immutable B+trees from byte keys to byte values: building, reading and merging them.
 //!
-//! A value of `None` is a tombstone, which only runs hold. [`shoal_format::page`] has the layout.
+//! A value of `None` is a tombstone, which only runs and the middle level hold. [`shoal_format::page`] has the layout.
 //!
 //! There is one way to write a tree: from left to right, with a [`Builder`]. To change a tree is to
 //! build another from the items of the leaves that change and, between those, whole subtrees of the
@@ -12,6 +12,7 @@ mod cursor;
 mod level;
 mod lookup;
 mod merge;
+mod middle;
 mod pages;
 mod rewrite;
 mod runs;

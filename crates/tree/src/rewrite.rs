@@ -9,12 +9,14 @@ use std::ops::Range;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
+use shoal_format::catalog::Scatter;
 use shoal_format::page::{Page, Reader};
 use shoal_format::{ExtentSet, Ledger, Malformed, Ptr};
 
 use crate::builder::Builder;
 use crate::changes::Changes;
 use crate::level::Age;
+use crate::middle::Thrift;
 use crate::pages;
 
 #[derive(Debug)]
@@ -83,18 +85,29 @@ pub struct Outcome {
     /// Pages that don't match, and the keys that they may have held. They leave the tree, but aren't
     /// freed, and the changes to those keys are dropped.
     pub damaged: Vec<(Ptr, Bounds)>,
+    /// How many changes were made, and in order those that were not, because their leaves are to wait.
+    pub applied: usize,
+    pub deferred: Vec<Range<usize>>,
+    pub scatter: Scatter,
 }
 
-/// `changes` are all within `stretch`. The old tree has no key from `end` on.
+/// What is special about the main tree.
+pub struct Main {
+    /// The old tree has no key from here on.
+    pub end: Vec<u8>,
+    pub thrift: Thrift,
+}
+
+/// `changes` are all within `stretch`.
 pub async fn rewrite(
     volume: &Volume,
     builder: &mut Builder<'_>,
     root: Option<(Ptr, Page)>,
     stretch: &Bounds,
     changes: &Changes,
-    end: Option<&[u8]>,
+    main: Option<&Main>,
 ) -> Result<Outcome> {
-    let mut walk = Walk { volume, builder, stretch, changes, end, outcome: Outcome::default() };
+    let mut walk = Walk { volume, builder, stretch, changes, main, outcome: Outcome::default() };
     match root {
         Some((ptr, page)) => {
             let (mut steps, level) = (Vec::new(), page.child_level());
@@ -131,7 +144,7 @@ struct Walk<'a, 'w> {
     builder: &'a mut Builder<'w>,
     stretch: &'a Bounds,
     changes: &'a Changes,
-    end: Option<&'a [u8]>,
+    main: Option<&'a Main>,
     outcome: Outcome,
 }
 
@@ -180,18 +193,36 @@ impl Walk<'_, '_> {
 
     /// The last page stands for all keys to come, but can't have held them.
     fn give_up(&mut self, Visit { ptr, mut bounds, mut changes }: Visit) -> Step {
-        bounds.high = bounds.high.or_else(|| self.end.map(<[u8]>::to_vec));
+        bounds.high = bounds.high.or_else(|| self.main.map(|main| main.end.clone()));
         self.changes.split_below(&mut changes, bounds.high.as_deref());
         self.outcome.damaged.push((ptr, bounds));
         Step::Add(changes)
     }
 
-    fn plan(
-        &self,
-        Visit { bounds, mut changes, .. }: Visit,
-        page: Page,
-        steps: &mut Vec<Step>,
-    ) -> Result<()> {
+    /// The places, in order, of the page's leaves whose changes are to wait.
+    fn leaves_to_spare(&mut self, visit: &Visit, page: &Page) -> Result<Vec<usize>> {
+        let Some(Main { thrift, .. }) = self.main.filter(|_| page.level() == 1) else {
+            return Ok(Vec::new());
+        };
+        let (mut reader, mut changes, mut leaves) = (page.clone().read()?, visit.changes.clone(), Vec::new());
+        for place in 0..page.count() {
+            if changes.is_empty() {
+                break;
+            }
+            reader.advance()?;
+            let bytes = self.changes.bytes(&self.changes.split_below(&mut changes, reader.key()));
+            if thrift.is_little(bytes) {
+                leaves.push((bytes, place));
+                self.outcome.scatter.leaves += 1;
+                self.outcome.scatter.bytes += bytes as u64;
+            }
+        }
+        Ok(thrift.choose(visit.ptr, leaves))
+    }
+
+    fn plan(&mut self, visit: Visit, page: Page, steps: &mut Vec<Step>) -> Result<()> {
+        let (mut spared, mut place) = (self.leaves_to_spare(&visit, &page)?.into_iter().peekable(), 0);
+        let Visit { bounds, mut changes, .. } = visit;
         let (mut reader, mut low) = (page.read()?, bounds.low);
         // The last step's children, while the next may be added to them.
         let mut is_keeping = false;
@@ -203,7 +234,12 @@ impl Walk<'_, '_> {
                 return Err(Malformed("tree: a page reaches outside its bounds").into());
             }
             let changes = self.changes.split_below(&mut changes, high);
-            is_keeping = changes.is_empty() && self.stretch.covers(&low, high);
+            let is_spared = spared.next_if_eq(&place).is_some();
+            is_keeping = (changes.is_empty() || is_spared) && self.stretch.covers(&low, high);
+            if is_keeping && is_spared {
+                self.outcome.deferred.push(changes.clone());
+            }
+            place += 1;
             match (from, steps.last_mut()) {
                 (None, Some(Step::Keep { count, .. })) if is_keeping => *count += 1,
                 (Some(from), _) if is_keeping => steps.push(Step::Keep { from, low: low.clone(), count: 1 }),
@@ -258,6 +294,7 @@ impl Walk<'_, '_> {
     }
 
     async fn apply(&mut self, changes: Range<usize>) -> Result<()> {
+        self.outcome.applied += changes.len();
         for index in changes {
             if let (key, Some(value)) = (self.changes.key(index), self.changes.value(index)) {
                 self.outcome.ledger += Ledger::of_item(key, value);

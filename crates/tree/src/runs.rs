@@ -81,14 +81,18 @@ pub fn leaves_within(leaves: &[Page], stretch: &Bounds) -> Vec<Page> {
     leaves[start..].iter().take_while(|leaf| stretch.ends_above(first_key(leaf))).cloned().collect()
 }
 
+#[derive(Default)]
+pub struct Overlay {
+    pub changes: Changes,
+    /// How many entries gave way to a newer one.
+    pub superseded: usize,
+    /// Some were left out because their keys are lost.
+    pub dropped: bool,
+}
+
 /// The newest change to each key of `stretch` that isn't in one of the sorted ranges `lost`. Runs
 /// come oldest first. Each leaf is let go once it is passed, so nothing is in memory twice for long.
-/// The flag says whether any change was left out.
-pub fn overlay(
-    runs: Vec<Vec<Page>>,
-    stretch: &Bounds,
-    mut lost: &[Range<Vec<u8>>],
-) -> Result<(Changes, bool)> {
+pub fn overlay(runs: Vec<Vec<Page>>, stretch: &Bounds, mut lost: &[Range<Vec<u8>>]) -> Result<Overlay> {
     let mut heads = BinaryHeap::with_capacity(runs.len());
     for (age, leaves) in runs.into_iter().enumerate() {
         let mut rest = leaves.into_iter();
@@ -100,15 +104,18 @@ pub fn overlay(
         }
     }
 
-    let (mut changes, mut dropped) = (Changes::default(), false);
+    let mut overlay = Overlay::default();
     while let Some(mut head) = heads.peek_mut() {
         let Some((key, value)) = head.leaf.item().filter(|(key, _)| stretch.ends_above(key)) else { break };
         while lost.first().is_some_and(|range| &range.end[..] <= key) {
             lost = &lost[1..];
         }
-        let is_lost = lost.first().is_some_and(|range| &range.start[..] <= key);
-        dropped |= is_lost;
-        if !is_lost && changes.all().next_back().is_none_or(|last| changes.key(last) != key) {
+        let changes = &mut overlay.changes;
+        if lost.first().is_some_and(|range| &range.start[..] <= key) {
+            overlay.dropped = true;
+        } else if changes.all().next_back().is_some_and(|last| changes.key(last) == key) {
+            overlay.superseded += 1;
+        } else {
             changes.push(key, value);
         }
         head.leaf.advance()?;
@@ -116,7 +123,7 @@ pub fn overlay(
             PeekMut::pop(head);
         }
     }
-    Ok((changes, dropped))
+    Ok(overlay)
 }
 
 /// What is left of one run. The greatest is that with the least key, and of those the newest.

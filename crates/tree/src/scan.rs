@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::catalog::Catalog;
+use shoal_format::page::Page;
 use shoal_format::{ExtentSet, Key, Ptr};
 
-use crate::{pages, runs};
+use crate::{middle, pages, runs};
 
 pub struct Scan {
     volume: Volume,
@@ -17,24 +18,32 @@ pub struct Scan {
     changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     /// The pages still to be read, each with its level. The next is last.
     pending: Vec<(Ptr, Option<u8>)>,
-    /// The main tree's pages so far.
+    /// The pages of the main tree and its middle level so far.
     pub pages: ExtentSet,
 }
 
 impl Scan {
     pub async fn new(volume: &Volume, catalog: &Catalog) -> Result<Self> {
         let mut changes = BTreeMap::new();
-        for (_, run) in &catalog.runs {
-            for leaf in runs::load(volume, run).await?.ok_or(Error::Mismatch(run.root))? {
+        let mut lay_over = |leaves: Vec<Page>| -> Result<()> {
+            for leaf in leaves {
                 let mut reader = leaf.read()?;
                 while let Some((key, value)) = reader.item() {
                     changes.insert(key.to_vec(), value.map(Vec::from));
                     reader.advance()?;
                 }
             }
+            Ok(())
+        };
+        let middle = middle::load(volume, catalog.main.middle.root).await?;
+        middle.damaged.iter().try_for_each(|(ptr, _)| Err(Error::Mismatch(*ptr)))?;
+        lay_over(middle.leaves)?;
+        for (_, run) in &catalog.runs {
+            lay_over(runs::load(volume, run).await?.ok_or(Error::Mismatch(run.root))?)?;
         }
+        let pages = middle.pages.into_iter().map(Ptr::extent).collect();
         let pending = catalog.main.root.map(|root| (root, None)).into_iter().collect();
-        Ok(Self { volume: volume.clone(), changes, pending, pages: ExtentSet::default() })
+        Ok(Self { volume: volume.clone(), changes, pending, pages })
     }
 
     /// The next items in order, which may be none. `None` at the end.

@@ -61,6 +61,26 @@ fn a_flipped_bit_in_any_page_or_sector_is_named_once() {
 }
 
 #[test]
+fn the_middle_level_counts_and_its_pages_are_checked() {
+    let mut forge = sample();
+    forge.merge();
+    let key = Key::span(BIG, 0);
+    let (key, value) = (key.encode(), forge.get(&key).unwrap());
+    let mut page = PageWriter::default();
+    page.push(&key, Some(&value));
+    let middle = put(&mut forge, page.finish(0));
+    // The item is now there alone.
+    forge.state.catalog.main.root = forge.update(forge.state.catalog.main.root, &[(key, None)]);
+    (forge.state.catalog.main.middle.root, forge.state.catalog.main.end) = (Some(middle), BIG.next());
+    assert_names(&forge.check(), &[]);
+
+    forge.state.catalog.main.end = BIG;
+    assert_names(&forge.check(), &[(Structure, "the middle level has a key that readers miss")]);
+    forge.flip(middle.addr);
+    assert_mentions(&forge.check(), &[(Checksum, &format!("the page at {middle:?} of the middle level"))]);
+}
+
+#[test]
 fn one_bad_copy_is_reported_and_two_are_the_end() {
     let mut forge = sample();
     let superblock = forge.publish();

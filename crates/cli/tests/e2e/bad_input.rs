@@ -115,7 +115,7 @@ fn a_newer_a_missing_and_a_damaged_disk() {
     assert_eq!(cluster.ok(FINGERPRINT), before);
     cluster.refuses("shoal up --dir D", 1, "newer");
     assert_eq!(cluster.those("alive"), [""; 0]);
-    set_version(2);
+    set_version(shoal_format::limits::FORMAT_VERSION as u8);
 
     cluster.ok("mv D/store/0 away");
     cluster.refuses("shoal up --dir D", 1, "no disk");

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
-use shoal_sim::{Batch, run};
+use shoal_env::Mark;
+use shoal_sim::{Batch, MIDDLE_SEEDS, run};
 
 #[test]
 fn a_seed_gives_the_same_trace_every_time_and_no_other_seed_does() {
@@ -16,4 +17,12 @@ fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     let batch = Batch::run(0..1000, threads, |_, _| {});
     assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
     assert_eq!(batch.unreached(), []);
+}
+
+#[test]
+fn seeds_with_a_middle_level_keep_every_promise() {
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let batch = Batch::run(MIDDLE_SEEDS..MIDDLE_SEEDS + 200, threads, |_, _| {});
+    assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
+    assert!(batch.seeds_with.get(Mark::MiddleLevel) > 100);
 }

@@ -12,13 +12,13 @@ use shoal_env::{Env, RealHost, Threads};
 use shoal_format::superblock::Label;
 use shoal_format::{Extent, ExtentSet, Incarnation, Ptr, Term, VolumeId};
 
-const LABEL: Label =
-    Label { volume: VolumeId(7), index: 0, disks: 1, size: 64 << 30, journal_bytes: 1 << 20 };
+const LABEL: Label = Label { volume: VolumeId(7), index: 0, disks: 1, size: 1 << 44, journal_bytes: 1 << 20 };
 
 pub struct Rig {
     pub env: Env,
     pub volume: Volume,
     pub pool: Arc<Pool>,
+    pub medium: Arc<shoal_store::Memory>,
     disk: Arc<Counted>,
 }
 
@@ -29,13 +29,13 @@ impl Rig {
 
     pub async fn with(threads: Threads, cache_bytes: u64) -> Self {
         let env = RealHost::start(threads, None).unwrap();
-        let store =
-            shoal_store::Store::new(&env, Arc::new(shoal_store::Memory::new(LABEL.size))).await.unwrap();
+        let medium = Arc::new(shoal_store::Memory::new(LABEL.size));
+        let store = shoal_store::Store::new(&env, medium.clone()).await.unwrap();
         let observer = store.device().open(Access::Observer).await.unwrap();
         assert!(observer.take_lead(Term(1), "", None).await.unwrap());
         let disk = Arc::new(Counted(store.device().open(Access::Leader(Term(1))).await.unwrap(), 0.into()));
         let pool = Arc::new(Pool(Mutex::new([LABEL.usable()].into_iter().collect())));
-        Self { env, volume: Volume::new(vec![(disk.clone(), LABEL)], cache_bytes), pool, disk }
+        Self { env, volume: Volume::new(vec![(disk.clone(), LABEL)], cache_bytes), pool, medium, disk }
     }
 
     pub fn empty_cache(&mut self, cache_bytes: u64) {

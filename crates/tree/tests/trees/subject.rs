@@ -69,13 +69,17 @@ impl Subject {
     pub async fn write_run(&self, batch: &Batch) -> Arc<Run> {
         let mut writer = self.rig.writer(Packing::Tight);
         let mut builder = Builder::new(&mut writer, self.settings.page_bytes, Caching::Skip);
+        let mut ledger = Ledger::default();
         for (key, value) in batch {
+            let of =
+                |value: Option<&Vec<u8>>| value.map(|value| Ledger::of_item(key, value)).unwrap_or_default();
+            ledger += of(value.as_ref()) - of(self.model.get(key));
             builder.push(key, value.as_deref()).await.unwrap();
         }
         let root = builder.finish().await.unwrap().unwrap();
         let touches = batch.keys().map(|key| Key::decode(key).unwrap().only()).collect();
         let space = writer.finish().await.unwrap();
-        Arc::new(Run { root, space, touches, item_bytes: 0, ledger: Ledger::default() })
+        Arc::new(Run { root, space, touches, item_bytes: 0, ledger })
     }
 
     /// Takes items that a damaged page took with it out of what is expected, and frees that page's
@@ -127,6 +131,8 @@ impl Subject {
         for space in runs.iter().map(|run| &run.space).chain([&merged.space.freed]) {
             self.rig.free(space).await;
         }
+        assert!(self.main.middle.root.is_none() || merged.balances(&self.main, runs));
+        self.main.middle = merged.middle;
         (self.main.root, self.main.lost, self.main.end) = (merged.root, merged.lost, merged.end);
         self.ledger += merged.ledger;
         self.dropped = merged.dropped;
