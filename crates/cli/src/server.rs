@@ -1,4 +1,5 @@
-//! `shoal server`: stands by, and leads when it can.
+//! `shoal server`: stands by, and leads when it can. SIGUSR1 holds its merging, or lets it go on again,
+//! and SIGUSR2 its compaction.
 
 use std::net::SocketAddr;
 
@@ -6,7 +7,9 @@ use anyhow::Result;
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
+use nix::sys::signal::{SigSet, Signal};
 use shoal_env::Threads;
+use shoal_server::Work;
 
 use crate::Exit;
 use crate::daemon::{self, Daemon, listen, reach_stores};
@@ -31,6 +34,8 @@ pub struct Server {
 impl Server {
     pub fn run(self) -> Result<()> {
         let config = self.reach.config()?;
+        let toggles = SigSet::from_iter([Signal::SIGUSR1, Signal::SIGUSR2]);
+        toggles.thread_block()?;
         let mut daemon = Daemon::start(&self.daemon)?;
         let (env, devices) = config.connect(Threads::serving())?;
         block_on(async {
@@ -45,6 +50,14 @@ impl Server {
             daemon.set_ready();
 
             let server = shoal_server::Server::new(&env, devices, config.settings);
+            let steered = server.clone();
+            std::thread::Builder::new().name("holds".into()).spawn(move || {
+                while let Ok(signal) = toggles.wait() {
+                    let work = if signal == Signal::SIGUSR1 { Work::Merging } else { Work::Compacting };
+                    steered.hold(work, !steered.holds(work));
+                    tracing::warn!(?work, held = steered.holds(work), "signalled");
+                }
+            })?;
             let (bound, mut first, stop) = (listener.address(), Some(listener), daemon.stop().shared());
             let running = reach_stores(&env, self.wait, async || {
                 let listener = match first.take() {

@@ -100,6 +100,8 @@ settings! {
     merge_round_bytes: u64 = 384 * MIB,
     /// The key space of a round is split into this many parts, which are merged side by side.
     merge_parts: u64 = 16,
+    /// Merging takes in at most this many bytes of items a second, to leave the disk to others. 0: no limit.
+    merge_bytes_per_s: u64 = 0,
     /// A round rewrites this many leaves for the sake of a few changes each, which takes a core some two
     /// seconds. Beyond it such changes gather in a middle level, which costs readers one more read.
     scatter_leaves: u64 = 32 * KIB,
@@ -127,6 +129,8 @@ settings! {
     compact_max_chunks: u64 = 2048,
     /// A compaction publishes its work after reading this many entries. A failover loses no more.
     compact_slice_entries: u64 = 8 * MIB,
+    /// Each tier's compaction reads at most this many entries a second. 0: no limit.
+    compact_entries_per_s: u64 = 0,
     /// A list of inodes is cut after this many, so that an AND can skip the rest undecoded.
     list_entries: u64 = 1024,
 

@@ -18,7 +18,7 @@ use shoal_tags::compact_slice;
 use tracing::error;
 
 use crate::leader::Leader;
-use crate::merging::look_interval;
+use crate::merging::{keep_to, look_interval};
 use crate::space::{Loan, Need};
 use crate::{Work, backlog};
 
@@ -164,6 +164,7 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
 /// Does one slice of `job`, and publishes it.
 async fn compact(leader: &Arc<Leader>, job: &Job, settings: &Settings) -> Result<()> {
     leader.env.mark(Mark::CompactionBegun);
+    let started = leader.env.now();
     let loan = Arc::new(Loan::new(leader, Need::Compacting));
     let sliced = compact_slice(&leader.volume, loan.clone(), &job.inputs, settings).await;
     // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
@@ -174,6 +175,7 @@ async fn compact(leader: &Arc<Leader>, job: &Job, settings: &Settings) -> Result
         return Err(Error::Volume("the ledger doesn't balance".into()));
     }
 
+    keep_to(&leader.env, settings.compact_entries_per_s, sliced.read, started).await;
     let passed = job
         .inputs
         .iter()

@@ -66,7 +66,7 @@ impl Server {
         self.held[work as usize].store(held, Ordering::Relaxed);
     }
 
-    fn holds(&self, work: Work) -> bool {
+    pub fn holds(&self, work: Work) -> bool {
         self.held[work as usize].load(Ordering::Relaxed)
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_disk::{Error, Result};
-use shoal_env::{Instant, Mark};
+use shoal_env::{Env, Instant, Mark};
 use shoal_format::catalog::MainTree;
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Run};
@@ -43,6 +43,13 @@ type Suspicion = Option<(Vec<KeyRange>, Instant)>;
 /// How often to look whether work that waits for `delay` is due.
 pub fn look_interval(delay: Duration) -> Duration {
     (delay / 8).max(Duration::from_millis(5))
+}
+
+/// Waits until work on `amount`, which began at `started`, has kept to `per_s`, unless that is zero.
+pub async fn keep_to(env: &Env, per_s: u64, amount: u64, started: Instant) {
+    if per_s > 0 {
+        env.sleep(started + Duration::from_secs_f64(amount as f64 / per_s as f64) - env.now()).await;
+    }
 }
 
 pub async fn run(leader: Arc<Leader>) -> Result<()> {
@@ -141,6 +148,8 @@ async fn merge(
         return Ok(Err(Setback::Failed("its ledger doesn't balance".into())));
     }
 
+    keep_to(env, settings.merge_bytes_per_s, round.runs.iter().map(|run| run.item_bytes).sum(), started)
+        .await;
     round.runs.iter().for_each(|run| merged.space.freed.insert_all(&run.space));
     let used = merged.space.used.clone();
     let Merged { root, middle, end, lost, space, .. } = merged;

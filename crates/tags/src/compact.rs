@@ -30,6 +30,8 @@ pub struct Sliced {
     pub resume: Option<Position>,
     /// The ledger of the entries that were read, and so of the output.
     pub moved: Ledger,
+    /// How many those were.
+    pub read: u64,
 }
 
 /// Does the next slice. `inputs` are as the catalog left them after the one before.
@@ -66,7 +68,7 @@ pub async fn compact_slice(
         return Err(Malformed("compaction: what it wrote doesn't balance what it read").into());
     }
     let space = writer.finish().await?;
-    Ok(Sliced { output: written.map(|written| written.into_segment(space)), resume, moved })
+    Ok(Sliced { output: written.map(|written| written.into_segment(space)), resume, moved, read })
 }
 
 /// All inputs' entries in one order. Tags are compared once for each input that has them, and from

@@ -9,6 +9,7 @@ use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
 use super::blows::BlowArgs;
+use super::hold::HoldArgs;
 use super::workload::{FileId, Job, SURVEYS};
 use crate::site::SiteArgs;
 
@@ -64,6 +65,9 @@ pub struct Args {
 
     #[command(flatten)]
     pub blows: BlowArgs,
+
+    #[command(flatten)]
+    pub backlog: HoldArgs,
 }
 
 /// What is written.

@@ -8,6 +8,8 @@ mod archive;
 mod args;
 mod blows;
 mod board;
+mod gauge;
+mod hold;
 mod judge;
 mod oracle;
 mod prober;
@@ -32,6 +34,8 @@ use archive::{Archive, Finished, Totals};
 pub use args::Args;
 use blows::Blow;
 use board::{Board, Stage};
+use gauge::Gauge;
+use hold::Hold;
 use judge::Judge;
 use oracle::History;
 use report::Report;
@@ -65,9 +69,14 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
     let earlier_runs = earlier.len();
     let judge = Judge::start(board.clone(), History::new(job.clone()), earlier);
 
+    let config = site.cluster().map(Cluster::config_path).or(args.site.config.clone());
+    let gauge =
+        config.filter(|_| args.backlog.gauge).map(|config| Gauge::start(&config, job.clone(), board.clone()));
+    let gauge = gauge.transpose()?;
+
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
     let blow = Blow::aim(args, &job, &board, &site, &crew)?;
-    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, blow)?;
+    let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, gauge, blow)?;
     if !args.no_audit {
         args.tell("Reading a sample back through other nodes.");
     }
@@ -133,9 +142,12 @@ fn timed_run(
     site: &Site,
     crew: &mut Crew<Event>,
     judge: &Judge,
+    gauge: Option<Gauge>,
     blow: Option<Blow>,
 ) -> Result<(Tally, Watched)> {
     let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids()));
+    let mut hold = Hold::new(&args.backlog);
+    tally.late_files_by_node = vec![0; site.routes.len()];
     let clock = Clock::starting_in(NOTICE);
     crew.tell_all(&clock)?;
     // The fault has a thread of its own, since this one falls behind on a crowded machine.
@@ -145,16 +157,22 @@ fn timed_run(
         await_step(crew, site.routes.len(), |heard| {
             if let Some((worker, event)) = heard {
                 tally.count(&event);
+                tally.credit(worker, &event);
                 judge.submit(worker, event);
             }
             while tally.seconds_closed() < clock.now().as_secs().min(args.secs) {
-                args.tell(&tally.close_second(monitor.sample(), judge.wrong_answers()));
+                let (sample, timings) =
+                    (monitor.sample(), gauge.iter().flat_map(|gauge| gauge.timings.try_iter()));
+                tally.note_backlog(hold.is_on(), timings.flatten());
+                hold.steer(tally.seconds_closed() + 1, sample.backlog.as_ref(), site)?;
+                args.tell(&tally.close_second(sample, judge.wrong_answers()));
             }
             Ok(())
         })?;
         drop(running);
         dealing.map(|dealing| dealing.join().expect("the fault's thread panicked")).transpose()
     })?;
+    gauge.map(Gauge::finish).transpose()?;
     Ok((tally, monitor.finish(site)))
 }
 

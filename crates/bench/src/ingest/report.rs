@@ -28,6 +28,8 @@ pub struct Report {
 
     pub files_per_s: f64,
     files_per_s_by_quarter: [f64; 4],
+    /// Of the slowest and the fastest node, in the second half.
+    node_files_per_s: [f64; 2],
     /// Those that count: their sync returned in time.
     files: u64,
     /// With those that were synced after the time was up.
@@ -118,6 +120,8 @@ impl Report {
 
             files_per_s: per_s(files),
             files_per_s_by_quarter: tally.files_by_quarter.map(|files| per_s(files * 4)),
+            node_files_per_s: [tally.late_files_by_node.iter().min(), tally.late_files_by_node.iter().max()]
+                .map(|files| per_s(2 * files.unwrap_or(&0))),
             files,
             files_written: tally.files_written,
             changes_per_s: per_s(tally.changes),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use super::gauge::Timing;
 use super::worker::Event;
 use super::writer::Step;
 use crate::monitor::Sample;
@@ -37,12 +38,38 @@ impl Latencies {
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
+#[serde(into = "Option<f64>")]
+pub struct Mean(Duration, u32);
+
+impl From<Mean> for Option<f64> {
+    fn from(Mean(sum, count): Mean) -> Self {
+        sum.checked_div(count).map(|mean| mean.as_micros() as f64 / 1000.0)
+    }
+}
+
+impl Mean {
+    fn add(&mut self, time: Duration) {
+        *self = Self(self.0 + time, self.1 + 1);
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct Second {
     /// Those whose sync returned in it.
     pub files: u64,
     /// Of those that began or were due in it.
     pub slowest_sync_ms: u64,
     pub slowest_search_ms: u64,
+    /// Whether the leader's work was held.
+    pub held: bool,
+    /// All that the gauge timed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stats_us: Vec<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub requests_us: Vec<u64>,
+    /// The means, again of those that began or were due in it.
+    pub sync_ms: Mean,
+    pub search_ms: Mean,
     #[serde(flatten)]
     pub cluster: Sample,
 }
@@ -61,6 +88,8 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     closed: usize,
     pub files_by_quarter: [u64; 4],
+    /// In the second half of the window.
+    pub late_files_by_node: Vec<u64>,
     /// In the window or after it.
     pub files_written: u64,
     pub changes: u64,
@@ -89,6 +118,7 @@ impl Tally {
                 if let Some(second) = self.second(began) {
                     second.slowest_sync_ms =
                         second.slowest_sync_ms.max((returned - began).as_millis() as u64);
+                    second.sync_ms.add(returned - began);
                     self.syncs.record(began, returned);
                 }
                 if let Some(second) = self.second(returned) {
@@ -101,6 +131,7 @@ impl Tally {
             Event::Searched { due, returned, hits } => {
                 let second = self.second(due).expect("searches are due in the window");
                 second.slowest_search_ms = second.slowest_search_ms.max((returned - due).as_millis() as u64);
+                second.search_ms.add(returned - due);
                 self.searches.record(due, returned);
                 self.search_hits += hits;
             }
@@ -117,6 +148,22 @@ impl Tally {
             }
             _ => {}
         }
+    }
+
+    pub fn credit(&mut self, node: usize, event: &Event) {
+        if let Event::Synced { returned, files, .. } = event
+            && (self.window / 2..self.window).contains(returned)
+        {
+            self.late_files_by_node[node] += files;
+        }
+    }
+
+    /// For the second that is about to be closed.
+    pub fn note_backlog(&mut self, held: bool, timings: impl Iterator<Item = Timing>) {
+        let second = &mut self.seconds[self.closed];
+        second.held = held;
+        (second.stats_us, second.requests_us) =
+            timings.map(|timing| (timing.stat.as_micros() as u64, timing.request.as_micros() as u64)).unzip();
     }
 
     fn second(&mut self, time: Duration) -> Option<&mut Second> {

@@ -251,7 +251,7 @@ impl Forge {
             file => (file.first, files.back().unwrap().last, files.iter().map(|f| f.body.clone()).collect()),
         };
         let sliced = block_on(shoal_tags::compact_slice(&self.volume, self.pool(), &inputs, &self.settings));
-        let shoal_tags::Sliced { output, resume, moved } = sliced.unwrap();
+        let shoal_tags::Sliced { output, resume, moved, .. } = sliced.unwrap();
         let (more, used) = (resume.is_some(), output.iter().flat_map(|s| s.space.iter()).collect());
         let slice = Slice { first, last, output, resume, moved };
         self.state.catalog.apply(&Record::Compacted { slice, space: Turnover::default() }).unwrap();

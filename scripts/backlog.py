@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""The backlog benchmarks of docs/performance.md.
+
+    scripts/backlog.py run SHOAL RESULTS [NAME ...]    runs each once more, keeping its JSON in RESULTS
+    scripts/backlog.py show RESULTS                    sums up every run
+    scripts/backlog.py plot RESULTS docs/plots         draws the first run of each
+
+Rates and limits are for a machine of 8 cores, which holds the whole cluster.
+"""
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from statistics import mean, median, pstdev
+
+MAIN = "--nodes 240 --writers 1 --no-scan"
+HOLD = f"{MAIN} --rate 10000 --secs 65 --gauge --hold-at 15"
+# Twice what the server is allowed to take, with the limits scaled down as the rate is.
+OVER = f"{MAIN} --rate 20000 --secs 80"
+POLICY = f"{MAIN} --rate 20000 --secs 30"
+OWN = "--nodes 16 --writers 1 --secs 45 --shared-percent 0 --no-searches --no-scan --no-reads"
+BIG = f"{OWN} --change-percent 0 --files-per-dir 1000000"
+RETAGS = f"{OWN} --change-percent 5 --delete-percent 0"
+STRAIGHT, MIDDLE = "--set scatter_leaves=1TB", "--set scatter_leaves=1024"
+BENCHMARKS = {
+    "hold-merging": f"{HOLD} --hold merging",
+    "hold-compaction": f"{HOLD} --hold compaction --set backlog_chunks=15000",
+    "overload-merging": f"{OVER} --set merge_bytes_per_s=2MB --set backlog_bytes=16MiB --set merge_round_bytes=6MiB",
+    "overload-compaction": f"{OVER} --set compact_entries_per_s=34000 --set backlog_entries=100000",
+    "policy-little": f"{POLICY} --set merge_delay=0s --set merge_round_bytes=256KiB",
+    "policy-much": f"{POLICY} --set merge_delay=12s",
+    "policy-clocked": f"{POLICY} --set merge_delay=0s",
+    "policy-default": POLICY,
+    "serial": BIG,
+    "random-straight": f"{BIG} --random-names {STRAIGHT}",
+    "random-middle": f"{BIG} --random-names {MIDDLE}",
+    "retags-straight": f"{RETAGS} {STRAIGHT}",
+    "retags-middle": f"{RETAGS} {MIDDLE}",
+    "empty": "--nodes 240 --writers 1 --secs 240 --payload 0 --no-scan",
+}
+COLOURS = ["#1f77b4", "#d62728", "#2ca02c", "#ff7f0e"]
+
+
+def run(shoal, results, *names):
+    Path(results).mkdir(exist_ok=True)
+    for name in names or BENCHMARKS:
+        with tempfile.TemporaryDirectory() as volume:
+            command = f"{shoal} bench ingest --dir {volume} --via library --json {BENCHMARKS[name]}"
+            report = subprocess.run(command.split(), stdout=subprocess.PIPE, check=True).stdout
+        Path(results, f"{name}.{len(reports(results, name)) + 1}.json").write_bytes(report)
+
+
+def reports(results, name):
+    return [json.loads(path.read_text()) for path in sorted(Path(results).glob(f"{name}.*.json"))]
+
+
+def backlog(report, part):
+    return [second["backlog"] and second["backlog"][part] for second in report["series"]]
+
+
+def of_hold(report, part):
+    """Ten seconds before the hold, against its last five."""
+    series, waiting = report["series"], backlog(report, part)
+    held = [at for at, second in enumerate(series) if second["held"]]
+    spans = series[held[0] - 10 : held[0]], series[held[-1] - 4 : held[-1] + 1]
+    usual = max(filter(None, waiting[: held[0]]))
+    drained = next((at for at in range(held[-1], len(series)) if (waiting[at] or usual + 1) <= usual), None)
+    facts = {"waiting": waiting[held[-1]], "drain_s": drained and drained - held[-1]}
+    for key in "stats_us", "requests_us":
+        facts[key] = [median(us for second in span for us in second.get(key, [])) for span in spans]
+    for key in "sync_ms", "search_ms":
+        facts[key] = [median(second[key] for second in span if second[key]) for span in spans]
+    return facts
+
+
+def of_overload(report):
+    rates = [second["files"] for second in report["series"][report["secs"] // 2 :]]
+    spread = round(pstdev(rates) / mean(rates), 2)
+    return {"late": [min(rates), round(mean(rates)), max(rates)], "spread": spread, "nodes": report["node_files_per_s"]}
+
+
+def show(results):
+    for name in BENCHMARKS:
+        for report in reports(results, name):
+            keys = "files_per_s changes_per_s max_unmerged_runs max_merge_lag_s merge_rounds disk_bytes_written_per_file"
+            facts = {key: round(report[key], 1) for key in keys.split() + ["server_rss_mib", "node_rss_mib"]}
+            facts["server_us_per_file"] = round(report["cpu_s"]["server"] / report["files"] * 1e6, 2)
+            if name.startswith("hold"):
+                facts = of_hold(report, "runs" if name == "hold-merging" else "chunks")
+            elif name.startswith("overload"):
+                facts = of_overload(report)
+            print(name, facts, "retries", report["search_retries"], "search p99", report["search_p99_ms"])
+
+
+def chart(path, panels):
+    """Panels one above another, each a title and its lines by name, with a value for each second."""
+    svg = [f'<svg xmlns="http://www.w3.org/2000/svg" width="720" height="{150 * len(panels) + 20}" '
+           'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>']
+    secs = max(len(values) for _, lines in panels for values in lines.values())
+    for row, (title, lines) in enumerate(panels):
+        peak = max(value or 0 for values in lines.values() for value in values)
+        top = next(step * 10**power for power in range(12) for step in (1, 2, 3, 4, 6, 8) if step * 10**power >= peak)
+        x, y = lambda at: round(60 + 640 * at / secs), lambda value: round(150 * row + 135 - 110 * value / top)
+        svg.append(f'<text x="60" y="{y(top) - 8}" font-weight="bold">{title}</text>')
+        for value in 0, top / 2, top:
+            svg.append(f'<path d="M60 {y(value)}H700" stroke="#ddd"/>')
+            svg.append(f'<text x="55" y="{y(value) + 4}" text-anchor="end">{value:,g}</text>')
+        for nth, (name, values) in enumerate(lines.items()):
+            points = " ".join(f"{x(at + 1)},{y(value)}" for at, value in enumerate(values) if value is not None)
+            svg.append(f'<polyline points="{points}" fill="none" stroke="{COLOURS[nth]}" stroke-width="1.5"/>')
+            svg.append(f'<text x="{700 - 90 * (len(lines) - nth)}" y="{y(top) - 8}" fill="{COLOURS[nth]}">{name}</text>')
+    for at in range(0, secs + 1, 10 if secs < 150 else 30):
+        svg.append(f'<text x="{x(at)}" y="{y(0) + 18}" text-anchor="middle">{at} s</text>')
+    path.write_text("\n".join(svg) + "\n</svg>\n")
+
+
+def plot(results, folder):
+    first = {name: report for name in BENCHMARKS for report in reports(results, name)[:1]}
+    each = lambda report, value: [value(second) for second in report["series"]]
+    for name, report in first.items():
+        part = "runs" if name.endswith("merging") else "chunks"
+        panels = [(f"Waiting {part}", {"": backlog(report, part)}),
+                  ("Durable files a second", {"": each(report, lambda second: second["files"])})]
+        if name.startswith("hold"):
+            ms = lambda key: each(report, lambda second: key in second and median(second[key]) / 1000 or None)
+            lines = {"cold stat": ms("stats_us"), "request": ms("requests_us")}
+            lines |= {key: each(report, lambda second: second[f"{key}_ms"]) for key in ("sync", "search")}
+            chart(Path(folder, f"{name}.svg"), panels + [("Milliseconds", lines)])
+        elif name.startswith("overload"):
+            chart(Path(folder, f"{name}.svg"), panels + [("Pressure", {"": backlog(report, "pressure")})])
+        elif name == "empty":
+            roles = {role: each(report, lambda second: second["rss_mib"][role]) for role in ("server", "node")}
+            chart(Path(folder, "memory.svg"), [(f"Largest {role}, MiB", {"": mib}) for role, mib in roles.items()])
+    policies = [(name, {"": backlog(report, "runs")}) for name, report in first.items() if name.startswith("policy")]
+    chart(Path(folder, "merge-policies.svg"), [(f"Waiting runs: {name}", lines) for name, lines in policies])
+
+
+if __name__ == "__main__":
+    {"run": run, "show": show, "plot": plot}[sys.argv[1]](*sys.argv[2:])
