@@ -123,6 +123,10 @@ impl SortedFile {
         self.bodies().flatten()
     }
 
+    pub fn entries(&self) -> u64 {
+        self.segments().map(|segment| segment.entries).sum()
+    }
+
     pub fn is_unfinished(&self) -> bool {
         !self.inputs.is_empty()
     }

@@ -117,6 +117,8 @@ settings! {
     backlog_bytes: u64 = 1024 * MIB,
     /// Likewise for chunks not yet compacted. Searches are refused at the hard limit.
     backlog_chunks: u64 = 3000,
+    /// Likewise for the entries in those chunks. One compaction takes in at most half as many.
+    backlog_entries: u64 = 16 * MIB,
     backlog_hard_factor: u64 = 3,
 
     /// Chunks are compacted when the oldest is this old.
@@ -178,6 +180,7 @@ impl Settings {
             self.backlog_runs,
             self.backlog_bytes,
             self.backlog_chunks,
+            self.backlog_entries,
             self.compact_max_chunks,
             self.compact_slice_entries,
         ];

@@ -11,8 +11,11 @@ use shoal_format::wire::News;
 use crate::state::State;
 use crate::txn::{Miss, Step};
 
-/// The delay for a byte half-way between the limits: there a node makes some 500 small files a second.
-const DELAY_PER_BYTE: Duration = Duration::from_micros(3);
+/// The delay for a byte just above the soft limit, which the fastest node hardly feels.
+const DELAY_PER_BYTE: Duration = Duration::from_nanos(25);
+/// It doubles this often on the way to the hard limit. So a little more backlog slows writers by about
+/// the same share whether there are two fast ones or a thousand slow ones, and neither overshoots.
+const DOUBLINGS: f64 = 8.0;
 /// Debts shorter than this aren't slept off yet, since timers are coarse.
 const GRACE: Duration = Duration::from_millis(2);
 /// The longest delay that one operation can earn. The pressure is stale by then.
@@ -60,10 +63,10 @@ impl State {
     }
 
     pub fn charge(&mut self, bytes: u64, now: Instant) {
-        let pressure = u64::from(self.news.pressure.min(News::STOP - 1));
-        if pressure > 0 {
-            let weight = bytes * pressure / (u64::from(News::STOP) - pressure);
-            let delay = DELAY_PER_BYTE.saturating_mul(weight.try_into().unwrap_or(u32::MAX));
+        if self.news.pressure > 0 {
+            let pressure = f64::from(self.news.pressure.min(News::STOP - 1)) / f64::from(News::STOP);
+            let delay =
+                DELAY_PER_BYTE.mul_f64(bytes as f64 * (DOUBLINGS * pressure).exp2() / (1.0 - pressure));
             self.pacer.paid_at = self.pacer.paid_at.max(now) + delay.min(MAX_DELAY);
         }
     }

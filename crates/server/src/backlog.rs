@@ -4,34 +4,126 @@
 //! that into a delay for each byte that it changes, so all are slowed alike, and the backlog settles
 //! where ingest equals what merging can take. No commit is ever refused or delayed for it, since
 //! the commit may be what frees a lock.
+//!
+//! The backlog itself falls in steps, a round at a time, and writers who followed it would lurch. So
+//! the round that is under way counts as draining evenly, at the speed of the one before.
 
-use shoal_format::Settings;
+use std::time::Duration;
+
+use shoal_env::Instant;
 use shoal_format::wire::News;
+use shoal_format::{CommitNo, Settings};
 
 use crate::published::Published;
 
+/// So many runs and the bytes of their items, or so many chunks and their entries.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Load {
+    pub count: u64,
+    pub size: u64,
+}
+
+/// How merging, or the compaction of chunks, is getting on.
+#[derive(Default)]
+pub struct Drain {
+    /// The last commit in the present step, what that takes in, and when it began.
+    step: Option<(CommitNo, Load, Instant)>,
+    /// The size of the last step, and how long it took.
+    last: (u64, Duration),
+}
+
+impl Drain {
+    pub fn begin(&mut self, through: CommitNo, load: Load, now: Instant) {
+        self.step = Some((through, load, now));
+    }
+
+    /// Notes the oldest commit that still waits.
+    pub fn observe(&mut self, oldest: Option<CommitNo>, now: Instant) {
+        let is_done = |(through, ..): &mut (CommitNo, _, _)| oldest.is_none_or(|oldest| oldest > *through);
+        if let Some((_, load, began)) = self.step.take_if(is_done) {
+            self.last = (load.size, now - began);
+        }
+    }
+
+    /// What is left of `waiting`, if the present step goes as fast as the last.
+    fn rest_of(&self, waiting: Load, now: Instant) -> Load {
+        let (Some((_, step, began)), (size @ 1.., took)) = (self.step, self.last) else { return waiting };
+        let done = ((now - began).div_duration_f64(took) * size as f64 / step.size as f64).min(1.0);
+        let less = |all: u64, part: u64| all.saturating_sub((part as f64 * done) as u64);
+        Load { count: less(waiting.count, step.count), size: less(waiting.size, step.size) }
+    }
+}
+
 /// From 0 to [`News::STOP`].
-pub fn pressure(published: &Published, settings: &Settings) -> u16 {
-    of_runs(published, settings).max(of_chunks(published, settings))
+pub fn pressure(published: &Published, settings: &Settings, now: Instant) -> u16 {
+    if of_runs(published, settings).max(of_chunks(published, settings)) == News::STOP {
+        return News::STOP;
+    }
+    let runs = published.merging.rest_of(runs(published), now);
+    let chunks = published.compacting.rest_of(chunks(published), now);
+    between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings))
 }
 
-/// The part of it that merging relieves.
+/// The part of it that merging relieves, unsmoothed.
 pub fn of_runs(published: &Published, settings: &Settings) -> u16 {
-    let runs = between(published.state.catalog.runs.len() as u64, settings.backlog_runs, settings);
-    runs.max(between(published.run_bytes, settings.backlog_bytes, settings))
+    between(runs(published), run_limit(settings), settings)
 }
 
-/// The part of it that compacting relieves.
+/// The part of it that compacting relieves, unsmoothed.
 pub fn of_chunks(published: &Published, settings: &Settings) -> u16 {
-    between(published.chunks() as u64, settings.backlog_chunks, settings)
+    between(chunks(published), chunk_limit(settings), settings)
 }
 
 /// Whether there are so many chunks that a search would cost more than it is worth.
 pub fn refuses_searches(published: &Published, settings: &Settings) -> bool {
-    of_chunks(published, settings) == News::STOP
+    between(Load { size: 0, ..chunks(published) }, chunk_limit(settings), settings) == News::STOP
 }
 
-fn between(waiting: u64, soft: u64, settings: &Settings) -> u16 {
-    let (over, span) = (waiting.saturating_sub(soft), soft.saturating_mul(settings.backlog_hard_factor - 1));
-    (u128::from(over.min(span)) * u128::from(News::STOP) / u128::from(span)) as u16
+fn runs(published: &Published) -> Load {
+    Load { count: published.state.catalog.runs.len() as u64, size: published.run_bytes }
+}
+
+fn chunks(published: &Published) -> Load {
+    Load { count: published.chunks() as u64, size: published.chunk_entries }
+}
+
+fn run_limit(settings: &Settings) -> Load {
+    Load { count: settings.backlog_runs, size: settings.backlog_bytes }
+}
+
+fn chunk_limit(settings: &Settings) -> Load {
+    Load { count: settings.backlog_chunks, size: settings.backlog_entries }
+}
+
+fn between(waiting: Load, soft: Load, settings: &Settings) -> u16 {
+    let place = |waiting: u64, soft: u64| {
+        let (over, span) =
+            (waiting.saturating_sub(soft), soft.saturating_mul(settings.backlog_hard_factor - 1));
+        (u128::from(over.min(span)) * u128::from(News::STOP) / u128::from(span)) as u16
+    };
+    place(waiting.count, soft.count).max(place(waiting.size, soft.size))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_drains_evenly_at_the_speed_of_the_last_and_is_never_counted_twice() {
+        let (at, mut drain) = (|s| Instant::default() + Duration::from_secs(s), Drain::default());
+        let left = |drain: &Drain, s| {
+            Some(drain.rest_of(Load { count: 50, size: 500 }, at(s))).map(|l| (l.count, l.size))
+        };
+        drain.begin(CommitNo(1), Load { count: 1, size: 100 }, at(0));
+        assert_eq!(left(&drain, 1), Some((50, 500)));
+        drain.observe(Some(CommitNo(2)), at(2));
+        drain.begin(CommitNo(9), Load { count: 8, size: 200 }, at(2));
+        drain.observe(Some(CommitNo(2)), at(3));
+        assert_eq!(
+            [3, 4, 6, 99].map(|s| left(&drain, s).unwrap()),
+            [(48, 450), (46, 400), (42, 300), (42, 300)]
+        );
+        drain.observe(None, at(99));
+        assert_eq!(left(&drain, 100), Some((50, 500)));
+    }
 }

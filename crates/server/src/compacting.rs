@@ -17,6 +17,7 @@ use shoal_format::{CommitNo, Ledger, Settings};
 use shoal_tags::compact_slice;
 use tracing::error;
 
+use crate::backlog::Load;
 use crate::leader::Leader;
 use crate::merging::{keep_to, look_interval};
 use crate::space::{Loan, Need};
@@ -67,6 +68,11 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
             env.mark(Mark::CompactionResumed);
         }
         has_worked = true;
+        if tier == 0 && !job.begun {
+            let size = job.inputs.iter().flatten().map(|segment| segment.entries).sum();
+            let load = Load { count: job.inputs.len() as u64, size };
+            leader.published.write().compacting.begin(job.last, load, env.now());
+        }
         let outcome = compact(&leader, &job, &settings).await;
         if let Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) = outcome {
             leader.reindexer.report_damage();
@@ -109,7 +115,11 @@ fn due_job(leader: &Leader, tier: u8) -> Option<Job> {
     if (ready().count() as u64) < least {
         return None;
     }
-    Job::of(ready())
+    let mut room = if tier == 0 { settings.backlog_entries.div_ceil(2) } else { u64::MAX };
+    Job::of(ready().take_while(|file| {
+        let left = room.saturating_sub(file.entries());
+        std::mem::replace(&mut room, left) > 0
+    }))
 }
 
 /// Merges all files into one when the index is at rest and half its entries would cancel. So it reads

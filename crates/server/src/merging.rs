@@ -19,6 +19,7 @@ use shoal_format::{CommitNo, KeyRange, Settings};
 use shoal_tree::Merged;
 use tracing::{debug, error, warn};
 
+use crate::backlog::Load;
 use crate::leader::Leader;
 use crate::space::{Loan, Need};
 use crate::{Work, backlog};
@@ -124,6 +125,9 @@ async fn merge(
     let Leader { env, settings, volume, .. } = &**leader;
     env.mark(Mark::MergeBegun);
     let started = env.now();
+    let load =
+        Load { count: round.runs.len() as u64, size: round.runs.iter().map(|run| run.item_bytes).sum() };
+    leader.published.write().merging.begin(round.through, load, started);
     let loan = Arc::new(Loan::new(leader, Need::Merging));
     let merged = shoal_tree::merge(env, volume, loan.clone(), &round.main, &round.runs, &means(leader)).await;
     // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
@@ -148,8 +152,7 @@ async fn merge(
         return Ok(Err(Setback::Failed("its ledger doesn't balance".into())));
     }
 
-    keep_to(env, settings.merge_bytes_per_s, round.runs.iter().map(|run| run.item_bytes).sum(), started)
-        .await;
+    keep_to(env, settings.merge_bytes_per_s, load.size, started).await;
     round.runs.iter().for_each(|run| merged.space.freed.insert_all(&run.space));
     let used = merged.space.used.clone();
     let Merged { root, middle, end, lost, space, .. } = merged;

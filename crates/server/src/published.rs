@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use shoal_env::{Instant, Milestone};
 use shoal_format::CommitNo;
 use shoal_format::accounts::Standing;
+use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Record;
 use shoal_format::superblock::State;
 use shoal_format::wire::{News, View};
 
-use crate::backlog;
+use crate::backlog::{self, Drain};
 use crate::leader::Leader;
 use crate::run_index::RunIndex;
 
@@ -21,6 +22,10 @@ pub struct Published {
     pub run_index: RunIndex,
     /// The bytes of items in the unmerged runs.
     pub run_bytes: u64,
+    /// The entries in the waiting chunks.
+    pub chunk_entries: u64,
+    pub merging: Drain,
+    pub compacting: Drain,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
 }
@@ -31,7 +36,9 @@ impl Published {
         let run_index = RunIndex::new(catalog.main.through)
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let run_bytes = catalog.runs.iter().map(|(_, run)| run.item_bytes).sum();
-        Self { run_index, run_bytes, arrivals: [(catalog.last_commit, now)].into(), journal_end, state }
+        let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
+        let (merging, compacting) = Default::default();
+        Self { run_index, run_bytes, chunk_entries, merging, compacting, arrivals, journal_end, state }
     }
 
     /// How many chunks are waiting. They are the last of the catalog's files.
@@ -59,21 +66,32 @@ impl Published {
             self.run_bytes -= merged.map(|(_, run)| run.item_bytes).sum::<u64>();
         }
         self.state.apply(record).expect("the record was judged when it was queued");
-        if let Record::Committed { commit, .. } = record
-            && let Some(run) = &commit.run
-        {
-            self.run_bytes += run.item_bytes;
+        match record {
+            Record::Committed { commit, .. } => {
+                self.run_bytes += commit.run.as_ref().map_or(0, |run| run.item_bytes);
+                self.chunk_entries += commit.chunk.as_ref().map_or(0, |chunk| chunk.segment.entries);
+            }
+            Record::Compacted { .. } | Record::IndexFrozen { .. } => {
+                self.chunk_entries = chunk_entries(&self.state.catalog)
+            }
+            _ => {}
         }
     }
 
     fn note_arrivals(&mut self, now: Instant) {
-        let last = self.state.catalog.last_commit;
+        let Catalog { last_commit: last, ref runs, ref files, .. } = self.state.catalog;
+        self.merging.observe(runs.front().map(|(number, _)| *number), now);
+        self.compacting.observe(files.get(files.len() - self.chunks()).map(|file| file.first), now);
         if self.arrivals.back().is_none_or(|(noted, _)| *noted < last) {
             self.arrivals.push_back((last, now));
         }
         let oldest = self.oldest_run().into_iter().chain(self.oldest_chunk()).min().unwrap_or(now);
         self.arrivals.drain(..self.arrivals.partition_point(|(_, at)| *at < oldest));
     }
+}
+
+fn chunk_entries(catalog: &Catalog) -> u64 {
+    catalog.files.iter().rev().take_while(|file| file.tier == 0).map(SortedFile::entries).sum()
 }
 
 impl Leader {
@@ -135,7 +153,7 @@ impl Leader {
         News {
             main: catalog.main.clone(),
             last_commit: catalog.last_commit,
-            pressure: backlog::pressure(&published, &self.settings),
+            pressure: backlog::pressure(&published, &self.settings, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
             inodes: catalog.ledgers.inodes.max(0) as u64,

@@ -31,7 +31,7 @@ pub fn report(leader: &Leader) -> Status {
     for file in &catalog.files {
         let tier = &mut tiers[top.min(file.tier.into())];
         tier.files += 1;
-        tier.entries += file.segments().map(|segment| segment.entries).sum::<u64>();
+        tier.entries += file.entries();
         tier.bytes += file.segments().map(|segment| segment.space.bytes()).sum::<u64>();
         tier.compacting |= file.is_unfinished();
     }
