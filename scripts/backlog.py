@@ -18,7 +18,7 @@ MAIN = "--nodes 240 --writers 1 --no-scan"
 HOLD = f"{MAIN} --rate 10000 --secs 65 --gauge --hold-at 15"
 # Twice what the server is allowed to take, with the limits scaled down as the rate is.
 OVER = f"{MAIN} --rate 20000 --secs 80"
-POLICY = f"{MAIN} --rate 20000 --secs 30"
+POLICY = f"{MAIN} --rate 10000 --secs 30"
 OWN = "--nodes 16 --writers 1 --secs 45 --shared-percent 0 --no-searches --no-scan --no-reads"
 BIG = f"{OWN} --change-percent 0 --files-per-dir 1000000"
 RETAGS = f"{OWN} --change-percent 5 --delete-percent 0"
@@ -27,6 +27,8 @@ BENCHMARKS = {
     "hold-merging": f"{HOLD} --hold merging",
     "hold-compaction": f"{HOLD} --hold compaction --set backlog_chunks=15000",
     "overload-merging": f"{OVER} --set merge_bytes_per_s=2MB --set backlog_bytes=16MiB --set merge_round_bytes=6MiB",
+    "overload-few": "--nodes 4 --writers 1 --no-scan --shared-percent 0 --change-percent 0 --rate 100000 --secs 50 "
+    "--set merge_bytes_per_s=12MB --set backlog_bytes=64MiB --set merge_round_bytes=24MiB",
     "overload-compaction": f"{OVER} --set compact_entries_per_s=34000 --set backlog_entries=100000",
     "policy-little": f"{POLICY} --set merge_delay=0s --set merge_round_bytes=256KiB",
     "policy-much": f"{POLICY} --set merge_delay=12s",
@@ -119,7 +121,7 @@ def plot(results, folder):
     first = {name: report for name in BENCHMARKS for report in reports(results, name)[:1]}
     each = lambda report, value: [value(second) for second in report["series"]]
     for name, report in first.items():
-        part = "runs" if name.endswith("merging") else "chunks"
+        part = "chunks" if name.endswith("compaction") else "runs"
         panels = [(f"Waiting {part}", {"": backlog(report, part)}),
                   ("Durable files a second", {"": each(report, lambda second: second["files"])})]
         if name.startswith("hold"):

@@ -4,9 +4,10 @@
 //! a cursor on each would hold a page of each. So the runs are instead folded one at a time, oldest
 //! first, into a *window* of keys, whose end is pulled in whenever it grows too large.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_disk::{Caching, Result};
+use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::{CommitNo, Ino, Key, KeyRange};
 
@@ -120,8 +121,11 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
     let tree = tree_of(number, run);
     run.space.iter().for_each(|extent| tally.claim(extent, tree.owner));
     let mut walk = Walk::new(&subject.volume, tree, Bounds::default(), Caching::Skip);
+    let mut singles: BTreeSet<_> =
+        run.touches.iter().filter(|keys| range::is_single(keys)).map(|keys| &keys.start).collect();
+    let known = tally.problems.count();
     while let Some((key, _)) = walk.next(Some(tally)).await? {
-        match Key::decode(key) {
+        match Key::decode(key).inspect(|key| _ = singles.remove(key)) {
             Ok(key) => demand!(
                 tally.problems,
                 first_touch_after(run, &key).is_some_and(|touch| touch.contains(&key)),
@@ -133,6 +137,14 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
                 found!(tally.problems, Structure, "{} has a {why}: {}", tree.owner, key.escape_ascii())
             }
         }
+    }
+    if let Some(key) = singles.first().filter(|_| tally.problems.count() == known) {
+        found!(
+            tally.problems,
+            Structure,
+            "{} claims {key:?} but lacks it, and so hides older runs",
+            tree.owner
+        );
     }
     Ok(())
 }

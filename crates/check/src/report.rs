@@ -99,6 +99,10 @@ impl Problems {
         }
     }
 
+    pub fn count(&self) -> u64 {
+        self.unlisted + self.listed.values().map(|listed| listed.len() as u64).sum::<u64>()
+    }
+
     pub fn absorb(&mut self, other: Problems) {
         let (problems, unlisted) = other.finish();
         problems.into_iter().for_each(|problem| self.add(problem.kind, problem.what));

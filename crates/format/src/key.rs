@@ -222,6 +222,11 @@ pub mod range {
         Key::orphan(keeper, Ino(0))..Key::orphan(keeper.next(), Ino(0))
     }
 
+    /// Whether it is what [`Key::only`] gives.
+    pub fn is_single(KeyRange { start, end }: &KeyRange) -> bool {
+        (start.ino, start.kind) == (end.ino, end.kind) && end.rest.split_last() == Some((&0, &start.rest[..]))
+    }
+
     pub fn overlap(a: &KeyRange, b: &KeyRange) -> bool {
         a.start < b.end && b.start < a.end
     }

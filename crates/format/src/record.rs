@@ -157,6 +157,7 @@ pub struct Run {
     pub root: Ptr,
     pub space: ExtentSet,
     /// Sorted, disjoint ranges that hold all its keys. Only readers of these consult the run.
+    /// If a range is a single key, the run has it.
     pub touches: Vec<KeyRange>,
     /// The size of its keys and values, which is what merging it takes in memory.
     pub item_bytes: u64,

@@ -102,7 +102,9 @@ impl State {
         let (log, settings) = self.take_log_space(&changes);
         Frozen {
             counter,
-            touches: self.locks.ranges_of(changes.items.keys()),
+            touches: self.locks.ranges_of(
+                changes.items.iter().filter(|(_, item)| item.value != item.before).map(|(key, _)| key),
+            ),
             log: Arc::new(Area::new(log)),
             settings,
             life: self.life().clone(),

@@ -3,6 +3,9 @@
 //! It is a short list of immutable sorted tables, each for a stretch of commits. A batch of commits
 //! adds a table, and neighbours of like size are joined. So the next index is built, and the present
 //! one read, with no lock held; and a table is dropped whole, some time after its last run is merged.
+//!
+//! A key that is changed again and again, as a directory's inode or a stamp is, would still make its
+//! readers pay for the whole backlog. So of the runs that touch just one key, only the newest counts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::sync::Arc;
 use shoal_format::key::range;
 use shoal_format::lock::RunRef;
 use shoal_format::record::Run;
-use shoal_format::{CommitNo, KeyRange};
+use shoal_format::{CommitNo, KeyRange, Kind};
 
 /// Tables are not joined beyond this many ranges, which keeps each join to a few milliseconds.
 const MAX_TABLE: usize = 32 << 10;
@@ -37,7 +40,10 @@ struct Table {
 impl Table {
     fn new(mut touches: Vec<RunRef>) -> Self {
         // Stable, and so quick to join two that are sorted already.
-        touches.sort_by(|a, b| a.range.start.cmp(&b.range.start));
+        touches.sort_by(|a, b| a.range.start.cmp(&b.range.start).then(b.commit.cmp(&a.commit)));
+        // Stamps are by far the most, and are read only under a lock, and so never as of an earlier commit.
+        let is_stamp = |keys: &KeyRange| keys.start.kind == Kind::Stamp && range::is_single(keys);
+        touches.dedup_by(|older, newer| is_stamp(&older.range) && older.range == newer.range);
         let (mut furthest, mut so_far) = (Vec::new(), 0);
         for first in (0..touches.len()).step_by(STRETCH) {
             let end_of = |place: &usize| &touches[*place].range.end;
@@ -111,7 +117,12 @@ impl RunIndex {
         let touches =
             self.tables.iter().filter(|table| table.last > after).flat_map(|table| table.overlapping(keys));
         let mut found: BTreeMap<CommitNo, RunRef> = BTreeMap::new();
-        for touch in touches.filter(|touch| after < touch.commit && touch.commit <= upto) {
+        let (mut singles, wider): (Vec<_>, Vec<_>) = touches
+            .filter(|touch| after < touch.commit && touch.commit <= upto)
+            .partition(|touch| range::is_single(&touch.range));
+        singles.sort_by(|a, b| a.range.start.cmp(&b.range.start).then(b.commit.cmp(&a.commit)));
+        singles.dedup_by(|older, newer| older.range.start == newer.range.start);
+        for touch in singles.into_iter().chain(wider) {
             let part = range::clip(&touch.range, keys);
             let run = found.entry(touch.commit).or_insert_with(|| RunRef { range: part.clone(), ..*touch });
             run.range = part.start.min(run.range.start.clone())..part.end.max(run.range.end.clone());
@@ -123,7 +134,7 @@ impl RunIndex {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use shoal_format::{DiskAddr, Ino, Ptr};
+    use shoal_format::{DiskAddr, Ino, Key, Ptr, Slot};
 
     use super::*;
 
@@ -136,6 +147,26 @@ mod tests {
             item_bytes: 0,
             ledger: Default::default(),
         }
+    }
+
+    #[test]
+    fn of_the_runs_that_touch_one_key_alone_it_names_the_newest() {
+        let (inode, stamp) = (Key::inode(Ino(5)), |slot| Key::stamp(Ino(5), Slot(slot)));
+        let touches = [
+            inode.only(),
+            stamp(1).only(),
+            range::body(Ino(5)),
+            stamp(2).only(),
+            stamp(1).only(),
+            inode.only(),
+        ];
+        let runs = touches.map(|keys| Run { touches: vec![keys], ..run(&Default::default()) });
+        let index = RunIndex::new(CommitNo(0)).with((1..).map(CommitNo).zip(&runs));
+        let named = |keys, upto| {
+            Vec::from_iter(index.touching(&keys, CommitNo(0), CommitNo(upto)).map(|run| run.commit.0))
+        };
+        assert_eq!(named(range::whole(Ino(5)), 6), [3, 4, 5, 6]);
+        assert_eq!(named(inode.only(), 5), [1, 3]);
     }
 
     proptest! {

@@ -166,3 +166,10 @@ fn a_run_that_is_described_wrongly() {
         ["307/Inode/ outside the ranges that it touches", "outside the space of the run of commit 2"];
     assert_mentions(&forge.check(), &expected.map(|says| (Structure, says)));
 }
+
+#[test]
+fn a_run_that_claims_a_single_key_and_lacks_it() {
+    let mut forge = sample();
+    Arc::make_mut(&mut forge.state.catalog.runs[0].1).touches.push(Key::inode(Ino(99_999)).only());
+    assert_mentions(&forge.check(), &[(Structure, "claims 99999/Inode/ but lacks it")]);
+}

@@ -140,13 +140,19 @@ impl Locks {
 
     /// Ranges that hold all of `keys`, which are sorted: one for each series of inodes within
     /// one lock. So a run is said to touch no range that another node could have been writing, and
-    /// hardly an inode that it doesn't hold.
+    /// hardly an inode that it doesn't hold. A directory's entries start a new range, since its inode is
+    /// in every run that adds to it, and any one name is not.
     pub fn ranges_of<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<KeyRange> {
         let (mut ranges, mut keys) = (Vec::new(), keys.peekable());
         while let Some(first) = keys.next() {
             let end = &self.at(first).expect("changes are under a lock").end;
             let mut last = first;
-            while let Some(key) = keys.next_if(|key| *key < end && key.ino <= last.ino.next()) {
+            let follows = |last: &Key, key: &Key| {
+                key < end
+                    && key.ino <= last.ino.next()
+                    && (key.kind != Kind::Entry || last.kind == Kind::Entry)
+            };
+            while let Some(key) = keys.next_if(|key| follows(last, key)) {
                 last = key;
             }
             ranges.push(first.clone()..last.next());
