@@ -22,6 +22,9 @@ use crate::{Caller, Error, Result};
 
 /// Inodes this close are located as one range.
 const NEAR: u64 = 64;
+
+/// The directories that have been asked for.
+type Seen = std::collections::HashSet<Ino, FixedState>;
 /// The levels of directories nearest the root are remembered, as far as they have no more than this in all.
 const TOP_DIRECTORIES: usize = 8;
 
@@ -107,10 +110,12 @@ impl Batch<'_> {
         // Most paths start alike. Asking for the last batch's top directories along with the hits
         // saves a level's round trips for each of them.
         let mut level = self.core.with(|state| std::mem::take(&mut state.top_directories));
-        level.extend(inos.iter().chain([&Ino::ROOT]));
+        level.push(Ino::ROOT);
+        let dirs = level.iter().copied().collect();
+        level.extend(inos);
         level.sort_unstable();
         level.dedup();
-        self.load_with_ancestors(level).await?;
+        self.load_with_ancestors(level, dirs).await?;
 
         let mut hits = Vec::with_capacity(inos.len());
         for &ino in inos {
@@ -176,7 +181,7 @@ impl Batch<'_> {
             let (covered, links) = layers.scan(&self.core.volume, &keys, &keys.end, 256).await?;
             for (link, _) in links {
                 let (parent, name) = link.as_link()?;
-                self.load_with_ancestors(vec![parent]).await?;
+                self.load_with_ancestors(vec![parent], Seen::default()).await?;
                 self.enter(parent)?;
                 if let Some(dir) = &self.dirs[&parent] {
                     return Ok(Some([dir, name].concat()));
@@ -187,12 +192,11 @@ impl Batch<'_> {
         Ok(None)
     }
 
-    async fn load_with_ancestors(&mut self, mut level: Vec<Ino>) -> Result<()> {
-        let mut seen = std::collections::HashSet::with_hasher(FixedState::default());
+    async fn load_with_ancestors(&mut self, mut level: Vec<Ino>, mut seen: Seen) -> Result<()> {
         while !level.is_empty() {
             let missing =
                 level.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
-            for (ino, value) in self.get(missing.collect()).await? {
+            for (ino, value) in self.get(missing.collect(), &seen).await? {
                 self.inodes.insert(
                     ino,
                     value.as_deref().map(Inode::decode).transpose()?.filter(|inode| inode.nlink > 0),
@@ -206,18 +210,19 @@ impl Batch<'_> {
             parents.retain(|parent| seen.insert(*parent));
             parents.sort_unstable();
             level = parents;
-            let acls = self.get(acls).await?;
+            let acls = self.get(acls, &seen).await?;
             self.acls.extend(acls.into_iter().filter_map(|(ino, acl)| Some((ino, acl?))));
         }
         Ok(())
     }
 
     /// The values of sorted keys, each with its inode.
-    async fn get(&mut self, keys: Vec<Key>) -> Result<Vec<(Ino, Option<bytes::Bytes>)>> {
+    async fn get(&mut self, keys: Vec<Key>, dirs: &Seen) -> Result<Vec<(Ino, Option<bytes::Bytes>)>> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= NEAR);
+        // Between two directories lie their entries, which every waiting run may touch.
+        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= NEAR && !dirs.contains(&a.ino));
         let layers =
             self.locate(clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect()).await?;
         let values = layers.get_many(&self.core.volume, &keys).await?;
