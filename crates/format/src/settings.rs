@@ -69,7 +69,8 @@ settings! {
     commit_item_bytes: u64 = 4 * MIB,
     /// Likewise for file data.
     commit_data_bytes: u64 = 16 * MIB,
-    /// A node's cache of items that its locks cover.
+    /// A node's cache of items that its locks cover. Filters of the names in big directories take up to
+    /// half as much again.
     item_cache_bytes: u64 = 16 * MIB,
     /// A node's cache of pages.
     node_cache_bytes: u64 = 8 * MIB,

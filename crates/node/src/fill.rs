@@ -85,6 +85,7 @@ impl State {
         if self.items.cache_bytes() > self.settings.item_cache_bytes {
             self.items.forget_older();
             self.unused_inos.iter().for_each(|inos| self.items.know(range::inodes(inos.clone())));
+            self.items.sieves.bound(self.settings.item_cache_bytes / 2);
         }
     }
 }

@@ -14,7 +14,9 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
-use shoal_format::{DiskAddr, ExtentSet, Ino, Key, KeyRange, Tag};
+use shoal_format::{DiskAddr, ExtentSet, Ino, Key, KeyRange, Kind, Tag};
+
+use crate::sieves::Sieves;
 
 pub type Value = Arc<[u8]>;
 
@@ -96,6 +98,7 @@ pub struct Items {
     clean: BTreeMap<Key, Option<Value>>,
     known: RangeSet<Key>,
     clean_cost: u64,
+    pub sieves: Sieves,
     /// A fill is void once any of its range has been forgotten.
     fills: Vec<(FillId, KeyRange)>,
     last_fill: u64,
@@ -132,7 +135,7 @@ impl Items {
     pub fn get(&self, key: &Key) -> Result<Option<Value>, Unknown> {
         match self.changed(key).or_else(|| self.clean.get(key)) {
             Some(value) => Ok(value.clone()),
-            None if self.known.contains(key) => Ok(None),
+            None if self.known.contains(key) || self.sieves.rule_out(key) => Ok(None),
             None => Err(Unknown(key.clone())),
         }
     }
@@ -200,6 +203,7 @@ impl Items {
 
     /// The frozen changes are committed.
     pub fn thaw(&mut self) {
+        self.frozen.iter().flat_map(|frozen| frozen.items.keys()).for_each(|key| self.sieves.add(key));
         let frozen = self.frozen.take().expect("a commit was in flight");
         for (key, Changed { value, .. }) in &frozen.items {
             if value.is_some() || !self.known.contains(key) {
@@ -223,6 +227,11 @@ impl Items {
     }
 
     pub fn forget(&mut self, keys: &KeyRange) {
+        self.sieves.forget(keys);
+        self.let_go(keys);
+    }
+
+    fn let_go(&mut self, keys: &KeyRange) {
         for (key, value) in self.clean.extract_if(&keys.start..&keys.end, |_, _| true) {
             self.clean_cost -= cost(&key, value.as_ref());
         }
@@ -232,12 +241,24 @@ impl Items {
 
     /// Keeps only what was read last, which the next operation is likely to want too.
     pub fn forget_older(&mut self) {
+        self.sieve_whole_directories();
         let latest: RangeSet<Key> = self.latest.iter().cloned().collect();
-        latest.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.forget(&keys));
+        latest.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.let_go(&keys));
+    }
+
+    fn sieve_whole_directories(&mut self) {
+        let mut last = None;
+        for name in self.clean.keys().filter(|key| key.kind == Kind::Entry) {
+            let names = || range::kind(name.ino, Kind::Entry);
+            if last.replace(name.ino) != Some(name.ino) && self.known.gaps(&names()).next().is_none() {
+                self.sieves.begin(name.ino);
+                self.clean.range(names()).for_each(|(name, _)| self.sieves.add(name));
+            }
+        }
     }
 
     pub fn forget_all(&mut self) {
-        (self.clean, self.known, self.clean_cost) = Default::default();
+        (self.clean, self.known, self.clean_cost, self.sieves) = Default::default();
         self.fills.clear();
     }
 }

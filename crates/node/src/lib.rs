@@ -20,6 +20,7 @@ mod orphans;
 mod pacing;
 mod search;
 mod session;
+mod sieves;
 mod space;
 mod state;
 mod txn;
