@@ -78,6 +78,10 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
             leader.reindexer.report_damage();
         }
         drop(working);
+        if tier == 0 {
+            let waiting = leader.published.read().chunks();
+            leader.sketches.retire(job.inputs.iter().flatten().map(|chunk| chunk.part.root), waiting);
+        }
         match outcome {
             Ok(()) => {
                 settings.compact_slice_entries =

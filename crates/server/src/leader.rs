@@ -24,6 +24,7 @@ use crate::notices::Notices;
 use crate::published::Published;
 use crate::reindex::{self, Reindexer};
 use crate::roster::{self, Mail, Roster};
+use crate::sketches::Sketches;
 use crate::space::Treasury;
 use crate::{Server, census, checkpoint, compacting, members, merging, session, space};
 
@@ -44,6 +45,7 @@ pub struct Leader {
     pub notices: Notices,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
+    pub sketches: Sketches,
     /// A member has been closed.
     pub closed: Signal,
     /// A sorted file has been finished.
@@ -111,6 +113,7 @@ impl Leader {
             notices: Notices::default(),
             treasury,
             reindexer: Reindexer::default(),
+            sketches: Sketches::default(),
             closed: Signal::default(),
             compacted: Signal::default(),
             journal_volume: Volume::open(&server.devices, Access::Leader(term), 0).await?,

@@ -23,6 +23,7 @@ mod reindex;
 mod roster;
 mod run_index;
 mod session;
+mod sketches;
 mod snapshot;
 mod space;
 mod status;

@@ -35,7 +35,8 @@ pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
         }
     }
     // Hundreds of chunks wait at any time. Read once here, they serve every search.
-    let with_recent = tags.iter().zip(found).map(|(tag, (mut sources, chunks))| async move {
+    let with_recent = tags.iter().zip(found).map(|(tag, (mut sources, mut chunks))| async move {
+        leader.sketches.sift(&leader.volume, &mut chunks, tag, &leader.settings).await;
         match entries_of(&leader.volume, &chunks, tag, MAX_RECENT).await {
             Ok(Some(recent)) => sources.recent = recent,
             // The node will meet any trouble that we met, and knows what to do about it.

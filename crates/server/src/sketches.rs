@@ -1,0 +1,60 @@
+//! Which tags each waiting chunk has, for when so many wait that no search can afford to look in all.
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+use futures::future::join_all;
+use parking_lot::RwLock;
+use shoal_disk::{Caching, Result, Volume};
+use shoal_format::catalog::Part;
+use shoal_format::{Ptr, Settings, Tag, postings};
+use shoal_tree::Cursor;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// For each chunk, by its root: the hashes of its tags, sorted.
+#[derive(Default)]
+pub struct Sketches(RwLock<HashMap<Ptr, Box<[u32]>, FixedState>>);
+
+impl Sketches {
+    /// Leaves out chunks that don't have `tag`, if there are many.
+    pub async fn sift(&self, volume: &Volume, chunks: &mut Vec<Part>, tag: &Tag, settings: &Settings) {
+        if (chunks.len() as u64) < settings.backlog_chunks / 6 {
+            return;
+        }
+        let (hash, mut new) = (xxh3_64(tag.as_bytes()) as u32, Vec::new());
+        {
+            let known = self.0.read();
+            chunks.retain(|Part { root, .. }| match known.get(root) {
+                Some(hashes) => hashes.binary_search(&hash).is_ok(),
+                None => {
+                    new.push(*root);
+                    true
+                }
+            });
+        }
+        // The search will meet any damage again, and deal with it.
+        let sketched = join_all(new.iter().map(|root| sketch(volume, *root))).await;
+        self.0
+            .write()
+            .extend(new.into_iter().zip(sketched).filter_map(|(root, hashes)| Some((root, hashes.ok()?))));
+    }
+
+    /// These chunks wait no longer. A search that is under way may yet sketch a few, hence `waiting`.
+    pub fn retire(&self, chunks: impl Iterator<Item = Ptr>, waiting: usize) {
+        let mut known = self.0.write();
+        chunks.for_each(|root| drop(known.remove(&root)));
+        if known.len() > 2 * waiting {
+            *known = HashMap::default();
+        }
+    }
+}
+
+async fn sketch(volume: &Volume, root: Ptr) -> Result<Box<[u32]>> {
+    let (mut cursor, mut hashes) = (Cursor::seek(volume, root, &[], Caching::Keep).await?, Vec::new());
+    while let Some((key, _)) = cursor.item() {
+        hashes.push(xxh3_64(postings::decode_key(key)?.0) as u32);
+        cursor.next().await?;
+    }
+    hashes.sort_unstable();
+    Ok(hashes.into())
+}
