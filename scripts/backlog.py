@@ -15,10 +15,10 @@ from pathlib import Path
 from statistics import mean, median, pstdev
 
 MAIN = "--nodes 240 --writers 1 --no-scan"
-HOLD = f"{MAIN} --rate 10000 --secs 65 --gauge --hold-at 15"
+HOLD = f"{MAIN} --rate 10000 --secs 60 --gauge --hold-at 15"
 # Twice what the server is allowed to take, with the limits scaled down as the rate is.
-OVER = f"{MAIN} --rate 20000 --secs 80"
-POLICY = f"{MAIN} --rate 10000 --secs 30"
+OVER = f"{MAIN} --rate 20000 --secs 60"
+POLICY = f"{MAIN} --rate 10000 --secs 28"
 OWN = "--nodes 16 --writers 1 --secs 45 --shared-percent 0 --no-searches --no-scan --no-reads"
 BIG = f"{OWN} --change-percent 0 --files-per-dir 1000000"
 RETAGS = f"{OWN} --change-percent 5 --delete-percent 0"
@@ -26,8 +26,8 @@ STRAIGHT, MIDDLE = "--set scatter_leaves=1TB", "--set scatter_leaves=1024"
 BENCHMARKS = {
     "hold-merging": f"{HOLD} --hold merging",
     "hold-compaction": f"{HOLD} --hold compaction --set backlog_chunks=15000",
-    "overload-merging": f"{OVER} --set merge_bytes_per_s=2MB --set backlog_bytes=16MiB --set merge_round_bytes=6MiB",
-    "overload-few": "--nodes 4 --writers 1 --no-scan --shared-percent 0 --change-percent 0 --rate 100000 --secs 50 "
+    "overload-merging": f"{OVER} --set merge_bytes_per_s=2500KB --set backlog_bytes=16MiB --set merge_round_bytes=6MiB",
+    "overload-few": "--nodes 4 --writers 1 --no-scan --shared-percent 0 --change-percent 0 --rate 100000 --secs 30 "
     "--set merge_bytes_per_s=12MB --set backlog_bytes=64MiB --set merge_round_bytes=24MiB",
     "overload-compaction": f"{OVER} --set compact_entries_per_s=34000 --set backlog_entries=100000",
     "policy-little": f"{POLICY} --set merge_delay=0s --set merge_round_bytes=256KiB",
@@ -39,7 +39,7 @@ BENCHMARKS = {
     "random-middle": f"{BIG} --random-names {MIDDLE}",
     "retags-straight": f"{RETAGS} {STRAIGHT}",
     "retags-middle": f"{RETAGS} {MIDDLE}",
-    "empty": "--nodes 240 --writers 1 --secs 240 --payload 0 --no-scan",
+    "empty": "--nodes 240 --writers 1 --secs 180 --payload 0 --no-scan",
 }
 COLOURS = ["#1f77b4", "#d62728", "#2ca02c", "#ff7f0e"]
 

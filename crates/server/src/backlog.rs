@@ -56,9 +56,6 @@ impl Drain {
 
 /// From 0 to [`News::STOP`].
 pub fn pressure(published: &Published, settings: &Settings, now: Instant) -> u16 {
-    if of_runs(published, settings).max(of_chunks(published, settings)) == News::STOP {
-        return News::STOP;
-    }
     let runs = published.merging.rest_of(runs(published), now);
     let chunks = published.compacting.rest_of(chunks(published), now);
     between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings))
