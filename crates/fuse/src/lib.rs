@@ -87,6 +87,7 @@ pub fn session<F: Filesystem>(at: &Path, files: impl FnOnce(bool) -> F) -> io::R
 pub struct Mount {
     at: PathBuf,
     device: (u32, u32),
+    warden: Arc<Warden>,
     ended: Shared<oneshot::Receiver<()>>,
 }
 
@@ -108,7 +109,7 @@ impl Mount {
         });
 
         let (device, (ending, ended)) = (attach::device_at(&at)?, oneshot::channel());
-        let (starting, started) = mpsc::channel();
+        let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let _ = starting.send(warden.start(program, &node, session.as_fd(), device));
             if let Err(error) = session.run() {
@@ -122,7 +123,7 @@ impl Mount {
             let _ = force_unmount(&at);
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
-        Ok(Mount { device, at, ended: ended.shared() })
+        Ok(Mount { device, at, warden: ours, ended: ended.shared() })
     }
 
     /// Resolves once it is unmounted, by us or by anybody, and no file on it is open any more.
@@ -133,6 +134,8 @@ impl Mount {
     /// Takes it out of the tree at once, if it is still there. Files that are open may fail from then on.
     pub fn unmount(&self) -> io::Result<()> {
         let is_ours = attach::device_at(&self.at).is_ok_and(|device| device == self.device);
+        // No page can be dropped once the connection has been cut.
+        self.warden.dismiss();
         if is_ours { force_unmount(&self.at) } else { Ok(()) }
     }
 }

@@ -139,10 +139,11 @@ impl Warden {
         }
     }
 
-    /// The mount has ended.
+    /// Has it drop what the kernel has left, and end the mount if that hasn't ended.
     pub fn dismiss(&self) {
         // Waiting closes its input.
-        let _ = self.0.lock().take().map(|mut post| post.process.wait());
+        let post = self.0.lock().take();
+        let _ = post.map(|mut post| post.process.wait());
     }
 }
 

@@ -105,12 +105,12 @@ impl Node {
 
     async fn sync_and_leave(&self) -> Result<()> {
         self.core.sync().await?;
-        let has_orphans = self.core.with(|state| {
-            // Nothing may be answered from a cache once the server is free to hand our locks on.
-            state.lease_until = Default::default();
-            state.revoke_all();
-            !state.orphans.is_empty()
-        });
+        // Nothing may be answered from a cache once the server is free to hand our locks on.
+        self.core.with(|state| state.lease_until = Default::default());
+        while !self.core.with(|state| state.revoke_all()) {
+            self.core.env.sleep(self.core.settings.heartbeat / 16).await;
+        }
+        let has_orphans = self.core.with(|state| !state.orphans.is_empty());
         self.core.call(Call::Leave { has_orphans }).await?;
         self.core.with(|state| state.end(Ending::Left));
         Ok(())

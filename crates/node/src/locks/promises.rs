@@ -316,8 +316,8 @@ impl State {
         }
     }
 
-    /// For when we hold nothing any more.
-    pub fn revoke_all(&mut self) {
-        self.revoke(&(Key::inode(Ino(0))..Key::open(Ino(u64::MAX))));
+    /// For when we hold nothing any more. True if there is nothing left to wait for.
+    pub fn revoke_all(&mut self) -> bool {
+        self.revoke(&(Key::inode(Ino(0))..Key::open(Ino(u64::MAX))))
     }
 }

@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import os
 import re
+import select
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -110,6 +111,20 @@ def a_dead_nodes_mapped_pages_are_never_read_stale():
     pid = pid_of("node-0")
     write(f"{M[1]}/mapped", b"old")
     same(os.WTERMSIG(os.waitpid(Child(look).pid, 0)[1]), signal.SIGBUS)
+
+
+def a_node_that_is_stopped_leaves_no_page_mapped():
+    """So many that dropping them takes longer than leaving."""
+    paths, pid = [f"{M[0]}/{number}" for number in range(400)], pid_of("node-0")
+    for path in paths:
+        write(path, b"o" * 64 * mmap.PAGESIZE)
+    mappings = [mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ) for path in paths]
+    same({mapping[:].strip(b"o") for mapping in mappings}, {b""})
+    ended = os.pidfd_open(pid)
+    os.kill(pid, signal.SIGTERM)
+    select.select([ended], [], [])
+    areas = re.findall(rb" r--s .*\n(?:.*\n)*?Rss: *(\d+)", read("/proc/self/smaps"))
+    assert areas.count(b"0") >= len(paths), f"only {areas.count(b'0')} mappings are empty"
 
 
 def a_node_that_slept_through_a_chown_learns_of_it():
