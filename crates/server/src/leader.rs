@@ -94,7 +94,8 @@ impl Leader {
         try_join_all(repairs.into_iter().map(|(addr, bytes)| volume.write(addr, bytes))).await?;
         volume.flush().await?;
 
-        info!(%term, last_commit = %state.accounts.last_commit, members = state.accounts.members.len(), "leading");
+        let (members, took) = (state.accounts.members.len(), env.now() - took_lead);
+        info!(%term, last_commit = %state.accounts.last_commit, members, ?took, "leading");
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
