@@ -3,7 +3,7 @@
 //! Any answer is safe. Too little costs a round trip for each file; too much costs other nodes a
 //! recall each. So a wish is wide where there is evidence that the neighbours will be wanted next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_env::Instant;
@@ -15,6 +15,8 @@ use shoal_format::{Incarnation, Ino, Key, KeyRange, Kind};
 const STRIDE: Duration = Duration::from_millis(250);
 /// A series that must be asked for more often than this is not ours alone.
 const SERIES_TRIES: u32 = 8;
+/// A node's writers take turns, so the last name is seldom of the same series as the next.
+const LATEST_NAMES: usize = 8;
 
 #[derive(Default)]
 pub struct Wishes {
@@ -25,7 +27,7 @@ pub struct Wishes {
 
 /// The names that we add to one busy directory.
 struct Series {
-    last: Key,
+    latest: VecDeque<Key>,
     since: Instant,
     tries: u32,
 }
@@ -48,24 +50,28 @@ impl Wishes {
     /// Notes a name that we are changing under a lock of its own.
     pub fn note_name(&mut self, name: &Key, now: Instant) {
         let series = self.series.entry(name.ino).or_insert_with(|| Series {
-            last: name.clone(),
+            latest: VecDeque::new(),
             since: now,
             tries: 0,
         });
-        series.last = name.clone();
+        if series.latest.back() != Some(name) {
+            series.latest.drain(..series.latest.len().saturating_sub(LATEST_NAMES - 1));
+            series.latest.push_back(name.clone());
+        }
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Instant) {
         self.series.retain(|_, series| now - series.since < age);
     }
 
-    /// If a name is mostly like the last that we added, all the names that differ from both only in
+    /// If a name is mostly like one that we added lately, all the names that differ from both only in
     /// a number at the end: `n17-` for `n17-0041` after `n17-0007`. Random names get a lock each.
     fn series_of(&mut self, keys: &KeyRange) -> Option<KeyRange> {
         let (dir, name) = (keys.start.ino, &keys.start.rest);
         let series = self.series.get_mut(&dir).filter(|_| keys.end == keys.start.next())?;
-        let shared = name.iter().zip(&series.last.rest).take_while(|(a, b)| a == b).count();
-        if 2 * shared < name.len() || series.last == keys.start || series.tries >= SERIES_TRIES {
+        let shared_with = |other: &Key| name.iter().zip(&other.rest).take_while(|(a, b)| a == b).count();
+        let shared = series.latest.iter().map(shared_with).max()?;
+        if 2 * shared < name.len() || series.latest.contains(&keys.start) || series.tries >= SERIES_TRIES {
             return None;
         }
         series.tries += 1;
