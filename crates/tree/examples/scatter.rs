@@ -3,8 +3,9 @@
 //!     cargo run --release -p shoal-tree --example scatter -- serial|random|retags ROUNDS [SETTING=VALUE ...]
 //!
 //! A round is three seconds of 240 nodes: 1,200,000 new tagged files, named in series or at random,
-//! each node's in one directory. With `retags`, ROUNDS of serial names are followed by 20 rounds of
-//! 150,000 retags all over them. Every round must balance. The store is in memory, and in this process.
+//! each node's in one directory. With `random`, those start half-way to a million names. With `retags`,
+//! ROUNDS of serial names are followed by 20 rounds of 150,000 retags all over them.
+//! Every round must balance. The store is in memory, and in this process.
 
 #[path = "../tests/trees/rig.rs"]
 mod rig;
@@ -34,6 +35,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const NODES: u64 = 240;
 /// Of one node in one round.
 const FILES: u64 = 5000;
+const OLD_NAMES: u64 = 500_000;
 const RETAGS: u64 = 625;
 const RETAG_ROUNDS: u64 = 20;
 /// Directories come first.
@@ -75,6 +77,21 @@ impl Archive {
         inode.xattrs.insert(b"user.tag.instrument", format!("probe-{}", rng.random_range(0..50)).as_bytes());
         inode.xattrs.insert(b"user.tag.station", format!("station-{station:08x}").as_bytes());
         inode
+    }
+
+    /// Gives each directory its old names, but not their files, which no round would touch.
+    async fn fill_directories(&mut self) {
+        let mut writer = BlockWriter::new(&self.rig.volume, self.space.clone(), Packing::Aligned);
+        let mut builder = Builder::new(&mut writer, self.settings.page_bytes, Caching::Skip);
+        let (mut rng, gap) = (SmallRng::seed_from_u64(0), u64::MAX / OLD_NAMES);
+        for (dir, nth) in (1..=NODES).flat_map(|dir| (0..OLD_NAMES).map(move |nth| (Ino(dir), nth))) {
+            let name = format!("{:016x}", nth * gap + rng.random_range(0..gap));
+            let entry =
+                Entry { ino: Ino(rng.random_range(0..NODES * OLD_NAMES)), file_type: FileType::Regular };
+            builder.push(&Key::entry(dir, name.as_bytes()).encode(), Some(&entry.encode())).await.unwrap();
+        }
+        (self.main.root, self.main.end) = (builder.finish().await.unwrap(), Ino(FIRST_FILE));
+        writer.finish().await.unwrap();
     }
 
     async fn create(&mut self) -> Arc<Run> {
@@ -164,6 +181,9 @@ fn main() {
             main,
             versions,
         };
+        if archive.random_names {
+            archive.fill_directories().await;
+        }
         println!("work,files,seconds,cpu_us_each,bytes_each,middle_mib");
         for _ in 0..rounds.parse().unwrap() {
             let mut runs = Vec::new();
