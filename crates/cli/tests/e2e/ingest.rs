@@ -141,3 +141,23 @@ fn the_ceiling_is_measured_beside_our_rate_and_leaves_no_mount() {
     assert!(both["ratio"].as_f64() > Some(0.0), "{both}");
     assert_eq!((&both["ours"]["check_clean"], scratch.mounts()), (&true.into(), 0));
 }
+
+#[test]
+fn held_work_piles_up_while_the_gauge_reads_and_goes_on_once_released() {
+    for (work, waiting) in [("merging", "runs"), ("compaction", "chunks")] {
+        let scratch = Scratch::new();
+        let flags =
+            format!("--hold {work} --hold-at 1 --hold-until 1 --gauge --set scatter_leaves=0 {SMALL}");
+        let report =
+            ingest(&scratch, &format!("--dir D --nodes 4 --secs 12 --rate 2000 --via library {flags}"));
+        let series = report["series"].as_array().unwrap();
+        let counts = |held: bool| {
+            let seconds = series[2..].iter().filter(move |second| second["held"] == held);
+            Vec::from_iter(seconds.filter_map(|second| second["backlog"][waiting].as_u64()))
+        };
+        let (during, after) = (counts(true), counts(false));
+        assert!(during.is_sorted() && during.first() < during.last(), "{work}: {during:?}");
+        assert!(after.iter().min() < during.last() && !after.is_empty(), "{work}: {during:?}, {after:?}");
+        assert!(series.iter().any(|second| second["held"] == true && second["stats_us"].is_array()));
+    }
+}
