@@ -25,6 +25,8 @@ const OVERHEAD: u64 = 80;
 
 /// The fills that one operation needs, as a rule: a directory, a name, its inode and a part of that.
 const LATEST_FILLS: usize = 4;
+/// More items than a fill reads. The gap after a directory's last name gains them without end.
+const OVERGROWN: usize = 8192;
 
 /// The most that an item takes in a run, its share of inner pages included.
 pub fn cost(key: &Key, value: Option<&Value>) -> u64 {
@@ -242,6 +244,7 @@ impl Items {
     /// Keeps only what was read last, which the next operation is likely to want too.
     pub fn forget_older(&mut self) {
         self.sieve_whole_directories();
+        self.latest.retain(|keys| self.clean.range(&keys.start..&keys.end).nth(OVERGROWN).is_none());
         let latest: RangeSet<Key> = self.latest.iter().cloned().collect();
         latest.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.let_go(&keys));
     }
@@ -260,5 +263,22 @@ impl Items {
     pub fn forget_all(&mut self) {
         (self.clean, self.known, self.clean_cost, self.sieves) = Default::default();
         self.fills.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gap_that_was_read_last_is_let_go_once_names_have_filled_it() {
+        let (mut items, mut gap) = (Items::default(), range::kind(Ino(9), Kind::Entry));
+        let fill = items.begin_fill(&mut gap);
+        items.end_fill(fill, Some((gap, Vec::new())));
+        for (names, is_kept) in [(0..100, true), (100..10_000u32, false)] {
+            names.for_each(|n| items.put_clean(Key::entry(Ino(9), &n.to_be_bytes()), Some([1].into())));
+            items.forget_older();
+            assert_eq!(items.cache_bytes() > 0, is_kept);
+        }
     }
 }
