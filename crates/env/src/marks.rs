@@ -28,6 +28,7 @@ pub enum Mark {
     DuplicateGrant,
     LockGranted,
     LockRecalled,
+    Look,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,

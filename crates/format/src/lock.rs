@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitNo, KeyRange, Ptr};
+use crate::{CommitNo, KeyRange, Kind, Ptr};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mode {
@@ -21,6 +21,11 @@ impl Mode {
     /// Whether two nodes may hold these at once.
     pub fn allows(self, other: Mode) -> bool {
         self == other && self != Mode::Exclusive
+    }
+
+    /// The start of `keys` that a holder can read. Under a joint lock, other nodes' stamps are changing.
+    pub fn readable(self, keys: KeyRange) -> KeyRange {
+        if self == Mode::Joint && keys.start.kind <= Kind::Stamp { keys.start.only() } else { keys }
     }
 }
 

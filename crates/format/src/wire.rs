@@ -5,6 +5,7 @@
 //! then on. Messages keep their order, which the lock protocol relies on.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef};
 use crate::record::{Commit, Refusal};
 use crate::status::Status;
 use crate::tag::Change;
-use crate::{CommitNo, ExtentSet, Incarnation, Ino, KeyRange, Ptr, Slot, Tag, Term, VolumeId};
+use crate::{CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, VolumeId};
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
 /// standby's port for any time, and the node may take more locks from another leader meanwhile.
@@ -87,6 +88,13 @@ pub enum ToServer {
         id: u64,
         needs: Vec<Need>,
     },
+    /// For one name, or one inode's body. Locks it first if there is a `need`, by a [`Grant`] with this id.
+    /// If the name leads to a file that nobody is using, another grants that. Then comes [`Reply::Found`].
+    Look {
+        id: u64,
+        keys: KeyRange,
+        need: Option<Need>,
+    },
     Release(Release),
     /// Has the [`Call::FileLock`] with this id answered now: by [`Reply::Busy`], if it still waits.
     Withdraw {
@@ -141,6 +149,7 @@ impl ToNode {
                 Reply::Located { view, runs, leaves } => {
                     view.main.is_sound() && are_sound(runs) && are_in_order(leaves)
                 }
+                Reply::Found(all) => all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0)),
                 Reply::Snapshot(all) => all.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0)),
                 _ => true,
             },
@@ -226,6 +235,8 @@ pub enum Reply {
         runs: Vec<RunRef>,
         leaves: Vec<LeafRef>,
     },
+    /// At most one for the keys that were asked for, and one for a further grant.
+    Found(Vec<Found>),
     /// Try again later.
     Busy,
     Done,
@@ -243,6 +254,17 @@ pub struct Grant {
     /// Inode numbers that were never used, which the one range covers. They need no reading.
     pub fresh: Option<Range<Ino>>,
     pub main: MainTree,
+}
+
+/// All the items in `keys`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Found {
+    pub keys: KeyRange,
+    pub items: Vec<(Key, Arc<[u8]>)>,
+}
+
+impl Found {
+    pub const MAX_BYTES: usize = 16 << 10;
 }
 
 /// What every node wants to know, sent whenever there is a reply to put it in.

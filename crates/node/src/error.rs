@@ -61,8 +61,6 @@ pub enum Error {
     NoLeader(String),
     #[error("the server refused: {0}")]
     Refused(String),
-    #[error("this part of the volume was lost to damage; run `shoal check`")]
-    Damaged,
     #[error(transparent)]
     Disk(#[from] shoal_disk::Error),
 }
@@ -101,12 +99,7 @@ impl Error {
             Error::TooManyLocks => libc::ENOLCK,
             Error::Interrupted => libc::EINTR,
             Error::Locked | Error::Retry | Error::NoLeader(_) => libc::EAGAIN,
-            Error::Lost
-            | Error::LocksLost
-            | Error::Left
-            | Error::Refused(_)
-            | Error::Damaged
-            | Error::Disk(_) => libc::EIO,
+            Error::Lost | Error::LocksLost | Error::Left | Error::Refused(_) | Error::Disk(_) => libc::EIO,
         }
     }
 }

@@ -2,33 +2,21 @@
 //!
 //! A read consults the main tree, the runs that came with the lock, and our own since. Its cost
 //! follows that range's recent commits, and not the backlog.
+//!
+//! For one name or one inode, the server does that reading: see `look`.
 
 use shoal_disk::Error::Mismatch;
 use shoal_env::Mark;
 use shoal_format::key::range;
-use shoal_format::lock::{Mode, RunRef};
-use shoal_format::{Key, KeyRange, Kind};
+use shoal_format::lock::RunRef;
+use shoal_format::{Key, KeyRange};
+use shoal_tree::{Layers, Reach};
 use tracing::error;
 
+use crate::Result;
 use crate::items::FillId;
-use crate::layers::Layers;
 use crate::locks::Whereabouts;
 use crate::state::{Core, State};
-use crate::{Error, Result};
-
-/// How far ahead a fill reads.
-#[derive(Clone, Copy)]
-pub struct Reach {
-    items: usize,
-    /// Runs that touch only keys after the first.
-    runs: usize,
-}
-
-impl Reach {
-    /// For one key. Its neighbours are in the same leaf, and are often wanted next.
-    pub const POINT: Reach = Reach { items: 24, runs: 2 };
-    pub const SCAN: Reach = Reach { items: 1024, runs: 256 };
-}
 
 pub struct Fill {
     id: FillId,
@@ -43,9 +31,7 @@ impl State {
     /// Plans to read these keys, which a lock covers, and what follows them in their last leaf.
     pub fn plan_fill(&mut self, KeyRange { start: from, end: enough }: KeyRange, reach: Reach) -> Fill {
         let lock = self.locks.at(&from).expect("items are read under a lock");
-        // Under a joint lock, other nodes' stamps are changing, and are none of our business.
-        let meets_stamps = lock.mode == Mode::Joint && from.kind <= Kind::Stamp;
-        let mut window = if meets_stamps { from.only() } else { from..lock.end.clone() };
+        let mut window = lock.mode.readable(from..lock.end.clone());
 
         let through = self.news.main.through;
         let granted = lock
@@ -58,25 +44,12 @@ impl State {
             let range = next.start.clone()..window.end.clone();
             (!range.is_empty()).then(|| RunRef { commit: *commit, root: run.root, range })
         });
-        let mut runs: Vec<RunRef> = granted.cloned().chain(own).collect();
-        runs.sort_by(|a, b| a.range.start.cmp(&b.range.start));
-        if let Some(too_far) =
-            runs.get(runs.partition_point(|run| run.range.start <= window.start) + reach.runs)
-        {
-            window.end = too_far.range.start.clone();
-        }
-
+        let runs = granted.cloned().chain(own).collect();
         let Whereabouts { leaves, leaves_of, .. } = &*lock.whereabouts;
         let leaves = if *leaves_of == through { leaves.clone() } else { Vec::new() };
 
-        let id = self.items.begin_fill(&mut window);
-        Fill {
-            id,
-            window,
-            enough,
-            layers: Layers { main: self.news.main.clone(), runs, leaves },
-            items: reach.items,
-        }
+        let layers = Layers::within_reach(self.news.main.clone(), runs, leaves, &mut window, reach);
+        Fill { id: self.items.begin_fill(&mut window), window, enough, layers, items: reach.items }
     }
 
     /// The cache has no order of use, so when it is full it starts again from the latest fills. What
@@ -105,7 +78,7 @@ impl Core {
         let _ending = Ending(self, fill.id);
         match fill.layers.scan(&self.volume, &fill.window, &fill.enough, fill.items).await {
             Ok(read) => self.with(|state| state.items.end_fill(fill.id, Some(read))),
-            Err(Error::Disk(Mismatch(ptr))) => {
+            Err(Mismatch(ptr)) => {
                 // Only a merge frees pages. If the leader has published none since, this is damage.
                 let is_outdated = |state: &mut State| state.news.main.through > fill.layers.main.through;
                 if !self.with(is_outdated) {
@@ -117,7 +90,7 @@ impl Core {
                 }
                 self.env.mark(Mark::ViewRefreshed);
             }
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         }
         Ok(())
     }

@@ -184,10 +184,13 @@ impl Items {
     /// `clean` already, deletions too, and so whatever is there wins.
     pub fn end_fill(&mut self, id: FillId, read: Option<(KeyRange, Vec<(Key, Value)>)>) {
         let Some(at) = self.fills.iter().position(|(fill, _)| *fill == id) else { return };
-        self.fills.swap_remove(at);
-        let Some((covered, items)) = read else { return };
+        let (_, window) = self.fills.swap_remove(at);
+        let Some((covered, items)) = read.filter(|(covered, _)| range::overlap(covered, &window)) else {
+            return;
+        };
+        let covered = range::clip(&covered, &window);
         for (key, value) in items {
-            if !self.known.contains(&key) && !self.clean.contains_key(&key) {
+            if covered.contains(&key) && !self.known.contains(&key) && !self.clean.contains_key(&key) {
                 self.put_clean(key, Some(value));
             }
         }

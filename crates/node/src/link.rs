@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
-use shoal_format::Ino;
+use shoal_format::key::range;
 use shoal_format::lock::{Need, Release};
 use shoal_format::wire::{Call, Grant, Reply, ToNode, ToServer};
+use shoal_format::{Ino, KeyRange};
 
 use crate::locks::OpId;
+use crate::look::Awaited;
 use crate::state::{Core, State};
 use crate::{Error, Result};
 
@@ -34,6 +36,7 @@ struct Pending {
     sent: Instant,
     /// The operation that a grant must stay for, until it has run.
     op: Option<OpId>,
+    awaited: Awaited,
     /// Not to be sent again.
     withdrawn: bool,
     answer: oneshot::Sender<Reply>,
@@ -98,8 +101,12 @@ impl Link {
     }
 
     /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&self, range: shoal_format::KeyRange, keep_shared: bool) {
+    pub fn release(&self, range: KeyRange, keep_shared: bool) {
         self.send(&ToServer::Release(Release { range, keep_shared, seen: self.seen }));
+    }
+
+    pub fn unanswered_count(&self) -> usize {
+        self.pending.len()
     }
 
     /// Whether a call of this kind is unanswered.
@@ -118,7 +125,10 @@ impl Link {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
         self.send(&message);
-        self.pending.insert(self.last_id, Pending { message, sent, op, withdrawn: false, answer });
+        self.pending.insert(
+            self.last_id,
+            Pending { message, sent, op, awaited: Awaited::default(), withdrawn: false, answer },
+        );
         answered
     }
 
@@ -136,6 +146,17 @@ impl State {
         self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(self.env.now()) }, self.env.now())
     }
 
+    /// Without a `need`, we hold `keys` already.
+    pub fn look(&mut self, keys: KeyRange, need: Option<Need>, op: OpId) -> Answer {
+        let mut awaited = Awaited::default();
+        if need.is_none() {
+            self.await_items(&mut awaited, &keys);
+        }
+        let answer = self.link.request(|id| ToServer::Look { id, keys, need }, Some(op), self.env.now());
+        self.link.pending.entry(self.link.last_id).and_modify(|pending| pending.awaited = awaited);
+        answer
+    }
+
     pub fn receive(&mut self, message: ToNode) {
         self.link.last_heard = self.env.now();
         match message {
@@ -149,7 +170,13 @@ impl State {
     }
 
     fn receive_reply(&mut self, id: u64, reply: Reply) {
-        let Some(Pending { message, sent, answer, .. }) = self.link.pending.remove(&id) else { return };
+        let Some(Pending { message, sent, awaited, answer, .. }) = self.link.pending.remove(&id) else {
+            return;
+        };
+        if let Reply::Found(found) = reply {
+            self.take_in(awaited, found);
+            return drop(answer.send(Reply::Done));
+        }
         match (message, &reply) {
             (_, Reply::News(news)) => {
                 // From when we asked, because we can't know how long the answer took.
@@ -177,17 +204,31 @@ impl State {
     fn receive_grant(&mut self, grant: Grant) {
         self.link.seen = grant.serial;
         self.adopt(&grant.main);
-        let pending = self.link.pending.remove(&grant.id);
-        let (op, needs) = match &pending {
-            Some(Pending { op, message: ToServer::Acquire { needs, .. }, .. }) => (*op, &needs[..]),
-            _ => (None, &[][..]),
+        let mut pending = self.link.pending.remove(&grant.id);
+        let (op, needs, looked_at) = match &mut pending {
+            Some(Pending { op, message: ToServer::Acquire { needs, .. }, .. }) => {
+                (*op, std::mem::take(needs), None)
+            }
+            // If it is sent again, it must not queue behind those who wait for what it has pinned.
+            Some(Pending { op, message: ToServer::Look { keys, need, .. }, .. }) => match need.take() {
+                Some(need) => (*op, vec![need], Some(keys.clone())),
+                None => {
+                    (None, Vec::new(), grant.ranges.first().map(|named| range::body(named.range.start.ino)))
+                }
+            },
+            _ => (None, Vec::new(), None),
         };
-        self.take_locks(grant.ranges, grant.main.through, grant.fresh.is_some(), op, needs);
+        self.take_locks(grant.ranges, grant.main.through, grant.fresh.is_some(), op, &needs);
         if let Some(fresh) = grant.fresh {
             self.receive_inos(fresh);
         }
-        if let Some(pending) = pending {
-            let _ = pending.answer.send(Reply::Done);
+        match (pending, looked_at) {
+            (Some(mut pending), Some(keys)) => {
+                self.await_items(&mut pending.awaited, &keys);
+                self.link.pending.insert(grant.id, pending);
+            }
+            (Some(pending), None) => _ = pending.answer.send(Reply::Done),
+            (None, _) => {}
         }
     }
 }

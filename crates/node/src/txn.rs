@@ -19,9 +19,10 @@ use shoal_format::lock::{Intent, Mode};
 use shoal_format::tag::Change;
 use shoal_format::wire::Reply;
 use shoal_format::{Extent, Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
+use shoal_tree::Reach;
 use smallvec::SmallVec;
 
-use crate::fill::{Fill, Reach};
+use crate::fill::Fill;
 use crate::items::{self, Changed, Unknown, Value};
 use crate::link::Answer;
 use crate::locks::{OpId, Pins};
@@ -98,6 +99,8 @@ struct Op<'a> {
     id: Option<OpId>,
     sectors: Vec<(Ptr, Bytes)>,
     damaged: Option<Ptr>,
+    /// The last name that it had the server read. If that came to nothing, it reads for itself.
+    looked_at: Option<Key>,
     /// How often it has waited for each inode's locks.
     waited: BTreeMap<Ino, u32>,
 }
@@ -124,7 +127,14 @@ enum Wait {
 
 impl Core {
     pub async fn transact<T>(&self, effect: Effect, mut body: impl FnMut(&mut Txn) -> Step<T>) -> Result<T> {
-        let mut op = Op { core: self, id: None, sectors: Vec::new(), damaged: None, waited: BTreeMap::new() };
+        let mut op = Op {
+            core: self,
+            id: None,
+            sectors: Vec::new(),
+            damaged: None,
+            looked_at: None,
+            waited: BTreeMap::new(),
+        };
         loop {
             let wait = {
                 let state = &mut *self.state.lock();
@@ -178,9 +188,18 @@ impl Op<'_> {
                 used.retain(|(keys, _)| rank_of(keys) < rank);
                 let now = state.env.now();
                 let need = |(range, intent)| state.locks.need(range, intent, now);
-                let mut needs = wanted.into_iter().map(need).collect();
+                let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
                 state.add_guesses(&mut needs, now);
-                Wait::Grant(state.link.acquire(needs, id, now))
+                Wait::Grant(match &needs[..] {
+                    [need] if state.should_look_with(need) => state.look(need.range.clone(), needs.pop(), id),
+                    _ => state.link.acquire(needs, id, now),
+                })
+            }
+            Miss::Items(keys, Reach::POINT)
+                if self.looked_at.as_ref() != Some(&keys.start) && state.should_look_at(&keys.start) =>
+            {
+                self.looked_at = Some(keys.start.clone());
+                Wait::Grant(state.look(keys, None, id))
             }
             Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
             Miss::Sector(ptr) => Wait::Sector(ptr),

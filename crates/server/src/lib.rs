@@ -14,6 +14,7 @@ mod file_locks;
 mod journal;
 mod leader;
 mod locks;
+mod looks;
 mod members;
 mod merging;
 mod mkfs;

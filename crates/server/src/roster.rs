@@ -14,7 +14,7 @@ use shoal_format::lock::{Granted, Mode, Need, Release};
 use shoal_format::wire::{Grant, ToNode, View};
 use shoal_format::{Incarnation, Ino, KeyRange, Settings};
 use shoal_tree::cached_leaves;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::census::Censuses;
 use crate::file_locks::FileLocks;
@@ -30,6 +30,8 @@ pub struct Roster {
     pub censuses: Censuses,
     pub file_locks: FileLocks,
     pub outboxes: BTreeMap<Holder, Outbox>,
+    /// The requests for locks that are part of a look, which goes on once it has its mode.
+    pub looks: BTreeMap<(Holder, u64), oneshot::Sender<Mode>>,
     /// Which connection was asked to take over a fenced member's orphans.
     pub sweepers: BTreeMap<Incarnation, Holder>,
     /// Nobody's silence counts from before this, because we ourselves weren't listening.
@@ -84,6 +86,7 @@ impl Roster {
             censuses: Censuses::default(),
             file_locks,
             outboxes: BTreeMap::new(),
+            looks: BTreeMap::new(),
             sweepers: BTreeMap::new(),
             listening_since: now,
         }
@@ -151,6 +154,7 @@ pub struct Mail {
 
 pub enum Matter {
     Acquire { id: u64, needs: Vec<Need> },
+    Look { id: u64, need: Need, granted: oneshot::Sender<Mode> },
     Release(Release),
 }
 
@@ -164,6 +168,10 @@ pub async fn keep_locks(leader: Arc<Leader>, mut mailbox: mpsc::UnboundedReceive
         leader.with_roster(|roster| match matter {
             _ if roster.seat(who, holder).is_none() => {}
             Matter::Acquire { id, needs } => roster.locks.acquire(holder, id, needs, leader.env.now()),
+            Matter::Look { id, need, granted } => {
+                roster.looks.insert((holder, id), granted);
+                roster.locks.acquire(holder, id, vec![need], leader.env.now());
+            }
             Matter::Release(release) => roster.locks.release(holder, &release),
         });
     }
@@ -177,8 +185,14 @@ impl Leader {
         for action in roster.locks.take_actions() {
             match action {
                 Action::Grant { to, id, serial, ranges } => {
-                    let grant = self.grant(&mut roster.censuses, id, serial, ranges, None);
-                    roster.send(to, &grant)
+                    let (mode, grant) = (ranges[0].1, self.grant(&mut roster.censuses, id, serial, ranges, None));
+                    match (roster.looks.remove(&(to, id)), roster.outboxes.get(&to)) {
+                        (Some(look), Some(outbox)) => {
+                            outbox.send_with_next(&grant);
+                            let _ = look.send(mode);
+                        }
+                        _ => roster.send(to, &grant),
+                    }
                 }
                 Action::Recall { from, recall } => {
                     self.env.mark(Mark::LockRecalled);
@@ -191,6 +205,17 @@ impl Leader {
             roster.send(to, &message);
         }
         result
+    }
+
+    /// Grants `need` as part of a look, if that is in nobody's way, and gives its mode.
+    pub fn offer(&self, holder: Holder, id: u64, need: Need) -> Option<Mode> {
+        let (granted, mut mode) = oneshot::channel();
+        self.with_roster(|roster| {
+            if roster.outboxes.contains_key(&holder) && roster.locks.offer(holder, id, need) {
+                roster.looks.insert((holder, id), granted);
+            }
+        });
+        mode.try_recv().ok()
     }
 
     /// The last holder committed before it released, and a commit is published before it is

@@ -15,14 +15,14 @@ use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS, PROTOCOL_VERSION};
 use shoal_format::lock::{Intent, Mode, Need};
 use shoal_format::record::{Commit, Record, Refusal};
 use shoal_format::wire::{Call, Greeting, Hello, Invitation, Purpose, Reply, ToNode, ToServer, Welcome};
-use shoal_format::{Incarnation, Ino, Key, codec};
-use tokio::sync::mpsc;
+use shoal_format::{Incarnation, Ino, Key, KeyRange, codec};
+use tokio::sync::{mpsc, oneshot};
 use tracing::{debug, error, info};
 
 use crate::leader::Leader;
 use crate::locks::Holder;
 use crate::roster::{Declared, Mail, Matter, Roster, Unseated};
-use crate::{notices, reindex, snapshot, space, status};
+use crate::{looks, notices, reindex, snapshot, space, status};
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
 const MAX_CALLS: usize = 4096;
@@ -136,6 +136,13 @@ fn welcome(
     })
 }
 
+/// What a message leaves to be done.
+enum Errand {
+    Call(Call),
+    /// Once the keys are granted, if they had to be.
+    Look(KeyRange, Option<oneshot::Receiver<Mode>>),
+}
+
 struct Session<'a> {
     leader: &'a Arc<Leader>,
     who: Incarnation,
@@ -147,6 +154,7 @@ impl Drop for Session<'_> {
     fn drop(&mut self) {
         let mut roster = self.leader.roster.lock();
         roster.outboxes.remove(&self.holder);
+        roster.looks.retain(|(holder, _), _| *holder != self.holder);
         roster.file_locks.hang_up(self.holder);
     }
 }
@@ -186,10 +194,18 @@ impl Session<'_> {
         }
     }
 
-    async fn reply(&self, id: u64, call: Call) -> io::Result<()> {
-        if let Some(reply) = self.answer(id, call).await? {
-            self.outbox.send(&ToNode::Reply { id, reply });
-        }
+    async fn reply(&self, id: u64, errand: Errand) -> io::Result<()> {
+        let reply = match errand {
+            Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
+            Errand::Look(keys, granted) => {
+                let mode = match granted {
+                    Some(granted) => granted.await.map_err(broken)?,
+                    None => Mode::Shared,
+                };
+                Some(Reply::Found(looks::look(self.leader, self.holder, id, keys, mode).await))
+            }
+        };
+        reply.into_iter().for_each(|reply| self.outbox.send(&ToNode::Reply { id, reply }));
         Ok(())
     }
 
@@ -206,8 +222,8 @@ impl Session<'_> {
         let _ = self.leader.lock_mail.send(Mail { who: self.who, holder: self.holder, matter });
     }
 
-    /// Handles what needs no waiting, and gives back a call.
-    fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Call)>> {
+    /// Handles what needs no waiting, and gives back the rest.
+    fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
         match message {
             ToServer::Call { id, call: Call::FileLock(call) } => {
                 if call.subject().1.is_empty() {
@@ -223,21 +239,37 @@ impl Session<'_> {
             }
             ToServer::Noted(ticket) => self.leader.notices.note(ticket, self.who),
             // When a partition heals, a connection that the node has given up delivers what it still held.
-            ToServer::Call { id, call } => return self.with_roster(|_| Some((id, call))),
+            ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
             ToServer::Release(release) => self.post(Matter::Release(release)),
             ToServer::Acquire { id, needs } => {
-                let ino = inode_of(&needs).ok_or_else(|| broken("a malformed request for locks"))?;
-                // Unused numbers are granted without a look at who holds them, even during recovery.
-                if ino >= self.leader.published.read().state.accounts.next_ino {
-                    let reply = Reply::Refused(Refusal(format!("there is no inode {ino}")));
-                    self.outbox.send(&ToNode::Reply { id, reply });
-                } else {
+                if self.may_lock(id, &needs)? {
                     self.post(Matter::Acquire { id, needs });
+                }
+            }
+            ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
+            ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),
+            ToServer::Look { id, keys, need: Some(need) } => {
+                if self.may_lock(id, std::slice::from_ref(&need))? {
+                    let (granted, mode) = oneshot::channel();
+                    self.post(Matter::Look { id, need, granted });
+                    return Ok(Some((id, Errand::Look(keys, Some(mode)))));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// If not, the request has been refused.
+    fn may_lock(&self, id: u64, needs: &[Need]) -> io::Result<bool> {
+        let ino = inode_of(needs).ok_or_else(|| broken("a malformed request for locks"))?;
+        // Unused numbers are granted without a look at who holds them, even during recovery.
+        let exists = ino < self.leader.published.read().state.accounts.next_ino;
+        if !exists {
+            let reply = Reply::Refused(Refusal(format!("there is no inode {ino}")));
+            self.outbox.send(&ToNode::Reply { id, reply });
+        }
+        Ok(exists)
     }
 
     async fn answer(&self, id: u64, call: Call) -> io::Result<Option<Reply>> {

@@ -9,6 +9,7 @@
 mod builder;
 mod changes;
 mod cursor;
+mod layers;
 mod level;
 mod lookup;
 mod merge;
@@ -20,6 +21,7 @@ mod scan;
 
 pub use builder::Builder;
 pub use cursor::Cursor;
+pub use layers::{Layers, Reach};
 pub use lookup::{cached_leaves, get, get_in_leaves, get_many};
 pub use merge::{Merged, merge};
 pub use rewrite::{Updated, update};

@@ -156,7 +156,11 @@ impl Node {
     async fn look_up(&self, dir: Ino, name: &[u8], open: bool) -> Result<Attr> {
         let looking = self.core.transact(Effect::Reads, |txn| {
             let (key, found) = entry(txn, dir, name, Intent::Read)?;
-            let file = File::load(txn, found.ok_or(Error::NotFound)?.ino, Intent::Pass)?;
+            let Entry { ino, file_type } = found.ok_or(Error::NotFound)?;
+            if file_type == FileType::Directory {
+                txn.state.locks.expect_directory(ino);
+            }
+            let file = File::load(txn, ino, Intent::Pass)?;
             if open && !file.is_dir() {
                 txn.open(file.ino)?;
             }

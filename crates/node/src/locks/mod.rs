@@ -120,6 +120,11 @@ impl Locks {
         self.wishes.need(keys, intent, is_busy, now)
     }
 
+    /// The next lock may be on this directory, for a path that goes through it.
+    pub fn expect_directory(&mut self, dir: Ino) {
+        self.wishes.directory = dir;
+    }
+
     fn is_busy(&self, dir: Ino) -> bool {
         self.at(&Key::inode(dir)).is_some_and(|lock| lock.mode == Mode::Joint)
     }

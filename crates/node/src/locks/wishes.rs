@@ -22,6 +22,10 @@ const LATEST_NAMES: usize = 8;
 pub struct Wishes {
     /// The last inode that we had to ask for, when, and how many of its group came just before it.
     walk: (Ino, Instant, u32),
+    /// The last directory that a lookup came to.
+    pub directory: Ino,
+    /// For each directory, since when we have been asking for its names, and for how many.
+    visits: BTreeMap<Ino, (Instant, u32)>,
     series: BTreeMap<Ino, Series>,
 }
 
@@ -40,7 +44,9 @@ impl Wishes {
             Kind::Orphan => range::orphans(key.as_orphan().map_or(Incarnation(0), |(keeper, _)| keeper)),
             Kind::Open => range.clone(),
             Kind::Entry if is_busy => self.series_of(&range).unwrap_or_else(|| range.clone()),
+            Kind::Entry if range.end == key.next() && !self.is_at_home(key.ino, now) => range.clone(),
             Kind::Entry => range::kind(key.ino, Kind::Entry),
+            _ if self.directory == key.ino => range::body(key.ino),
             _ if self.is_walking(key.ino, now) => range::group(key.ino),
             _ => range::whole(key.ino),
         };
@@ -61,6 +67,7 @@ impl Wishes {
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Instant) {
+        self.visits.retain(|_, (since, _)| now - *since < STRIDE);
         self.series.retain(|_, series| now - series.since < age);
     }
 
@@ -81,6 +88,13 @@ impl Wishes {
         let prefix = &name[..stem.map_or(shared, |last| last + 1)];
         let (&last, front) = prefix.split_last()?;
         Some(Key::entry(dir, prefix)..Key::entry(dir, &[front, &[last.checked_add(1)?]].concat()))
+    }
+
+    /// Whoever only passes through a directory takes one name, and is in nobody's way.
+    fn is_at_home(&mut self, dir: Ino, now: Instant) -> bool {
+        let (_, names) = self.visits.entry(dir).or_insert((now, 0));
+        *names += 1;
+        *names > 2
     }
 
     /// One file here and there is no reason to take its neighbours from a node that is using them.

@@ -12,11 +12,11 @@ use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::wire::{Call, Reply, View};
 use shoal_format::{Ino, Key, KeyRange, Kind, Malformed};
+use shoal_tree::Layers;
 use tracing::error;
 
 use super::{Hit, Query};
 use crate::fs::ACCESS_ACL;
-use crate::layers::Layers;
 use crate::state::{Core, State};
 use crate::{Caller, Error, Result};
 

@@ -183,6 +183,18 @@ impl Locks {
         self.advance(ino, &changed, Some(newcomer));
     }
 
+    /// Grants `need`, which wasn't asked for, if that is in nobody's way.
+    pub fn offer(&mut self, holder: Holder, id: u64, need: Need) -> bool {
+        let is_free = self.holds.blocking(holder, &need.range, self.mode_for(holder, &need)).next().is_none()
+            && self.holds.mode_of(holder, &need.range.start).is_none()
+            && !self.recovering
+            && !self.waiters.contains_key(&need.range.start.ino);
+        if is_free {
+            self.grant(Waiter { holder, id, needs: vec![need], recalled: BTreeSet::new() }, &[]);
+        }
+        is_free
+    }
+
     pub fn release(&mut self, holder: Holder, release: &Release) {
         trace!(?holder, ?release);
         self.holds.take_back(holder, release);
@@ -335,15 +347,16 @@ impl Locks {
         clear
     }
 
-    /// Whoever looks at a file, or at a name in a busy directory, that nobody else wants is the
-    /// likeliest to change it next. Granting that at once saves a round trip.
+    /// Whoever looks at a file or a name that nobody else wants is the likeliest to change it next.
+    /// Granting that at once saves a round trip.
     fn is_likely_to_write(&self, need: &Need, queue: &[Waiter]) -> bool {
         let Key { ino, kind, .. } = need.range.start;
+        let is_one_name = need.range.end == need.range.start.next();
         let keys = match kind {
-            Kind::Entry if self.busy.contains_key(&ino) && need.range.end == need.range.start.next() => {
+            Kind::Entry if is_one_name && (need.wish == need.range || self.busy.contains_key(&ino)) => {
                 &need.range
             }
-            Kind::Inode if need.wish == range::whole(ino) => &need.wish,
+            Kind::Inode if range::covers(&range::whole(ino), &need.wish) => &need.wish,
             _ => return false,
         };
         let mut wanted = queue.iter().flat_map(|waiter| &waiter.needs);

@@ -371,6 +371,6 @@ fn a_node_takes_no_change_to_keys_that_were_lost_under_its_cache() {
         // The reply to a commit brings the news.
         node.write(files[500].ino, 0, b"fine").await.unwrap();
         node.sync().await.unwrap();
-        assert_eq!(node.write(files[1].ino, 0, b"dropped").await, Err(Error::Damaged));
+        assert_eq!(node.write(files[1].ino, 0, b"dropped").await, Err(shoal_disk::Error::Lost.into()));
     });
 }

@@ -5,16 +5,30 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use shoal_disk::Error::Mismatch;
-use shoal_disk::{Caching, Volume};
+use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::catalog::MainTree;
 use shoal_format::key::range;
 use shoal_format::lock::{LeafRef, RunRef};
 use shoal_format::{CommitNo, Key, KeyRange, Ptr};
-use shoal_tree::Cursor;
 use smallvec::SmallVec;
 
-use crate::items::Value;
-use crate::{Error, Result};
+use crate::Cursor;
+
+type Value = std::sync::Arc<[u8]>;
+
+/// How far ahead a read goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Reach {
+    pub items: usize,
+    /// Runs that touch only keys after the first.
+    runs: usize,
+}
+
+impl Reach {
+    /// For one key. Its neighbours are in the same leaf, and are often wanted next.
+    pub const POINT: Reach = Reach { items: 24, runs: 2 };
+    pub const SCAN: Reach = Reach { items: 1024, runs: 256 };
+}
 
 pub struct Layers {
     pub main: MainTree,
@@ -28,6 +42,22 @@ pub struct Layers {
 type Page = (Vec<(Key, Option<Value>)>, Key);
 
 impl Layers {
+    /// Shortens `window` so that few runs are read only for the sake of reading ahead.
+    pub fn within_reach(
+        main: MainTree,
+        mut runs: Vec<RunRef>,
+        leaves: Vec<LeafRef>,
+        window: &mut KeyRange,
+        reach: Reach,
+    ) -> Self {
+        runs.sort_by(|a, b| a.range.start.cmp(&b.range.start));
+        let needed = runs.partition_point(|run| run.range.start <= window.start);
+        if let Some(too_far) = runs.get(needed + reach.runs) {
+            window.end = too_far.range.start.clone();
+        }
+        Self { main, runs, leaves }
+    }
+
     /// The items at the start of `window`, and the part of it that they cover, which is never empty.
     /// It stops after `most` items of any one tree. From `enough` on, it takes only what is in the
     /// leaves that it had to read anyway.
@@ -41,7 +71,7 @@ impl Layers {
         let mut window = window.clone();
         for lost in &self.main.lost {
             if lost.contains(&window.start) {
-                return Err(Error::Damaged);
+                return Err(Error::Lost);
             } else if range::overlap(lost, &window) {
                 window.end = lost.start.clone();
             }
@@ -54,7 +84,7 @@ impl Layers {
         // A damaged run that touches only later keys must not fail the first.
         let later = self.runs.iter().map(|run| &run.range.start).filter(|key| **key > window.start);
         match (scanned, later.filter(|key| **key < window.end).min()) {
-            (Err(Error::Disk(Mismatch(_))), Some(end)) => {
+            (Err(Mismatch(_)), Some(end)) => {
                 self.scan_whole(volume, &(window.start..end.clone()), enough, most).await
             }
             (scanned, _) => scanned,
@@ -93,7 +123,7 @@ impl Layers {
     /// The values of `keys`, which are sorted.
     pub async fn get_many(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
         if self.main.lost.iter().any(|lost| keys.iter().any(|key| lost.contains(key))) {
-            return Err(Error::Damaged);
+            return Err(Error::Lost);
         }
         // For each key, the runs that may hold it, oldest first.
         let mut runs = vec![SmallVec::<[&RunRef; 2]>::new(); keys.len()];
@@ -144,11 +174,11 @@ impl Layers {
             let mut rest = &encoded[..];
             let visit = |same: &[(Ptr, usize)]| Some((same[0].0, rest.split_off(..same.len())?));
             let leaves = in_leaves.chunk_by(|a, b| a.0 == b.0).filter_map(visit).collect();
-            shoal_tree::get_in_leaves(volume, leaves, Caching::Skip).await
+            crate::get_in_leaves(volume, leaves, Caching::Skip).await
         };
         let reads = trees.into_iter().map(|((_, root), places)| async move {
             let encoded: Vec<Vec<u8>> = places.iter().map(|&place| keys[place].encode()).collect();
-            Ok(places.into_iter().zip(shoal_tree::get_many(volume, root, &encoded, Caching::Keep).await?))
+            Ok(places.into_iter().zip(crate::get_many(volume, root, &encoded, Caching::Keep).await?))
         });
         let (from_leaves, from_trees) = futures::try_join!(read_leaves, try_join_all(reads))?;
         let from_leaves = in_leaves.iter().map(|(_, place)| *place).zip(from_leaves);

@@ -1,0 +1,55 @@
+//! Has the server read one name or one inode for us, along with granting its lock (`server/looks.rs`).
+//!
+//! The server reads after it has sent the grant, so a fill that begins when the grant arrives is in
+//! time: any commit of ours that the server's view lacks is acknowledged behind the grant.
+
+use shoal_format::key::range;
+use shoal_format::lock::{Mode, Need};
+use shoal_format::wire::Found;
+use shoal_format::{Key, KeyRange, Kind};
+use smallvec::SmallVec;
+
+use crate::items::FillId;
+use crate::state::State;
+
+/// The server stops listening to a node that has thousands of calls waiting, releases and all.
+const MAX_UNANSWERED: usize = 256;
+
+/// The fills that a look's answer will end, each with its first key.
+#[derive(Default)]
+pub struct Awaited(SmallVec<[(Key, FillId); 2]>);
+
+impl State {
+    /// Whether to have the server read what we are about to lock. Whoever walks through many files or
+    /// names does better to read their leaves itself.
+    pub fn should_look_with(&self, need: &Need) -> bool {
+        let (keys, ino) = (&need.range, need.range.start.ino);
+        let is_one = match keys.start.kind {
+            Kind::Inode => range::covers(&range::whole(ino), &need.wish),
+            Kind::Entry => keys.end == keys.start.next(),
+            _ => false,
+        };
+        is_one && self.items.get(&keys.start).is_err() && self.link.unanswered_count() < MAX_UNANSWERED
+    }
+
+    /// Likewise for a name that we hold. Not among names that we are adding: the server has no part in that.
+    pub fn should_look_at(&self, key: &Key) -> bool {
+        key.kind == Kind::Entry
+            && self.locks.at(key).is_some_and(|lock| lock.mode == Mode::Shared)
+            && self.link.unanswered_count() < MAX_UNANSWERED
+    }
+
+    /// Begins a fill of as much of `keys` as their first lock covers.
+    pub fn await_items(&mut self, awaited: &mut Awaited, keys: &KeyRange) {
+        let Some(lock) = self.locks.at(&keys.start) else { return };
+        let mut window = lock.mode.readable(keys.start.clone()..(&keys.end).min(&lock.end).clone());
+        awaited.0.push((keys.start.clone(), self.items.begin_fill(&mut window)));
+    }
+
+    pub fn take_in(&mut self, awaited: Awaited, mut found: Vec<Found>) {
+        for (start, fill) in awaited.0 {
+            let read = found.extract_if(.., |found| found.keys.start == start).next();
+            self.items.end_fill(fill, read.map(|Found { keys, items }| (keys, items)));
+        }
+    }
+}
