@@ -2,9 +2,11 @@
 //!
 //! One is in flight at a time, and operations go on into a fresh open set meanwhile.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use foldhash::fast::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{Area, BlockWriter, Caching, Packing, Volume};
 use shoal_env::{Mark, Milestone};
@@ -13,6 +15,7 @@ use shoal_format::tag::Change;
 use shoal_format::wire::{Call, Reply};
 use shoal_format::{Extent, Ino, KeyRange, Kind, Ledger, Settings, Tag, codec};
 use shoal_tree::Builder;
+use smallvec::SmallVec;
 
 use crate::items::{Changed, Changes};
 use crate::pacing::COMMIT_COST;
@@ -179,6 +182,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         freed: changes.freed.clone(),
         inodes: changes.inodes,
     };
+    drop(changes);
     let answer = core.with(|state| {
         state.check_alive()?;
         if !state.is(life.who) {
@@ -251,17 +255,31 @@ async fn write_logs(
 }
 
 /// Sorted, without the entries that cancel.
-fn net_entries(entries: &[(Tag, Ino, Change)]) -> Vec<(Tag, Ino, Change)> {
-    let mut sorted: Vec<&(Tag, Ino, Change)> = entries.iter().collect();
-    sorted.sort_unstable();
-    let net =
-        |same: &[&(Tag, Ino, Change)]| match same.iter().map(|(.., change)| change.weight()).sum::<i64>() {
-            0 => None,
-            1 => Some((same[0].0.clone(), same[0].1, Change::Added)),
-            -1 => Some((same[0].0.clone(), same[0].1, Change::Removed)),
-            _ => panic!("the entries for {} on inode {} don't alternate", same[0].0, same[0].1),
-        };
-    sorted.chunk_by(|a, b| a.1 == b.1 && a.0 == b.0).filter_map(net).collect()
+fn net_entries(entries: &[(Tag, Ino, Change)]) -> Vec<(&Tag, Ino, Change)> {
+    // Most tags come many times, and comparing them is most of the work.
+    let mut places = HashMap::with_capacity_and_hasher(entries.len() / 2, FixedState::default());
+    let mut tags: Vec<(&Tag, SmallVec<[_; 1]>)> = Vec::new();
+    for (tag, ino, change) in entries {
+        let place = *places.entry(tag).or_insert(tags.len());
+        if place == tags.len() {
+            tags.push((tag, SmallVec::new()));
+        }
+        tags[place].1.push((*ino, *change));
+    }
+    tags.sort_unstable_by(|a, b| a.0.cmp(b.0));
+    let mut net = Vec::with_capacity(entries.len());
+    for (tag, mut files) in tags {
+        files.sort_unstable();
+        for same in files.chunk_by(|a, b| a.0 == b.0) {
+            match same.iter().map(|(_, change)| change.weight()).sum::<i64>() {
+                0 => {}
+                1 => net.push((tag, same[0].0, Change::Added)),
+                -1 => net.push((tag, same[0].0, Change::Removed)),
+                _ => panic!("the entries for {tag} on inode {} don't alternate", same[0].0),
+            }
+        }
+    }
+    net
 }
 
 /// Joins neighbouring ranges until all can be encoded in `bytes`.

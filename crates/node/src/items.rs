@@ -5,6 +5,7 @@
 //! what a lock covers (or inode numbers that are still unused); and within `known`, an item that
 //! isn't in `clean` doesn't exist.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -37,6 +38,7 @@ pub fn tag_cost(tag: &Tag) -> u64 {
     OVERHEAD / 2 + 2 * tag.as_bytes().len() as u64
 }
 
+#[derive(Clone)]
 pub struct Changed {
     /// `None` deletes.
     pub value: Option<Value>,
@@ -74,17 +76,13 @@ impl Changes {
     pub fn data_bytes(&self) -> u64 {
         self.sectors.len() as u64 * SECTOR
     }
+}
 
-    /// Gives how much the cost grew.
-    pub fn set(&mut self, key: Key, change: Changed) -> u64 {
-        let new = cost(&key, change.value.as_ref());
-        self.greatest_cost = self.greatest_cost.max(new);
-        let old = match self.items.get_mut(&key) {
-            Some(changed) => cost(&key, std::mem::replace(&mut changed.value, change.value).as_ref()),
-            None => self.items.insert(key, change).map_or(0, |_| 0),
-        };
-        self.cost = self.cost + new - old;
-        new.saturating_sub(old)
+/// Most operations are on the files that were made last, whose keys are the highest.
+fn find<'a, V>(items: &'a BTreeMap<Key, V>, key: &Key) -> Option<&'a V> {
+    match items.iter().rev().take(3).find(|(at, _)| at.ino <= key.ino) {
+        Some((at, value)) if at <= key => (at == key).then_some(value),
+        _ => items.get(key),
     }
 }
 
@@ -131,15 +129,39 @@ impl Items {
     }
 
     pub fn changed(&self, key: &Key) -> Option<&Option<Value>> {
-        self.uncommitted().rev().find_map(|changes| changes.items.get(key)).map(|changed| &changed.value)
+        self.uncommitted().rev().find_map(|changes| find(&changes.items, key)).map(|changed| &changed.value)
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Value>, Unknown> {
-        match self.changed(key).or_else(|| self.clean.get(key)) {
+        match self.changed(key).or_else(|| find(&self.clean, key)) {
             Some(value) => Ok(value.clone()),
             None if self.known.contains(key) || self.sieves.rule_out(key) => Ok(None),
             None => Err(Unknown(key.clone())),
         }
+    }
+
+    /// Whether [`Items::get`] can answer.
+    pub fn knows(&self, key: &Key) -> bool {
+        self.known.contains(key) || self.get(key).is_ok()
+    }
+
+    /// Changes an item that it knows. `None` deletes. Gives how much the open set's cost grew.
+    pub fn set(&mut self, key: Key, value: Option<Value>) -> u64 {
+        let (open, new) = (&mut self.open, cost(&key, value.as_ref()));
+        let old = match open.items.entry(key) {
+            Entry::Occupied(mut changed) => {
+                let old = std::mem::replace(&mut changed.get_mut().value, value);
+                cost(changed.key(), old.as_ref())
+            }
+            Entry::Vacant(place) => {
+                let frozen = self.frozen.as_ref().and_then(|frozen| find(&frozen.items, place.key()));
+                let before = frozen.map(|changed| &changed.value).or_else(|| find(&self.clean, place.key()));
+                place.insert(Changed { value, before: before.cloned().flatten() });
+                0
+            }
+        };
+        (open.cost, open.greatest_cost) = (open.cost + new - old, open.greatest_cost.max(new));
+        new.saturating_sub(old)
     }
 
     /// The first `most` items in `keys`.
@@ -210,11 +232,12 @@ impl Items {
     pub fn thaw(&mut self) {
         self.frozen.iter().flat_map(|frozen| frozen.items.keys()).for_each(|key| self.sieves.add(key));
         let frozen = self.frozen.take().expect("a commit was in flight");
-        for (key, Changed { value, .. }) in &frozen.items {
-            if value.is_some() || !self.known.contains(key) {
-                self.put_clean(key.clone(), value.clone());
-            } else if let Some(old) = self.clean.remove(key) {
-                self.clean_cost -= cost(key, old.as_ref());
+        let items = Arc::try_unwrap(frozen).map_or_else(|shared| shared.items.clone(), |own| own.items);
+        for (key, Changed { value, .. }) in items {
+            if value.is_some() || !self.known.contains(&key) {
+                self.put_clean(key, value);
+            } else if let Some(old) = self.clean.remove(&key) {
+                self.clean_cost -= cost(&key, old.as_ref());
             }
         }
     }

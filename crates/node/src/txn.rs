@@ -23,7 +23,7 @@ use shoal_tree::Reach;
 use smallvec::SmallVec;
 
 use crate::fill::Fill;
-use crate::items::{self, Changed, Unknown, Value};
+use crate::items::{self, Unknown, Value};
 use crate::link::Answer;
 use crate::locks::{OpId, Pins};
 use crate::space::Shortfall;
@@ -38,7 +38,8 @@ pub enum Stop {
 
 pub enum Miss {
     Lease,
-    Lock(KeyRange, Intent),
+    /// All within one inode.
+    Locks(Vec<(KeyRange, Intent)>),
     Items(KeyRange, Reach),
     Sector(Ptr),
     Space(Shortfall),
@@ -81,8 +82,8 @@ pub struct Txn<'a> {
     pub now: Instant,
     op: &'a Op<'a>,
     used: Pins,
-    writes: SmallVec<[(Key, Changed); 4]>,
-    tags: SmallVec<[(Tag, Ino, Change); 2]>,
+    writes: SmallVec<[(Key, Option<Value>); 4]>,
+    tags: SmallVec<[(Tag, Ino, Change); 4]>,
     /// Already out of the purse.
     sectors: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
@@ -173,12 +174,11 @@ impl Op<'_> {
             }
         }
         let wait = match miss {
-            Miss::Lock(keys, intent) => {
-                let rank = rank_of(&keys);
+            Miss::Locks(mut wanted) => {
+                let rank = rank_of(&wanted[0].0);
                 let waited = *self.waited.entry(rank.0).and_modify(|times| *times += 1).or_insert(1);
                 // Its other locks of this rank can't stay pinned. If they keep being lost in the
                 // meantime, all are asked for together.
-                let mut wanted: Pins = [(keys, intent)].into_iter().collect();
                 for (keys, intent) in used.iter().filter(|(keys, _)| rank_of(keys) == rank && waited > 2) {
                     match wanted.iter_mut().find(|(other, _)| other == keys) {
                         Some((_, both)) => *both = both.with(*intent),
@@ -269,20 +269,18 @@ impl<'a> Txn<'a> {
     }
 
     fn apply(&mut self, effect: Effect) -> Step<()> {
-        let item_costs = self.writes.iter().map(|(key, changed)| items::cost(key, changed.value.as_ref()));
+        let item_costs = self.writes.iter().map(|(key, value)| items::cost(key, value.as_ref()));
         let costs = item_costs.chain(self.tags.iter().map(|(tag, ..)| items::tag_cost(tag)));
         let (sum, greatest) = costs.fold((0, 0), |(sum, greatest), cost| (sum + cost, cost.max(greatest)));
         let state = &mut *self.state;
         state.check_log_space(sum, greatest, effect)?;
 
         // From here on, nothing can fail.
+        let was_empty = state.items.open.is_empty();
+        let mut grown: u64 = self.writes.drain(..).map(|(key, value)| state.items.set(key, value)).sum();
         let open = &mut state.items.open;
-        let (was_empty, mut grown) = (open.is_empty(), 0);
         if was_empty {
             open.since = self.now;
-        }
-        for (key, changed) in self.writes.drain(..) {
-            grown += open.set(key, changed);
         }
         for entry in self.tags.drain(..) {
             let cost = items::tag_cost(&entry.0);
@@ -329,11 +327,17 @@ impl<'a> Txn<'a> {
                 self.used.push((keys, intent));
                 Ok(mode)
             }
-            None => Miss::Lock(keys, intent).stop(),
+            None => Miss::Locks(vec![(keys, intent)]).stop(),
         }
     }
 
-    /// The same, if it takes no waiting.
+    /// Two locks within one inode, in one round trip.
+    pub fn lock_both(&mut self, both: [(KeyRange, Intent); 2]) -> Step<()> {
+        let lacking: Vec<_> = both.into_iter().filter(|(keys, to)| !self.try_lock(keys.clone(), *to)).collect();
+        if lacking.is_empty() { Ok(()) } else { Miss::Locks(lacking).stop() }
+    }
+
+    /// The same as [`Txn::lock`], if it takes no waiting.
     pub fn try_lock(&mut self, keys: KeyRange, intent: Intent) -> bool {
         self.lock(keys, intent).is_ok()
     }
@@ -342,7 +346,7 @@ impl<'a> Txn<'a> {
     pub fn get(&self, key: &Key) -> Step<Option<Value>> {
         debug_assert!(self.used.iter().any(|(keys, _)| keys.contains(key)), "{key:?} is read without a lock");
         match self.writes.iter().rev().find(|(written, _)| written == key) {
-            Some((_, changed)) => Ok(changed.value.clone()),
+            Some((_, value)) => Ok(value.clone()),
             None => self
                 .state
                 .items
@@ -384,12 +388,11 @@ impl<'a> Txn<'a> {
             keys.contains(&key) && matches!(intent, Intent::Write | Intent::Stamp)
         };
         debug_assert!(self.used.iter().any(may_write), "{key:?} is written without a lock");
-        let before = self
-            .state
-            .items
-            .get(&key)
-            .or_else(|Unknown(from)| Miss::Items(from.only(), Reach::POINT).stop())?;
-        self.writes.push((key, Changed { value, before }));
+        // The ledger needs what was there before.
+        if !self.state.items.knows(&key) {
+            return Miss::Items(key.only(), Reach::POINT).stop();
+        }
+        self.writes.push((key, value));
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! Writes a segment, from entries in order.
 
+use std::borrow::Borrow;
+
 use bytes::Bytes;
 use shoal_disk::{BlockWriter, Caching, Result};
 use shoal_format::catalog::{Part, Position, Segment};
@@ -30,12 +32,12 @@ impl Written {
 /// Writes one commit's entries, which are sorted, distinct and not empty.
 pub async fn write_chunk(
     writer: &mut BlockWriter,
-    entries: &[(Tag, Ino, Change)],
+    entries: &[(impl Borrow<Tag>, Ino, Change)],
     settings: &Settings,
 ) -> Result<Written> {
     let mut segment = SegmentWriter::new(writer, settings);
     for (tag, ino, change) in entries {
-        segment.push(tag.as_bytes(), (*ino, *change)).await?;
+        segment.push(tag.borrow().as_bytes(), (*ino, *change)).await?;
     }
     Ok(segment.finish().await?.expect("a chunk has entries"))
 }

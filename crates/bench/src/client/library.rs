@@ -72,13 +72,11 @@ impl Client for Library {
     ) -> io::Result<()> {
         wait(async {
             let (dir, name) = self.parent(*at, path).await?;
-            let ino = self.0.create(dir, name, New::file(0o644)).await?.ino;
-            if !contents.is_empty() {
-                self.0.write(ino, 0, contents).await?;
-            }
-            for (name, value) in xattrs {
-                self.0.set_xattr(ino, name.to_bytes(), value, Existing::Either).await?;
-            }
+            let xattrs: Vec<_> = xattrs.map(|(name, value)| (name.to_bytes(), value)).collect();
+            let (contents, rest) = contents.split_at(contents.len().min(1 << 20));
+            let file =
+                self.0.create(dir, name, New { contents, xattrs: &xattrs, ..New::file(0o644) }).await?;
+            self.0.write(file.ino, contents.len() as u64, rest).await?;
             Ok(())
         })
     }

@@ -51,7 +51,10 @@ impl File {
         if span.is_empty() { txn.delete(key) } else { txn.put(key, &span.encode()) }
     }
 
-    fn write(&mut self, txn: &mut Txn, offset: u64, data: &Bytes) -> Step<()> {
+    pub fn write(&mut self, txn: &mut Txn, offset: u64, data: &Bytes) -> Step<()> {
+        if data.len() > WRITE_STEP {
+            return Err(Error::Invalid("more than a mebibyte in one write").into());
+        }
         let end = end_of(offset, data.len() as u64)?;
         self.size = self.size.max(end);
         if self.sectors == 0 && end <= txn.state.settings.inline_data_bytes {
@@ -242,9 +245,6 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Result<()> {
-        if data.len() > WRITE_STEP {
-            return Err(Error::Invalid("more than a mebibyte in one write"));
-        }
         self.change_data(ino, Effect::Adds, |txn, file| {
             if drop_privileges {
                 file.drop_privileges();

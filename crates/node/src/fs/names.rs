@@ -3,6 +3,7 @@
 //! Each name is an entry in its directory and a way back from the file: in the inode for the first
 //! name, and in a link item for each other. Searches find paths by those.
 
+use bytes::Bytes;
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::Entry;
 use shoal_format::key::range;
@@ -12,6 +13,7 @@ use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
 use super::attrs::SET_GID;
+use super::xattrs::check_xattr;
 use super::{Attr, File};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -33,13 +35,27 @@ pub struct New<'a> {
     pub rdev: u32,
     /// Of a symbolic link.
     pub target: &'a [u8],
+    /// Of a regular file, up to a mebibyte. With these and its attributes it appears whole or not at all.
+    pub contents: &'a [u8],
+    /// Extended attributes, tags among them, by name.
+    pub xattrs: &'a [(&'a [u8], &'a [u8])],
     /// Leaves it open, as [`Node::open`] would.
     pub open: bool,
 }
 
 impl<'a> New<'a> {
     pub fn of(file_type: FileType, mode: u16) -> Self {
-        Self { file_type, mode, umask: 0, owner: Owner::default(), rdev: 0, target: &[], open: false }
+        Self {
+            file_type,
+            mode,
+            umask: 0,
+            owner: Owner::default(),
+            rdev: 0,
+            target: &[],
+            contents: &[],
+            xattrs: &[],
+            open: false,
+        }
     }
 
     pub fn file(mode: u16) -> Self {
@@ -85,7 +101,7 @@ pub fn check_empty(txn: &mut Txn, dir: Ino) -> Step<()> {
 }
 
 impl File {
-    /// A new inode in `parent`, not yet stored and with no entry.
+    /// A new inode in `parent`, not yet stored and with no entry. With no name it has no link.
     pub fn make(txn: &mut Txn, parent: &File, name: &[u8], new: &New) -> Step<File> {
         if new.target.len() > MAX_SYMLINK {
             return Err(Error::NameTooLong.into());
@@ -94,6 +110,7 @@ impl File {
             File::new(txn.new_ino()?, Inode::new(new.file_type, new.mode & 0o7777, txn.wall_time()));
         (file.uid, file.gid, file.rdev) = (new.owner.uid, new.owner.gid, new.rdev);
         (file.parent, file.name) = (parent.ino, name.into());
+        file.nlink = if name.is_empty() { 0 } else { file.nlink };
         (file.size, file.inline) = (new.target.len() as u64, new.target.into());
         if parent.mode & SET_GID != 0 {
             file.gid = parent.gid;
@@ -101,6 +118,14 @@ impl File {
         }
         if new.file_type != FileType::Symlink {
             file.inherit_permissions(txn, parent, new.umask)?;
+        }
+        if !new.contents.is_empty() {
+            file.check_regular()?;
+            file.write(txn, 0, &Bytes::copy_from_slice(new.contents))?;
+        }
+        for (name, value) in new.xattrs {
+            check_xattr(name, value)?;
+            file.set_xattr(txn, name, Some(value))?;
         }
         if new.open {
             txn.open(file.ino)?;
@@ -237,7 +262,6 @@ impl Node {
             let parent = File::load_dir(txn, dir, Intent::Pass)?;
             let mut file =
                 File::make(txn, &parent, b"", &New { open: true, file_type: FileType::Regular, ..new })?;
-            file.nlink = 0;
             file.store(txn)?;
             txn.orphan(file.ino)?;
             file.count_lookup(txn);
@@ -291,6 +315,10 @@ impl Node {
 }
 
 fn remove(txn: &mut Txn, dir: Ino, name: &[u8], is_dir: bool) -> Step<()> {
+    // After a lookup we know the name, and lack only the right to change it.
+    if !is_dir && matches!(txn.state.items.get(&Key::entry(dir, name)), Ok(Some(_))) {
+        txn.lock_both([(range::body(dir), Intent::Stamp), (Key::entry(dir, name).only(), Intent::Write)])?;
+    }
     let mut parent = File::load_dir(txn, dir, Intent::Stamp)?;
     // A directory's name is first only read. Taking it for writing would tear it out of other
     // machines' kernels, and from under their working directories, for a call that then fails.

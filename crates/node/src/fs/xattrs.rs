@@ -33,6 +33,11 @@ impl File {
         })
     }
 
+    /// [`File::put_xattr`], but an ACL changes the mode too.
+    pub fn set_xattr(&mut self, txn: &mut Txn, name: &[u8], value: Option<&[u8]>) -> Step<()> {
+        if is_acl(name) { self.set_acl(txn, name, value) } else { self.put_xattr(txn, name, value) }
+    }
+
     /// Sets an attribute, or with `None` removes it. The caller stores the inode.
     pub fn put_xattr(&mut self, txn: &mut Txn, name: &[u8], value: Option<&[u8]>) -> Step<()> {
         let old = self.xattr(txn, name)?;
@@ -80,6 +85,10 @@ impl File {
     }
 }
 
+pub fn check_xattr(name: &[u8], value: &[u8]) -> Result<()> {
+    if value.len() > MAX_XATTR_VALUE { Err(Error::AttributeTooLarge) } else { check_name(name) }
+}
+
 fn check_name(name: &[u8]) -> Result<()> {
     match NAMESPACES.iter().find_map(|namespace| name.strip_prefix(*namespace)) {
         _ if name.len() > MAX_NAME => Err(Error::NameTooLong),
@@ -117,9 +126,6 @@ impl Node {
     }
 
     pub async fn set_xattr(&self, ino: Ino, name: &[u8], value: &[u8], existing: Existing) -> Result<()> {
-        if value.len() > MAX_XATTR_VALUE {
-            return Err(Error::AttributeTooLarge);
-        }
         self.change_xattr(ino, name, Some(value), existing).await
     }
 
@@ -141,7 +147,7 @@ impl Node {
         value: Option<&[u8]>,
         existing: Existing,
     ) -> Result<()> {
-        check_name(name)?;
+        check_xattr(name, value.unwrap_or_default())?;
         let effect = if value.is_some() { Effect::Adds } else { Effect::Deletes };
         let changing = self.core.transact(effect, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
@@ -150,8 +156,7 @@ impl Node {
                     return Err(Error::NoAttribute.into());
                 }
                 Existing::Forbidden if file.xattr(txn, name)?.is_some() => return Err(Error::Exists.into()),
-                _ if is_acl(name) => file.set_acl(txn, name, value)?,
-                _ => file.put_xattr(txn, name, value)?,
+                _ => file.set_xattr(txn, name, value)?,
             }
             file.ctime = txn.wall_time();
             file.store(txn)

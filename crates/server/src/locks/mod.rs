@@ -347,16 +347,15 @@ impl Locks {
         clear
     }
 
-    /// Whoever looks at a file or a name that nobody else wants is the likeliest to change it next.
-    /// Granting that at once saves a round trip.
+    /// Whoever looks at a file, or at a name in a busy directory, that nobody else wants is the
+    /// likeliest to change it next. Granting that at once saves a round trip.
     fn is_likely_to_write(&self, need: &Need, queue: &[Waiter]) -> bool {
         let Key { ino, kind, .. } = need.range.start;
-        let is_one_name = need.range.end == need.range.start.next();
         let keys = match kind {
-            Kind::Entry if is_one_name && (need.wish == need.range || self.busy.contains_key(&ino)) => {
+            Kind::Entry if self.busy.contains_key(&ino) && need.range.end == need.range.start.next() => {
                 &need.range
             }
-            Kind::Inode if range::covers(&range::whole(ino), &need.wish) => &need.wish,
+            Kind::Inode if need.wish == range::whole(ino) => &need.wish,
             _ => return false,
         };
         let mut wanted = queue.iter().flat_map(|waiter| &waiter.needs);
