@@ -40,7 +40,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-fn frame_onto<T: Serialize>(message: &T, mut bytes: Vec<u8>) -> Vec<u8> {
+pub fn frame_onto<T: Serialize>(message: &T, mut bytes: Vec<u8>) -> Vec<u8> {
     let start = bytes.len() + 4;
     bytes.extend([0; 4]);
     let mut bytes = codec::encode_onto(message, bytes);

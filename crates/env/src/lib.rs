@@ -28,7 +28,7 @@ use futures::future::{BoxFuture, Either, RemoteHandle};
 use shoal_format::Timestamp;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use frame::{FrameReader, Outbox, split, write_frame};
+pub use frame::{FrameReader, Outbox, frame_onto, split, write_frame};
 pub use keys::Keys;
 pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};

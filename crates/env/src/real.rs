@@ -31,7 +31,7 @@ impl Threads {
     /// For the checker.
     pub fn whole_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Threads { prompt: (cores / 4).clamp(2, 8), bulk: cores.clamp(2, 32), priorities: [0, 0] }
+        Threads { prompt: (cores / 2).clamp(2, 8), bulk: cores.clamp(2, 32), priorities: [0, 0] }
     }
 
     /// For a server or a store.

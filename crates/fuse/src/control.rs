@@ -15,6 +15,7 @@ use bytes::{Buf, Bytes};
 use fuser::Request;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shoal_env::{Lane, frame_onto};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
 use shoal_format::{Ino, Tag, codec};
@@ -106,6 +107,12 @@ pub fn caller(request: &Request) -> impl FnOnce() -> Caller + use<> {
 }
 
 impl Conversation {
+    /// A long search computes for a while, and must not hold up what is waited for.
+    pub fn lane(&self) -> Lane {
+        let is_long = self.unsent.is_empty() && self.search.as_ref().is_some_and(|search| !search.is_awaited());
+        if is_long { Lane::Bulk } else { Lane::Prompt }
+    }
+
     /// Gives what the `ioctl` copies out.
     pub async fn handle(
         &mut self,
@@ -156,9 +163,10 @@ impl Conversation {
         if let Some(told) = told {
             let told = told
                 .unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
-            self.search.take_if(|_| !matches!(told, Told::Hits(_)));
-            let encoded = codec::encode(&told);
-            self.unsent = [&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat().into();
+            let has_hits = matches!(told, Told::Hits(_));
+            let is_over = self.search.take_if(|search| !has_hits || search.is_complete()).is_some();
+            let all = [told].into_iter().chain((has_hits && is_over).then_some(Told::Complete));
+            self.unsent = all.fold(Vec::new(), |bytes, told| frame_onto(&told, bytes)).into();
         }
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
     }

@@ -301,22 +301,15 @@ impl Session<'_> {
                 Ok(Reply::Done)
             }
             Call::Snapshot { tags } if tags.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            // These take milliseconds, for which no lock should wait.
+            // Tasks of their own, since they take milliseconds. Among bulk tasks they would wait for merges.
             Call::Snapshot { tags } => {
-                let leader = leader.clone();
-                Ok(self
-                    .leader
-                    .env
-                    .start(Lane::Bulk, async move { snapshot::take(&leader, &tags).await })
-                    .await)
+                let theirs = leader.clone();
+                Ok(leader.env.start(Lane::Prompt, async move { snapshot::take(&theirs, &tags).await }).await)
             }
             Call::Locate { ranges, view } => {
-                let leader = leader.clone();
-                Ok(self
-                    .leader
-                    .env
-                    .start(Lane::Bulk, async move { snapshot::locate(&leader, &ranges, view) })
-                    .await)
+                let theirs = leader.clone();
+                let locating = async move { snapshot::locate(&theirs, &ranges, view).await };
+                Ok(leader.env.start(Lane::Prompt, locating).await)
             }
             // Refused only if it was done already.
             Call::Swept(who) => {

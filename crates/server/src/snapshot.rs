@@ -15,6 +15,8 @@ use crate::leader::Leader;
 const MAX_RECENT: usize = 1 << 18;
 /// The most leaves that we name for one range. For more, the inner pages are worth the node's reading.
 const MAX_LEAVES: usize = 16;
+/// The ranges that we locate before other tasks get a turn.
+const TURN: usize = 128;
 
 /// Where the entries of `tags` are, as of every commit that was acknowledged before the call.
 pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
@@ -50,14 +52,19 @@ pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.
-pub fn locate(leader: &Leader, ranges: &[KeyRange], view: Option<View>) -> Reply {
-    let ranges = || ranges.iter().filter(|keys| !keys.is_empty());
+pub async fn locate(leader: &Leader, ranges: &[KeyRange], view: Option<View>) -> Reply {
     let (latest, index) = leader.view();
     let view = view.unwrap_or(latest);
     if !index.reaches(view.main.through) {
         return Reply::Busy;
     }
-    let runs = ranges().flat_map(|keys| index.touching(keys, view.main.through, view.upto)).collect();
-    let in_tree = |root| ranges().flat_map(move |keys| cached_leaves(&leader.volume, root, keys, MAX_LEAVES));
-    Reply::Located { leaves: view.main.root.into_iter().flat_map(in_tree).collect(), view, runs }
+    let (mut runs, mut leaves) = (Vec::new(), Vec::new());
+    for (done, keys) in (1..).zip(ranges.iter().filter(|keys| !keys.is_empty())) {
+        runs.extend(index.touching(keys, view.main.through, view.upto));
+        leaves.extend(view.main.root.into_iter().flat_map(|root| cached_leaves(&leader.volume, root, keys, MAX_LEAVES)));
+        if done % TURN == 0 {
+            shoal_env::yield_now().await;
+        }
+    }
+    Reply::Located { view, runs, leaves }
 }

@@ -41,9 +41,14 @@ impl Matches {
     /// Up to `most` more, ascending, and none only at the end. It gives what it has rather than wait
     /// for the disk. An error skips nothing: start anew after [`Matches::progress`].
     pub async fn next_batch(&mut self, most: usize) -> Result<Vec<Ino>> {
+        self.gather(most, || false).await
+    }
+
+    /// The same, but it does wait for the disk for as long as the caller is patient.
+    pub async fn gather(&mut self, most: usize, mut is_patient: impl FnMut() -> bool) -> Result<Vec<Ino>> {
         while let Some(from) = self.from.filter(|_| self.ready.len() < most && self.failure.is_none()) {
             if from > self.warm && self.streams.iter().any(Stream::must_read) {
-                if !self.ready.is_empty() {
+                if !self.ready.is_empty() && !is_patient() {
                     break;
                 }
                 self.read_ahead().await;
@@ -56,6 +61,10 @@ impl Matches {
             Some(error) if self.ready.is_empty() => Err(error.clone()),
             _ => Ok(self.ready.drain(..most.min(self.ready.len())).collect()),
         }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.from.is_none() && self.ready.is_empty() && self.failure.is_none()
     }
 
     /// No match that is still to be given is at or below this.

@@ -8,7 +8,10 @@
 mod paths;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Lane, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
@@ -24,6 +27,8 @@ use crate::{Caller, Error, Node, Result};
 const FIRST_BATCH: usize = 256;
 /// An answer limited to this many comes in one batch.
 const SHORT_ANSWER: u64 = 1024;
+/// Each batch costs a dozen round trips for its paths, so it waits this long to be filled.
+const GATHERING: Duration = Duration::from_millis(15);
 const LARGEST_BATCH: usize = 8 << 10;
 
 #[derive(Debug, Clone)]
@@ -44,7 +49,9 @@ pub struct Hit {
     pub path: Vec<u8>,
 }
 
-pub struct Search {
+pub struct Search(Arc<Mutex<Progress>>);
+
+struct Progress {
     node: Node,
     query: Query,
     /// For each tag, what this node had done to it but not committed when the search began.
@@ -55,6 +62,8 @@ pub struct Search {
     after: Ino,
     batch: usize,
     left: u64,
+    /// For a caller that may have stopped waiting.
+    found: Option<Vec<Hit>>,
 }
 
 impl Node {
@@ -73,7 +82,7 @@ impl Node {
         });
         let left = query.limit.unwrap_or(u64::MAX);
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
-        Search {
+        Search(Arc::new(Mutex::new(Progress {
             node: self.clone(),
             query,
             overrides,
@@ -82,7 +91,8 @@ impl Node {
             after: Ino(0),
             batch,
             left,
-        }
+            found: None,
+        })))
     }
 }
 
@@ -90,6 +100,38 @@ impl Search {
     /// The next hits, or `None` once the answer is complete. After [`Error::Retry`] it can be called
     /// again, and goes on where it stopped.
     pub async fn next(&mut self) -> Result<Option<Vec<Hit>>> {
+        let shared = self.0.clone();
+        let finding = async move {
+            let progress = &mut *shared.lock().await;
+            if progress.found.is_none() {
+                progress.found = progress.find().await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let env = self.0.lock().await.node.env().clone();
+        if self.is_awaited() { env.start(Lane::Prompt, finding).await? } else { finding.await? }
+        Ok(self.0.lock().await.found.take())
+    }
+
+    /// Whether [`Search::next`] is known to have no more.
+    pub fn is_complete(&self) -> bool {
+        self.0.try_lock().is_some_and(|progress| {
+            progress.found.is_none()
+                && (progress.left == 0 || progress.matches.as_ref().is_some_and(Matches::is_finished))
+        })
+    }
+
+    /// The first hits are what somebody is waiting for, and take a dozen round trips and little else.
+    /// So they are worked out where the replies arrive. The rest are the caller's own work.
+    pub fn is_awaited(&self) -> bool {
+        self.0.try_lock().is_some_and(|progress| {
+            progress.after == Ino(0) || progress.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER)
+        })
+    }
+}
+
+impl Progress {
+    async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
         if self.query.tags.is_empty() {
             return Err(Error::Invalid("a search needs a tag"));
         }
@@ -102,7 +144,7 @@ impl Search {
                 break;
             }
             let hits = if self.query.paths || self.query.caller.uid != 0 {
-                self.resolve(inos).await?
+                paths::resolve(&self.node.core, &inos, &self.query).await?
             } else {
                 inos.into_iter().map(|ino| Hit { ino, path: Vec::new() }).collect()
             };
@@ -117,15 +159,6 @@ impl Search {
         Ok(None)
     }
 
-    /// The first hits are what somebody is waiting for, and take a dozen round trips and little else.
-    /// So they are worked out where the replies arrive. The rest are the caller's own work.
-    async fn resolve(&self, inos: Vec<Ino>) -> Result<Vec<Hit>> {
-        let (core, query) = (self.node.core.clone(), self.query.clone());
-        let resolving = async move { paths::resolve(&core, &inos, &query).await };
-        let is_awaited = self.after == Ino(0) || self.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER);
-        if is_awaited { self.node.env().start(Lane::Prompt, resolving).await } else { resolving.await }
-    }
-
     /// The next matches, and where the search stands once they are dealt with. Until then it stands
     /// where it stood, so an error or a cancellation loses nothing.
     async fn next_matches(&mut self) -> Result<(Vec<Ino>, (Ino, Option<Matches>))> {
@@ -136,7 +169,9 @@ impl Search {
                 Some(matches) => matches,
                 None => self.start(suspect).await?,
             };
-            match matches.next_batch(self.batch.min(self.left.try_into().unwrap_or(usize::MAX))).await {
+            let (most, mut until) = (self.batch.min(self.left.try_into().unwrap_or(usize::MAX)), None);
+            let is_patient = || core.env.now() < *until.get_or_insert(core.env.now() + GATHERING);
+            match matches.gather(most, is_patient).await {
                 Ok(inos) => {
                     let after = inos.last().copied().unwrap_or(self.after);
                     return Ok((inos, (after, Some(matches))));
