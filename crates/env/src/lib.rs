@@ -48,13 +48,21 @@ pub trait Listener: Send {
     /// Where it listens, with the port filled in if 0 was asked for.
     fn address(&self) -> String;
     async fn accept(&mut self) -> io::Result<Stream>;
+
+    /// Where the last stream that was accepted is best served.
+    fn lane(&self) -> Lane {
+        Lane::Prompt
+    }
 }
 
 /// Which threads run a task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
-    /// Tasks that never compute for long, such as those that answer messages.
+    /// Tasks that never compute for long, such as those that answer messages. One that is started by
+    /// another stays on its thread, so that they never wake a second.
     Prompt,
+    /// The same, on a given one of those threads.
+    PromptOn(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
 }

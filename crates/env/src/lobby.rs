@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
-use crate::{Env, Lane, Listener, Mark, Stream};
+use crate::{Env, Listener, Mark, Stream};
 
 /// Enough for a thousand nodes that reconnect at once, twice each.
 const ROOM: usize = 2048;
@@ -52,7 +52,7 @@ where
         lobby.lock().insert(number, eviction);
         evict(env, &lobby, ROOM);
         let (clock, lobby) = (env.clone(), lobby.clone());
-        tasks.push(env.start(Lane::Prompt, async move {
+        tasks.push(env.start(listener.lane(), async move {
             let greeted = clock.timeout(TIME, greeting).await;
             lobby.lock().remove(&number);
             let connection = match greeted {

@@ -1,5 +1,9 @@
 //! The machine that we are really on.
+//!
+//! Each prompt thread is a runtime of its own, with its share of the connections. Threads that steal
+//! work wake one another for every message, and that costs more than the message does.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -31,7 +35,7 @@ impl Threads {
     /// For the checker.
     pub fn whole_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Threads { prompt: (cores / 2).clamp(2, 8), bulk: cores.clamp(2, 32), priorities: [0, 0] }
+        Threads { prompt: (cores / 2).clamp(1, 4), bulk: cores.clamp(2, 32), priorities: [0, 0] }
     }
 
     /// For a server or a store.
@@ -40,8 +44,13 @@ impl Threads {
     }
 }
 
+thread_local! {
+    /// Which prompt thread this is. All others use the first.
+    static PLACE: Cell<usize> = const { Cell::new(0) };
+}
+
 pub struct RealHost {
-    prompt: Background,
+    prompt: Vec<Background>,
     bulk: Background,
     keys: Option<Keys>,
 }
@@ -50,10 +59,19 @@ pub struct RealHost {
 struct Background(Option<Runtime>, Handle);
 
 impl Background {
-    fn new(builder: &mut Builder, name: &str, threads: usize, priority: i32) -> io::Result<Self> {
-        if priority > 0 {
-            builder.on_thread_start(move || RealHost::put_first(priority));
-        }
+    fn new(
+        builder: &mut Builder,
+        name: &str,
+        threads: usize,
+        priority: i32,
+        place: usize,
+    ) -> io::Result<Self> {
+        builder.on_thread_start(move || {
+            PLACE.set(place);
+            if priority > 0 {
+                RealHost::put_first(priority);
+            }
+        });
         let runtime = builder.worker_threads(threads).thread_name(name).build()?;
         let handle = runtime.handle().clone();
         Ok(Self(Some(runtime), handle))
@@ -73,9 +91,11 @@ impl RealHost {
     pub fn start(threads: Threads, keys: Option<Keys>) -> io::Result<Env> {
         allow_many_files();
         let Threads { prompt, bulk, priorities } = threads;
-        let prompt =
-            Background::new(Builder::new_multi_thread().enable_all(), "prompt", prompt, priorities[0])?;
-        let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1])?;
+        let one = |place| {
+            Background::new(Builder::new_multi_thread().enable_all(), "prompt", 1, priorities[0], place)
+        };
+        let prompt = (0..prompt).map(one).collect::<io::Result<_>>()?;
+        let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
         Ok(Env::new(Arc::new(Self { prompt, bulk, keys }), Arc::default()))
     }
 
@@ -95,12 +115,16 @@ impl RealHost {
         unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) };
     }
 
+    fn here(&self) -> &Handle {
+        &self.prompt[PLACE.get() % self.prompt.len()].1
+    }
+
     /// Sockets belong to the runtime that makes them, whichever thread polls them later.
     async fn on_runtime<T: Send + 'static>(
         &self,
         future: impl Future<Output = io::Result<T>> + Send + 'static,
     ) -> io::Result<T> {
-        self.prompt.1.spawn(future).await?
+        self.here().spawn(future).await?
     }
 }
 
@@ -119,19 +143,20 @@ impl Host for RealHost {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        let _inside = self.prompt.1.enter();
+        let _inside = self.here().enter();
         tokio::time::sleep(deadline - self.now()).boxed()
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         match lane {
-            Lane::Prompt => self.prompt.1.spawn(task),
+            Lane::Prompt => self.here().spawn(task),
+            Lane::PromptOn(place) => self.prompt[place % self.prompt.len()].1.spawn(task),
             Lane::Bulk => self.bulk.1.spawn(task),
         };
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.prompt.1.spawn_blocking(work);
+        self.prompt[0].1.spawn_blocking(work);
     }
 
     async fn connect(&self, address: &str) -> io::Result<Stream> {
@@ -158,7 +183,8 @@ impl Host for RealHost {
             // After a failover every node connects at once.
             socket.listen(4096)
         });
-        Ok(Box::new(RealListener(listening.await?, self.prompt.1.clone())))
+        let threads = self.prompt.iter().map(|thread| thread.1.clone()).collect();
+        Ok(Box::new(RealListener { socket: listening.await?, threads, last: 0 }))
     }
 
     async fn secure(&self, stream: Stream, side: Side) -> io::Result<Stream> {
@@ -190,19 +216,31 @@ fn stream(socket: TcpStream) -> io::Result<Stream> {
     Ok(Box::new(socket))
 }
 
-struct RealListener(TcpListener, Handle);
+struct RealListener {
+    socket: TcpListener,
+    threads: Vec<Handle>,
+    /// The one that was given the last connection.
+    last: usize,
+}
 
 #[async_trait]
 impl Listener for RealListener {
     fn address(&self) -> String {
-        self.0.local_addr().map(|address| address.to_string()).unwrap_or_default()
+        self.socket.local_addr().map(|address| address.to_string()).unwrap_or_default()
     }
 
     async fn accept(&mut self) -> io::Result<Stream> {
+        let next = (self.last + 1) % self.threads.len();
         let accepting = std::future::poll_fn(|context| {
-            let _inside = self.1.enter();
-            self.0.poll_accept(context)
+            let _inside = self.threads[next].enter();
+            self.socket.poll_accept(context)
         });
-        stream(accepting.await?.0)
+        let (socket, _) = accepting.await?;
+        self.last = next;
+        stream(socket)
+    }
+
+    fn lane(&self) -> Lane {
+        Lane::PromptOn(self.last)
     }
 }

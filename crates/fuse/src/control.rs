@@ -109,7 +109,8 @@ pub fn caller(request: &Request) -> impl FnOnce() -> Caller + use<> {
 impl Conversation {
     /// A long search computes for a while, and must not hold up what is waited for.
     pub fn lane(&self) -> Lane {
-        let is_long = self.unsent.is_empty() && self.search.as_ref().is_some_and(|search| !search.is_awaited());
+        let is_long =
+            self.unsent.is_empty() && self.search.as_ref().is_some_and(|search| !search.is_awaited());
         if is_long { Lane::Bulk } else { Lane::Prompt }
     }
 

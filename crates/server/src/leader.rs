@@ -15,7 +15,6 @@ use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Signal, Task};
 use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
-use tokio::sync::mpsc;
 use tracing::{info, warn};
 
 use crate::election::Pulse;
@@ -23,7 +22,7 @@ use crate::journal::Journal;
 use crate::notices::Notices;
 use crate::published::Published;
 use crate::reindex::{self, Reindexer};
-use crate::roster::{self, Mail, Roster};
+use crate::roster::Roster;
 use crate::sketches::Sketches;
 use crate::space::Treasury;
 use crate::{Server, census, checkpoint, compacting, members, merging, session, space};
@@ -41,7 +40,6 @@ pub struct Leader {
     pub journal: Journal,
     pub published: RwLock<Published>,
     pub roster: Mutex<Roster>,
-    pub lock_mail: mpsc::UnboundedSender<Mail>,
     pub notices: Notices,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
@@ -59,7 +57,6 @@ pub struct Elect {
     /// A copy of the checkpoint is damaged, or the last leader left one unfinished.
     rewrite_checkpoint: bool,
     pulsing: Task<Result<()>>,
-    mailbox: mpsc::UnboundedReceiver<Mail>,
 }
 
 /// How a leader's time ends, other than by being fenced.
@@ -99,9 +96,7 @@ impl Leader {
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
-        let (lock_mail, mailbox) = mpsc::unbounded_channel();
         let leader = Leader {
-            lock_mail,
             server: server.clone(),
             env: env.clone(),
             settings: settings.clone(),
@@ -121,19 +116,18 @@ impl Leader {
             volume,
         };
         leader.announce_closed();
-        Ok(Elect { leader: Arc::new(leader), mailbox, superblock, rewrite_checkpoint, pulsing })
+        Ok(Elect { leader: Arc::new(leader), superblock, rewrite_checkpoint, pulsing })
     }
 }
 
 impl Elect {
     /// Serves until `stop`, or until this server may lead no longer. Nothing of it runs afterwards.
     pub async fn lead(self, listener: &mut dyn Listener, stop: impl Future<Output = ()>) -> Result<Ending> {
-        let Elect { leader, superblock, rewrite_checkpoint, pulsing, mailbox } = self;
+        let Elect { leader, superblock, rewrite_checkpoint, pulsing } = self;
         let env = &leader.env;
         let mut duties = vec![
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
-            env.start(Lane::Prompt, roster::keep_locks(leader.clone(), mailbox)),
             env.start(Lane::Prompt, members::reclaim(leader.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),

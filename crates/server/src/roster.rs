@@ -4,17 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use shoal_disk::Result;
 use shoal_env::{Instant, Mark, Outbox};
 use shoal_format::accounts::Accounts;
 use shoal_format::file_lock::FileLock;
-use shoal_format::lock::{Granted, Mode, Need, Release};
+use shoal_format::lock::{Granted, Mode, Need};
 use shoal_format::wire::{Grant, ToNode, View};
 use shoal_format::{Incarnation, Ino, KeyRange, Settings};
 use shoal_tree::cached_leaves;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::census::Censuses;
 use crate::file_locks::FileLocks;
@@ -142,38 +140,6 @@ impl Roster {
         if let Some(outbox) = self.outboxes.get(&to) {
             outbox.send(message);
         }
-    }
-}
-
-/// A node's word about its locks.
-pub struct Mail {
-    pub who: Incarnation,
-    pub holder: Holder,
-    pub matter: Matter,
-}
-
-pub enum Matter {
-    Acquire { id: u64, needs: Vec<Need> },
-    Look { id: u64, need: Need, granted: oneshot::Sender<Mode> },
-    Release(Release),
-}
-
-/// Deals with all nodes' requests and releases, in the order in which they came.
-///
-/// One task does it. When each connection's took the mutex for itself, they slept on it in turn, and
-/// waking each took longer than its work.
-pub async fn keep_locks(leader: Arc<Leader>, mut mailbox: mpsc::UnboundedReceiver<Mail>) -> Result<()> {
-    loop {
-        let Mail { who, holder, matter } = mailbox.recv().await.expect("the leader holds a sender");
-        leader.with_roster(|roster| match matter {
-            _ if roster.seat(who, holder).is_none() => {}
-            Matter::Acquire { id, needs } => roster.locks.acquire(holder, id, needs, leader.env.now()),
-            Matter::Look { id, need, granted } => {
-                roster.looks.insert((holder, id), granted);
-                roster.locks.acquire(holder, id, vec![need], leader.env.now());
-            }
-            Matter::Release(release) => roster.locks.release(holder, &release),
-        });
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use shoal_env::{FrameReader, Lane, Mark, Outbox, Side, Stream};
+use shoal_env::{FrameReader, Mark, Outbox, Side, Stream};
 use shoal_format::accounts::Standing;
 use shoal_format::key::range;
 use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS, PROTOCOL_VERSION};
@@ -21,7 +21,7 @@ use tracing::{debug, error, info};
 
 use crate::leader::Leader;
 use crate::locks::Holder;
-use crate::roster::{Declared, Mail, Matter, Roster, Unseated};
+use crate::roster::{Declared, Roster, Unseated};
 use crate::{looks, notices, reindex, snapshot, space, status};
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
@@ -217,11 +217,6 @@ impl Session<'_> {
         })
     }
 
-    fn post(&self, matter: Matter) {
-        // Nobody is listening only if we lead no longer.
-        let _ = self.leader.lock_mail.send(Mail { who: self.who, holder: self.holder, matter });
-    }
-
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
         match message {
@@ -241,10 +236,14 @@ impl Session<'_> {
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
-            ToServer::Release(release) => self.post(Matter::Release(release)),
+            ToServer::Release(release) => {
+                self.with_roster(|roster| roster.locks.release(self.holder, &release))?
+            }
             ToServer::Acquire { id, needs } => {
                 if self.may_lock(id, &needs)? {
-                    self.post(Matter::Acquire { id, needs });
+                    self.with_roster(|roster| {
+                        roster.locks.acquire(self.holder, id, needs, self.leader.env.now())
+                    })?;
                 }
             }
             ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
@@ -252,7 +251,10 @@ impl Session<'_> {
             ToServer::Look { id, keys, need: Some(need) } => {
                 if self.may_lock(id, std::slice::from_ref(&need))? {
                     let (granted, mode) = oneshot::channel();
-                    self.post(Matter::Look { id, need, granted });
+                    self.with_roster(|roster| {
+                        roster.looks.insert((self.holder, id), granted);
+                        roster.locks.acquire(self.holder, id, vec![need], self.leader.env.now());
+                    })?;
                     return Ok(Some((id, Errand::Look(keys, Some(mode)))));
                 }
             }
@@ -301,16 +303,8 @@ impl Session<'_> {
                 Ok(Reply::Done)
             }
             Call::Snapshot { tags } if tags.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            // Tasks of their own, since they take milliseconds. Among bulk tasks they would wait for merges.
-            Call::Snapshot { tags } => {
-                let theirs = leader.clone();
-                Ok(leader.env.start(Lane::Prompt, async move { snapshot::take(&theirs, &tags).await }).await)
-            }
-            Call::Locate { ranges, view } => {
-                let theirs = leader.clone();
-                let locating = async move { snapshot::locate(&theirs, &ranges, view).await };
-                Ok(leader.env.start(Lane::Prompt, locating).await)
-            }
+            Call::Snapshot { tags } => Ok(snapshot::take(leader, &tags).await),
+            Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),
             // Refused only if it was done already.
             Call::Swept(who) => {
                 leader.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)

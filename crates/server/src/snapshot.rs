@@ -61,7 +61,9 @@ pub async fn locate(leader: &Leader, ranges: &[KeyRange], view: Option<View>) ->
     let (mut runs, mut leaves) = (Vec::new(), Vec::new());
     for (done, keys) in (1..).zip(ranges.iter().filter(|keys| !keys.is_empty())) {
         runs.extend(index.touching(keys, view.main.through, view.upto));
-        leaves.extend(view.main.root.into_iter().flat_map(|root| cached_leaves(&leader.volume, root, keys, MAX_LEAVES)));
+        leaves.extend(
+            view.main.root.into_iter().flat_map(|root| cached_leaves(&leader.volume, root, keys, MAX_LEAVES)),
+        );
         if done % TURN == 0 {
             shoal_env::yield_now().await;
         }

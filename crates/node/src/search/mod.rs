@@ -109,7 +109,11 @@ impl Search {
             Ok::<_, Error>(())
         };
         let env = self.0.lock().await.node.env().clone();
-        if self.is_awaited() { env.start(Lane::Prompt, finding).await? } else { finding.await? }
+        if self.is_awaited() {
+            env.start(Lane::Prompt, finding).await?
+        } else {
+            finding.await?
+        }
         Ok(self.0.lock().await.found.take())
     }
 
