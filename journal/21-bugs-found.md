@@ -158,3 +158,7 @@ Attacking those fixes, the same check found two holes, each of which now has a t
 
 **The first form of that fix made `set_attr` wait after it had taken effect,** and so return attributes that were out of date, and promise them to the
 kernel. The simulation found it in 52 of 1,000 seeds. The change is one step again, and the wait is another, which the mount makes.
+
+**A test stopped reaching its case.** To have a compaction resumed, it cut the leader's power at each of its first 16 messages, and a slice was published after
+about 15. A faster path for locks added a message, and the test failed its own check that anything had been resumed. It now cuts at each of the first 32,
+the old 16 among them, and asks for eight resumptions instead of one.

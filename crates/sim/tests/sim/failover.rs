@@ -7,13 +7,13 @@ use shoal_sim::model::Op;
 
 use super::*;
 
-/// Cuts the leader's power at each of its first I/Os after `begun`, and counts the times when that
-/// was before `done`. Then the store's power goes too.
+/// Cuts the leader's power at each of its first I/Os after `begun`, and counts how many of the first 16
+/// were before `done`. Then the store's power goes too.
 fn die_between(begun: Mark, done: Mark) -> (u32, u64) {
     let mut shape = small();
     shape.settings.compact_slice_entries = 10;
     let (interrupted, resumed) = (Cell::new(0), Cell::new(0));
-    for sends in 0..16 {
+    for sends in 0..32 {
         play(sends..sends + 1, shape.clone(), async |cluster, nodes: [Client; 2]| {
             let (mut victim, mut files) = (cluster.leader().await, 0);
             let mut work = async || {
@@ -43,7 +43,8 @@ fn die_between(begun: Mark, done: Mark) -> (u32, u64) {
                     work().await;
                 }
             }
-            interrupted.update(|count| count + u32::from(victim.count(begun) > victim.count(done)));
+            interrupted
+                .update(|count| count + u32::from(sends < 16 && victim.count(begun) > victim.count(done)));
             cluster.process(Machine::Store(0)).strike(Blow::PowerLoss);
             cluster.start(Machine::Store(0));
             work().await;
@@ -63,7 +64,7 @@ fn the_leader_dies_in_a_merge() {
 #[test]
 fn the_leader_dies_in_a_compaction_and_its_successor_resumes_it() {
     let (interrupted, resumed) = die_between(Mark::CompactionBegun, Mark::CompactionSlice);
-    assert!(interrupted >= 4 && resumed > 0);
+    assert!(interrupted >= 4 && resumed >= 8);
 }
 
 #[test]
