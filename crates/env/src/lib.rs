@@ -49,6 +49,9 @@ pub trait Listener: Send {
     fn address(&self) -> String;
     async fn accept(&mut self) -> io::Result<Stream>;
 
+    /// Gives a thread this many connections in a row, where it would otherwise get one.
+    fn group(&mut self, _connections: usize) {}
+
     /// Where the last stream that was accepted is best served.
     fn lane(&self) -> Lane {
         Lane::Prompt

@@ -184,7 +184,7 @@ impl Host for RealHost {
             socket.listen(4096)
         });
         let threads = self.prompt.iter().map(|thread| thread.1.clone()).collect();
-        Ok(Box::new(RealListener { socket: listening.await?, threads, last: 0 }))
+        Ok(Box::new(RealListener { socket: listening.await?, threads, accepted: 0, group: 1 }))
     }
 
     async fn secure(&self, stream: Stream, side: Side) -> io::Result<Stream> {
@@ -219,8 +219,14 @@ fn stream(socket: TcpStream) -> io::Result<Stream> {
 struct RealListener {
     socket: TcpListener,
     threads: Vec<Handle>,
-    /// The one that was given the last connection.
-    last: usize,
+    accepted: usize,
+    group: usize,
+}
+
+impl RealListener {
+    fn place_of(&self, connection: usize) -> usize {
+        connection / self.group % self.threads.len()
+    }
 }
 
 #[async_trait]
@@ -230,17 +236,21 @@ impl Listener for RealListener {
     }
 
     async fn accept(&mut self) -> io::Result<Stream> {
-        let next = (self.last + 1) % self.threads.len();
+        let next = self.place_of(self.accepted + 1);
         let accepting = std::future::poll_fn(|context| {
             let _inside = self.threads[next].enter();
             self.socket.poll_accept(context)
         });
         let (socket, _) = accepting.await?;
-        self.last = next;
+        self.accepted += 1;
         stream(socket)
     }
 
     fn lane(&self) -> Lane {
-        Lane::PromptOn(self.last)
+        Lane::PromptOn(self.place_of(self.accepted))
+    }
+
+    fn group(&mut self, connections: usize) {
+        self.group = connections;
     }
 }

@@ -41,6 +41,9 @@ use tracing::{info, warn};
 use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
 
+/// One thread keeps up with so many at their busiest.
+const NODES_PER_THREAD: usize = 64;
+
 /// Background work that an operator or a test can hold back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Work {
@@ -92,6 +95,8 @@ impl Server {
         address: String,
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
+        // Nodes that share a thread recall one another's locks without waking a second.
+        listener.group(NODES_PER_THREAD);
         let mut stop = std::pin::pin!(stop);
         let observer = tokio::select! {
             biased;

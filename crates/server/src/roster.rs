@@ -28,8 +28,8 @@ pub struct Roster {
     pub censuses: Censuses,
     pub file_locks: FileLocks,
     pub outboxes: BTreeMap<Holder, Outbox>,
-    /// The requests for locks that are part of a look, which goes on once it has its mode.
-    pub looks: BTreeMap<(Holder, u64), oneshot::Sender<Mode>>,
+    /// The requests for locks that are part of a look, which is told their mode if there is anything to read.
+    pub looks: BTreeMap<(Holder, u64), oneshot::Sender<Option<Mode>>>,
     /// Which connection was asked to take over a fenced member's orphans.
     pub sweepers: BTreeMap<Incarnation, Holder>,
     /// Nobody's silence counts from before this, because we ourselves weren't listening.
@@ -151,11 +151,14 @@ impl Leader {
         for action in roster.locks.take_actions() {
             match action {
                 Action::Grant { to, id, serial, ranges } => {
-                    let (mode, grant) = (ranges[0].1, self.grant(&mut roster.censuses, id, serial, ranges, None));
+                    let grant = self.grant(&mut roster.censuses, id, serial, ranges, None);
+                    let unread =
+                        grant.ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
+                    let grant = ToNode::Grant(grant);
                     match (roster.looks.remove(&(to, id)), roster.outboxes.get(&to)) {
                         (Some(look), Some(outbox)) => {
                             outbox.send_with_next(&grant);
-                            let _ = look.send(mode);
+                            let _ = look.send(unread);
                         }
                         _ => roster.send(to, &grant),
                     }
@@ -181,7 +184,7 @@ impl Leader {
                 roster.looks.insert((holder, id), granted);
             }
         });
-        mode.try_recv().ok()
+        mode.try_recv().ok()?
     }
 
     /// The last holder committed before it released, and a commit is published before it is
@@ -193,7 +196,7 @@ impl Leader {
         serial: u64,
         ranges: Vec<(KeyRange, Mode)>,
         fresh: Option<Range<Ino>>,
-    ) -> ToNode {
+    ) -> Grant {
         self.env.mark(Mark::LockGranted);
         let (View { main, upto }, index) = self.view();
         let with_runs = |(range, mode)| {
@@ -209,6 +212,6 @@ impl Leader {
             Granted { range, mode, is_vacant: false, runs, leaves: leaves.unwrap_or_default() }
         };
         let ranges = ranges.into_iter().map(with_runs).collect();
-        ToNode::Grant(Grant { id, serial, ranges, fresh, main })
+        Grant { id, serial, ranges, fresh, main }
     }
 }

@@ -140,7 +140,7 @@ fn welcome(
 enum Errand {
     Call(Call),
     /// Once the keys are granted, if they had to be.
-    Look(KeyRange, Option<oneshot::Receiver<Mode>>),
+    Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
 }
 
 struct Session<'a> {
@@ -200,9 +200,10 @@ impl Session<'_> {
             Errand::Look(keys, granted) => {
                 let mode = match granted {
                     Some(granted) => granted.await.map_err(broken)?,
-                    None => Mode::Shared,
+                    None => Some(Mode::Shared),
                 };
-                Some(Reply::Found(looks::look(self.leader, self.holder, id, keys, mode).await))
+                let found = mode.map(|mode| looks::look(self.leader, self.holder, id, keys, mode));
+                Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
             }
         };
         reply.into_iter().for_each(|reply| self.outbox.send(&ToNode::Reply { id, reply }));
@@ -368,7 +369,7 @@ impl Session<'_> {
                 let serial = roster.locks.grant_fresh(self.holder, &keys)?;
                 let ranges = vec![(keys, Mode::Exclusive)];
                 let grant = self.leader.grant(&mut roster.censuses, id, serial, ranges, Some(fresh));
-                roster.send(self.holder, &grant);
+                roster.send(self.holder, &ToNode::Grant(grant));
                 Some(())
             });
             if sent?.is_some() {
