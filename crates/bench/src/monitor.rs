@@ -45,10 +45,10 @@ pub struct Watched {
 }
 
 impl Monitor {
-    /// `workers` are the benchmark's processes, one for each of the site's nodes.
-    pub fn start(site: &Site, workers: Vec<u32>) -> Self {
+    /// `workers` are the benchmark's processes, one for each of the site's nodes. One machine asks the leader for all.
+    pub fn start(site: &Site, workers: Vec<u32>, asks_leader: bool) -> Self {
         let (sender, statuses) = mpsc::channel();
-        if let Some(watch) = site.watch().cloned() {
+        if let Some(watch) = site.watch().filter(|_| asks_leader).cloned() {
             // On a thread of its own, because it waits while there is no leader.
             thread::spawn(move || {
                 while watch.status().map_or(true, |status| sender.send(status).is_ok()) {

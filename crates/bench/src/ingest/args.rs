@@ -59,6 +59,9 @@ pub struct Args {
     /// The number of this machine's first node
     #[arg(long, help_heading = MACHINES, value_name = "K", requires = "total_nodes", default_value_t = 0)]
     first_node: u32,
+    /// When all machines are to start writing, in seconds since 1970
+    #[arg(long, help_heading = MACHINES, value_name = "DATE", requires = "run")]
+    pub start: Option<u64>,
 
     #[command(flatten)]
     pub site: SiteArgs,
@@ -141,6 +144,10 @@ impl Args {
             // The terminal may be gone, and there is still a cluster to stop.
             drop(writeln!(io::stderr(), "{line}"));
         }
+    }
+
+    pub(super) fn is_first_machine(&self) -> bool {
+        self.first_node == 0
     }
 
     pub(super) fn job(&self) -> Result<Job> {

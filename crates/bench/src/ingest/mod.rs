@@ -20,7 +20,7 @@ mod workload;
 mod writer;
 
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_cluster::Cluster;
@@ -74,6 +74,10 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
         config.filter(|_| args.backlog.gauge).map(|config| Gauge::start(&config, job.clone(), board.clone()));
     let gauge = gauge.transpose()?;
 
+    if let Some(start) = args.start {
+        let wait = (UNIX_EPOCH + Duration::from_secs(start) - NOTICE).duration_since(SystemTime::now());
+        std::thread::sleep(wait.ok().context("this machine wasn't ready by --start")?);
+    }
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
     let blow = Blow::aim(args, &job, &board, &site, &crew)?;
     let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, gauge, blow)?;
@@ -145,7 +149,7 @@ fn timed_run(
     gauge: Option<Gauge>,
     blow: Option<Blow>,
 ) -> Result<(Tally, Watched)> {
-    let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids()));
+    let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids(), args.is_first_machine()));
     let mut hold = Hold::new(&args.backlog);
     tally.late_files_by_node = vec![0; site.routes.len()];
     let clock = Clock::starting_in(NOTICE);

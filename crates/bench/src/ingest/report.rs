@@ -88,6 +88,9 @@ pub struct Report {
     problems: Vec<String>,
     check: Option<shoal_check::Report>,
     series: Vec<Second>,
+    /// For adding up several machines' reports: of each kind of call, how many took each number of milliseconds.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    latencies_ms: BTreeMap<&'static str, BTreeMap<u64, u64>>,
 }
 
 impl Report {
@@ -108,7 +111,10 @@ impl Report {
             let samples = tally.seconds.iter().filter_map(|second| second.cluster.rss_mib.get(role));
             samples.copied().reduce(f64::max)
         };
+        let latencies = [("sync", &tally.syncs), ("search", &tally.searches), ("read", &tally.reads)];
+        let latencies = latencies.into_iter().filter(|_| args.start.is_some());
         Self {
+            latencies_ms: latencies.map(|(kind, all)| (kind, all.by_ms())).collect(),
             run: job.run.clone(),
             nodes: job.local_nodes.len(),
             secs: args.secs,

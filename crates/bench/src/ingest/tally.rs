@@ -32,6 +32,15 @@ impl Latencies {
         self.0.len()
     }
 
+    /// How many took each number of milliseconds, rounded up.
+    pub fn by_ms(&self) -> BTreeMap<u64, u64> {
+        let mut counts = BTreeMap::new();
+        for step in self.0.iter_recorded() {
+            *counts.entry(step.value_iterated_to().div_ceil(1000)).or_default() += step.count_at_value();
+        }
+        counts
+    }
+
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
     }

@@ -113,16 +113,15 @@ pub(super) fn or_fail(outcome: Result<()>) {
 }
 
 impl<C: Client> Worker<C> {
-    /// A machine's first node makes the directories that all use, and the others get their orders
-    /// only after that.
+    /// The first node makes the directories that all use. The others on its machine get their orders
+    /// only after that, and those on other machines wait.
     fn prepare(client: C, orders: Orders) -> Result<Self> {
         let workload = Workload::new(orders.job.clone());
         let shared = (0..orders.job.shape.shared_dirs).map(|survey| Directory::Shared { survey });
         let shared: Vec<_> = shared.map(|directory| workload.directory_path(directory)).collect();
-        let is_first = orders.node == orders.job.local_nodes.start;
-        let make = |at: &C::Dir, path: &[u8]| match client.make_dir(at, path) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()), // By another machine.
-            made => made.with_context(|| format!("can't make {}", path.escape_ascii())),
+        let is_first = orders.node == 0;
+        let make = |at: &C::Dir, path: &[u8]| {
+            client.make_dir(at, path).with_context(|| format!("can't make {}", path.escape_ascii()))
         };
         let open = |at: &C::Dir, path: &[u8]| {
             client.open_dir(at, path).with_context(|| format!("can't open {}", path.escape_ascii()))
@@ -131,6 +130,11 @@ impl<C: Client> Worker<C> {
         let top = orders.job.top_directory();
         if is_first {
             make(client.root(), top.as_bytes())?;
+        } else if !orders.job.local_nodes.contains(&0) {
+            let last = [top.as_bytes(), b"/", shared.last().expect("there is one at least")].concat();
+            while client.open_dir(client.root(), &last).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                thread::sleep(Duration::from_secs(1));
+            }
         }
         let top = open(client.root(), top.as_bytes())?;
         if is_first {
