@@ -10,6 +10,7 @@ mod convert;
 mod known;
 mod listing;
 mod locks;
+mod mounted;
 mod moves;
 mod outside;
 mod owners;
@@ -35,6 +36,7 @@ use tracing::{debug, error};
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
 pub use crate::control::{search, status};
+use crate::mounted::Mounted;
 use crate::requests::Requests;
 pub use crate::requests::negotiate;
 use crate::revoker::Revoker;
@@ -97,7 +99,7 @@ impl Mount {
         let at = std::path::absolute(at)?;
         let (revoker, warden) = (Revoker::new(node.env(), &at), Arc::<Warden>::default());
         let requests = |on_block_device| {
-            Requests::new(node.clone(), revoker.clone(), warden.clone(), &at, on_block_device)
+            Requests::new(Mounted::new(node.clone(), revoker.clone(), warden.clone(), &at, on_block_device))
         };
         let session = session(&at, requests)?;
         revoker.start(&session)?;

@@ -3,82 +3,45 @@
 //! A call is polled once on the thread that read the request. Most finish there, which saves waking
 //! another thread twice; one that must wait moves to the node's own threads.
 
-use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Waker};
-use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo,
-    InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, RenameFlags, ReplyAttr,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, RenameFlags, ReplyAttr,
     ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
     ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, WriteFlags, XattrFlags,
 };
 use futures::FutureExt;
-use parking_lot::Mutex;
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_NAME, SECTOR};
 use shoal_node::{
-    Attr, Cached, Error, Existing, Family, FileLock, FileType, New, Node, Owner, Rename, Result, SetAttr,
-    Whence,
+    Attr, Error, Existing, Family, FileLock, FileType, New, Owner, Rename, Result, SetAttr, Whence,
 };
 use tracing::warn;
 
-use crate::control::{self, Conversation, Seats};
+use crate::control::{self};
 use crate::convert::{self, errno};
-use crate::known::Known;
-use crate::listing::Listing;
-use crate::locks::{self, Locks};
-use crate::moves::Moves;
+use crate::locks::{self};
+use crate::mounted::Mounted;
 use crate::owners::Asker;
-use crate::retries::Retries;
-use crate::revoker::Revoker;
-use crate::warden::Warden;
 
 /// The most that the kernel sends or asks for at once, which the node writes atomically.
 const MAX_IO: u32 = 1 << 20;
 /// Verifying more than this would hold up recalls.
 const SMALL_IO: usize = 32 << 10;
-/// An answer written later than this after its timeouts were worked out may outlive its promise.
-const LATE: Duration = Duration::from_millis(50);
 /// The protocol of Linux 6.18, the first to pass `syncfs` on to a mount on a block device.
 const BLOCK_DEVICES_SYNC: fuser::Version = fuser::Version(7, 45);
-/// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
-/// Reads and writes pass by the kernel's cache.
-const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
 /// The lane is where a call goes on if it has to wait.
-pub struct Requests(Arc<Shared>, Lane);
-
-struct Shared {
-    node: Node,
-    revoker: Revoker,
-    warden: Arc<Warden>,
-    on_block_device: bool,
-    dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
-    at: PathBuf,
-    known: Known,
-    moves: Moves,
-    retries: Retries,
-    locks: Locks,
-    seats: Seats,
-    last_handle: AtomicU64,
-}
-
-#[derive(Default)]
-struct OpenDir {
-    listing: Listing,
-    conversation: Conversation,
-}
+pub struct Requests(Arc<Mounted>, Lane);
 
 /// Answers `reply` with what the block gives, or with its error. A request that can be part of a call
 /// on a path names its `Asker`, whom the kernel will have try again if the file turns out to be stale.
@@ -132,24 +95,8 @@ fn new(file_type: FileType, mode: Mode, umask: Mode, owner: fuser::Owner) -> New
 }
 
 impl Requests {
-    pub fn new(node: Node, revoker: Revoker, warden: Arc<Warden>, at: &Path, on_block_device: bool) -> Self {
-        Self(
-            Arc::new(Shared {
-                node,
-                revoker,
-                warden,
-                on_block_device,
-                dirs: Mutex::default(),
-                at: at.to_owned(),
-                known: Known::default(),
-                moves: Moves::default(),
-                retries: Retries::default(),
-                locks: Locks::default(),
-                seats: Seats::default(),
-                last_handle: AtomicU64::new(0),
-            }),
-            Lane::Prompt,
-        )
+    pub fn new(mounted: Mounted) -> Self {
+        Self(Arc::new(mounted), Lane::Prompt)
     }
 
     fn run(&self, request: impl Future<Output = ()> + Send + 'static) {
@@ -185,128 +132,6 @@ impl Requests {
             },
             |()| reply.ok()
         );
-    }
-}
-
-impl Shared {
-    fn new_handle(&self) -> FileHandle {
-        FileHandle(self.last_handle.fetch_add(1, Ordering::Relaxed) + 1)
-    }
-
-    /// Calls `send` with how long the kernel may keep `attr` and its name.
-    fn promise(&self, attr: &Attr, place: Option<(INodeNo, &[u8])>, send: impl FnOnce(&Duration, &Duration)) {
-        let now = self.node.env().now();
-        send(&(attr.keep_until - now), &(attr.keep_name_until - now));
-        // We may have been paused between those two lines.
-        if self.node.env().now() - now > LATE {
-            self.revoker.drop_late(Cached::Attributes(attr.ino));
-            if let Some((dir, name)) = place.filter(|_| attr.file_type != FileType::Directory) {
-                self.revoker.drop_late(Cached::Name { dir: ino(dir), name: name.to_vec() });
-            }
-        }
-    }
-
-    async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
-        self.moves.settle(&self.node, &self.at, asker.thread).await;
-        let found = match name {
-            // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
-            b"." => return self.node.find(dir).await,
-            b".." => return self.node.find(self.node.parent(dir).await?).await,
-            _ => self.retries.lookup(&self.node, asker.thread, dir, name).await?,
-        };
-        if self.known.has_moved(&found, dir) {
-            self.moves.note(asker.thread, found.ino, self.node.env().now());
-            self.revoker.make_way(found.ino, dir);
-        }
-        Ok(found)
-    }
-
-    /// Answers from what is left of a file that is stale, if anything is.
-    fn or_remains<T>(
-        &self,
-        outcome: Result<T>,
-        ino: Ino,
-        set: &SetAttr,
-        answer: fn(Attr) -> Result<T>,
-    ) -> Result<T> {
-        match outcome {
-            Err(Error::Stale) => {
-                answer(self.known.remains(ino, set, self.node.env().wall_time()).ok_or(Error::Stale)?)
-            }
-            outcome => outcome,
-        }
-    }
-
-    fn attr(&self, reply: ReplyAttr, attr: &Attr) {
-        self.known.update(attr);
-        self.promise(attr, None, |time, _| reply.attr(time, &convert::attr(attr)));
-    }
-
-    fn entry(&self, reply: ReplyEntry, dir: INodeNo, name: &[u8], attr: &Attr) {
-        self.known.found(ino(dir), name, attr);
-        let send = |time: &_, name_time: &_| {
-            reply.entry_with_ttls(time, name_time, &convert::attr(attr), GENERATION)
-        };
-        self.promise(attr, Some((dir, name)), send);
-    }
-
-    fn created(&self, reply: ReplyCreate, place: Option<(INodeNo, &[u8])>, attr: &Attr, flags: i32) {
-        // A `FLUSH` is only for ending locks, and would be one request more for each file ingested.
-        // Whoever makes a new file just to write it seldom locks it, and then `RELEASE` will do.
-        let only_fills = flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY;
-        let how = if only_fills { UNCACHED | FopenFlags::FOPEN_NOFLUSH } else { UNCACHED };
-        self.promise(attr, place, |time, name_time| {
-            reply.created_with_ttls(
-                time,
-                name_time,
-                &convert::attr(attr),
-                GENERATION,
-                self.new_handle(),
-                how,
-            );
-        });
-    }
-
-    /// The kernel has just found the name missing, but another node may have made it since.
-    async fn create(&self, dir: Ino, name: &[u8], new: New<'_>, flags: i32) -> Result<Attr> {
-        loop {
-            match self.node.create(dir, name, new).await {
-                Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
-                created => return created,
-            }
-            match self.open_existing(dir, name, new.owner, flags).await {
-                Err(Error::NotFound) => {}
-                opened => return opened,
-            }
-        }
-    }
-
-    /// The kernel takes this for a new file and checks no permissions. So we open only what the
-    /// caller plainly may; "stale" makes the kernel look the name up again and decide for itself.
-    async fn open_existing(&self, dir: Ino, name: &[u8], caller: Owner, flags: i32) -> Result<Attr> {
-        let found = self.node.lookup(dir, name).await?;
-        let is_theirs = caller.uid == 0 || caller.uid == found.uid && found.mode & 0o600 == 0o600;
-        if found.file_type != FileType::Regular || !is_theirs {
-            return Err(Error::Stale);
-        }
-        self.node
-            .open(found.ino)
-            .await
-            .map_err(|error| if error == Error::Stale { Error::NotFound } else { error })?;
-        if flags & libc::O_TRUNC == 0 {
-            return Ok(found);
-        }
-        let truncated = self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await;
-        truncated.inspect_err(|_| self.node.close(found.ino))
-    }
-
-    fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
-        forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
-        self.warden.forget(self.node.forget(forgotten).into_iter());
-    }
-
-    fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {
-        self.dirs.lock().get(&handle.0).cloned().ok_or(Error::NotDir)
     }
 }
 
@@ -573,8 +398,7 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, file: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| reply
-            .opened(fs.new_handle(), UNCACHED));
+        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| fs.opened(reply));
     }
 
     fn release(
@@ -797,13 +621,11 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = self.0.new_handle();
-        self.0.dirs.lock().insert(handle.0, Arc::default());
-        reply.opened(handle, FopenFlags::empty());
+        reply.opened(self.0.open_dir(), FopenFlags::empty());
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.0.dirs.lock().remove(&handle.0);
+        self.0.close_dir(handle);
         reply.ok();
     }
 
@@ -911,7 +733,7 @@ impl Filesystem for Requests {
 
     fn listxattr(&self, request: &Request, file: INodeNo, room: u32, reply: ReplyXattr) {
         let (asker, file, is_root) = (Asker::of(request), ino(file), request.uid() == Some(0));
-        let list = async move |fs: &Shared| {
+        let list = async move |fs: &Mounted| {
             fs.or_remains(fs.node.list_xattrs(file).await, file, &SetAttr::default(), |_| Ok(Vec::new()))
         };
         answer!(self, reply, asker, |fs| list(&fs).await, |names| {

@@ -333,7 +333,8 @@ impl<'a> Txn<'a> {
 
     /// Two locks within one inode, in one round trip.
     pub fn lock_both(&mut self, both: [(KeyRange, Intent); 2]) -> Step<()> {
-        let lacking: Vec<_> = both.into_iter().filter(|(keys, to)| !self.try_lock(keys.clone(), *to)).collect();
+        let lacking: Vec<_> =
+            both.into_iter().filter(|(keys, to)| !self.try_lock(keys.clone(), *to)).collect();
         if lacking.is_empty() { Ok(()) } else { Miss::Locks(lacking).stop() }
     }
 

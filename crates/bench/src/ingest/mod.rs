@@ -149,7 +149,8 @@ fn timed_run(
     gauge: Option<Gauge>,
     blow: Option<Blow>,
 ) -> Result<(Tally, Watched)> {
-    let (mut tally, mut monitor) = (Tally::new(args.secs), Monitor::start(site, crew.pids(), args.is_first_machine()));
+    let (mut tally, mut monitor) =
+        (Tally::new(args.secs), Monitor::start(site, crew.pids(), args.is_first_machine()));
     let mut hold = Hold::new(&args.backlog);
     tally.late_files_by_node = vec![0; site.routes.len()];
     let clock = Clock::starting_in(NOTICE);

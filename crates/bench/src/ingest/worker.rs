@@ -132,7 +132,10 @@ impl<C: Client> Worker<C> {
             make(client.root(), top.as_bytes())?;
         } else if !orders.job.local_nodes.contains(&0) {
             let last = [top.as_bytes(), b"/", shared.last().expect("there is one at least")].concat();
-            while client.open_dir(client.root(), &last).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            while client
+                .open_dir(client.root(), &last)
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+            {
                 thread::sleep(Duration::from_secs(1));
             }
         }
