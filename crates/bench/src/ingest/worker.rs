@@ -120,8 +120,10 @@ impl<C: Client> Worker<C> {
         let shared = (0..orders.job.shape.shared_dirs).map(|survey| Directory::Shared { survey });
         let shared: Vec<_> = shared.map(|directory| workload.directory_path(directory)).collect();
         let is_first = orders.node == 0;
-        let make = |at: &C::Dir, path: &[u8]| {
-            client.make_dir(at, path).with_context(|| format!("can't make {}", path.escape_ascii()))
+        let make = |at: &C::Dir, path: &[u8]| match client.make_dir(at, path) {
+            // A file system that does nothing has every directory.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => made.with_context(|| format!("can't make {}", path.escape_ascii())),
         };
         let open = |at: &C::Dir, path: &[u8]| {
             client.open_dir(at, path).with_context(|| format!("can't open {}", path.escape_ascii()))
