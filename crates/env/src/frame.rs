@@ -60,42 +60,62 @@ pub async fn write_frame<T: Serialize>(
 /// Queues messages without waiting, so that they can be sent in the order in which a mutex decided them.
 #[derive(Clone)]
 pub struct Outbox {
-    unsent: Arc<Mutex<Vec<u8>>>,
+    unsent: Arc<Mutex<Vec<Piece>>>,
     bell: mpsc::Sender<()>,
+}
+
+enum Piece {
+    Frames(Vec<u8>),
+    /// Appends its frame.
+    Draft(Box<dyn FnOnce(Vec<u8>) -> Vec<u8> + Send>),
 }
 
 impl Outbox {
     /// Does nothing once the connection has ended.
     pub fn send<T: Serialize>(&self, message: &T) {
-        self.send_with_next(message);
-        let _ = self.bell.try_send(());
-    }
-
-    /// It takes its place in the order now, but nothing is written, and nobody woken, for its sake.
-    pub fn send_with_next<T: Serialize>(&self, message: &T) {
         if !self.bell.is_closed() {
             let unsent = &mut *self.unsent.lock();
-            *unsent = frame_onto(message, std::mem::take(unsent));
+            match unsent.last_mut() {
+                Some(Piece::Frames(bytes)) => *bytes = frame_onto(message, std::mem::take(bytes)),
+                _ => unsent.push(Piece::Frames(frame_onto(message, Vec::with_capacity(256)))),
+            }
         }
+        self.flush();
+    }
+
+    /// Takes a place in the order now, for a message that is made when it is written, and so under no
+    /// mutex. That is along with the next message, or at [`Outbox::flush`].
+    pub fn draft<T: Serialize>(&self, message: impl FnOnce() -> T + Send + 'static) {
+        if !self.bell.is_closed() {
+            self.unsent.lock().push(Piece::Draft(Box::new(|bytes| frame_onto(&message(), bytes))));
+        }
+    }
+
+    pub fn flush(&self) {
+        let _ = self.bell.try_send(());
     }
 }
 
 /// A stream's two directions. The future does the writing, and ends on an error, or once every
 /// [`Outbox`] is dropped and all is sent.
 pub fn split(stream: Stream) -> (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send) {
-    const KEPT_BYTES: usize = 8 << 10;
     let (reader, mut writer) = tokio::io::split(stream);
     let (bell, mut rung) = mpsc::channel(1);
     let outbox = Outbox { unsent: Arc::default(), bell };
     let unsent = outbox.unsent.clone();
     let writing = async move {
-        let mut bytes = Vec::new();
         while rung.recv().await.is_some() {
-            std::mem::swap(&mut bytes, &mut unsent.lock());
+            let pieces = std::mem::take(&mut *unsent.lock());
+            let bytes = pieces.into_iter().fold(Vec::new(), |mut bytes, piece| match piece {
+                Piece::Frames(frames) if bytes.is_empty() => frames,
+                Piece::Frames(frames) => {
+                    bytes.extend(frames);
+                    bytes
+                }
+                Piece::Draft(append) => append(bytes),
+            });
             writer.write_all(&bytes).await?;
             writer.flush().await?;
-            bytes.clear();
-            bytes.shrink_to(KEPT_BYTES);
         }
         Ok(())
     };

@@ -21,6 +21,8 @@ use crate::locks::{Action, Holder, Locks};
 
 /// The leaves that a grant names: enough for a directory of a few thousand files.
 const LEAVES: usize = 4;
+/// Some tens of microseconds.
+const SPINS: u32 = 2000;
 
 pub struct Roster {
     pub seats: BTreeMap<Incarnation, Seat>,
@@ -146,22 +148,14 @@ impl Roster {
 impl Leader {
     /// Changes the roster, and sends the grants and recalls that follow.
     pub fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> T {
+        // Whoever has it is running, and will be done far sooner than a sleeper could be woken.
+        (0..SPINS).take_while(|_| self.roster.is_locked()).for_each(|_| std::hint::spin_loop());
         let mut roster = self.roster.lock();
         let result = change(&mut roster);
         for action in roster.locks.take_actions() {
             match action {
                 Action::Grant { to, id, serial, ranges } => {
-                    let grant = self.grant(&mut roster.censuses, id, serial, ranges, None);
-                    let unread =
-                        grant.ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
-                    let grant = ToNode::Grant(grant);
-                    match (roster.looks.remove(&(to, id)), roster.outboxes.get(&to)) {
-                        (Some(look), Some(outbox)) => {
-                            outbox.send_with_next(&grant);
-                            let _ = look.send(unread);
-                        }
-                        _ => roster.send(to, &grant),
-                    }
+                    self.grant(&mut roster, to, id, serial, ranges, None)
                 }
                 Action::Recall { from, recall } => {
                     self.env.mark(Mark::LockRecalled);
@@ -191,27 +185,36 @@ impl Leader {
     /// acknowledged. So what is published now is all that has ever been done to these ranges.
     pub fn grant(
         &self,
-        censuses: &mut Censuses,
+        roster: &mut Roster,
+        to: Holder,
         id: u64,
         serial: u64,
         ranges: Vec<(KeyRange, Mode)>,
         fresh: Option<Range<Ino>>,
-    ) -> Grant {
+    ) {
         self.env.mark(Mark::LockGranted);
-        let (View { main, upto }, index) = self.view();
-        let with_runs = |(range, mode)| {
-            if censuses.grant(&range, mode, self.env.now()) && main.lost.is_empty() {
-                self.env.mark(Mark::VacancyGranted);
-                return Granted { range, mode, is_vacant: true, runs: Vec::new(), leaves: Vec::new() };
-            }
-            let runs = index.touching(&range, main.through, upto).collect();
-            let leaves = main
-                .root
-                .filter(|_| fresh.is_none())
-                .map(|root| cached_leaves(&self.volume, root, &range, LEAVES));
-            Granted { range, mode, is_vacant: false, runs, leaves: leaves.unwrap_or_default() }
+        let ((View { main, upto }, index), volume) = (self.view(), self.volume.clone());
+        let bare = |(range, mode)| {
+            let is_vacant = roster.censuses.grant(&range, mode, self.env.now()) && main.lost.is_empty();
+            self.env.marks().add(Mark::VacancyGranted, is_vacant.into());
+            Granted { range, mode, is_vacant, runs: Vec::new(), leaves: Vec::new() }
         };
-        let ranges = ranges.into_iter().map(with_runs).collect();
-        Grant { id, serial, ranges, fresh, main }
+        let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
+        let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
+        let Some(outbox) = roster.outboxes.get(&to) else { return };
+        // This is most of a grant's cost, and needs no mutex.
+        outbox.draft(move || {
+            for Granted { range, runs, leaves, .. } in ranges.iter_mut().filter(|granted| !granted.is_vacant)
+            {
+                runs.extend(index.touching(range, main.through, upto));
+                let root = main.root.filter(|_| fresh.is_none());
+                leaves.extend(root.into_iter().flat_map(|root| cached_leaves(&volume, root, range, LEAVES)));
+            }
+            ToNode::Grant(Grant { id, serial, ranges, fresh, main })
+        });
+        match roster.looks.remove(&(to, id)) {
+            Some(look) => _ = look.send(unread),
+            None => outbox.flush(),
+        }
     }
 }

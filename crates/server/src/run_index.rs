@@ -13,7 +13,7 @@ use std::sync::Arc;
 use shoal_format::key::range;
 use shoal_format::lock::RunRef;
 use shoal_format::record::Run;
-use shoal_format::{CommitNo, KeyRange, Kind};
+use shoal_format::{CommitNo, Ino, KeyRange, Kind};
 
 /// Tables are not joined beyond this many ranges, which keeps each join to a few milliseconds.
 const MAX_TABLE: usize = 32 << 10;
@@ -32,6 +32,8 @@ pub struct RunIndex {
 struct Table {
     /// By their first keys.
     touches: Vec<RunRef>,
+    /// The inode at which each stretch of those starts. A search through these stays in the processor's cache.
+    starts: Vec<Ino>,
     /// For each stretch of those, the place of the one that ends last: within it, and up to its end.
     furthest: Vec<(usize, usize)>,
     last: CommitNo,
@@ -51,12 +53,20 @@ impl Table {
             so_far = std::cmp::max_by_key(so_far, within, end_of);
             furthest.push((within, so_far));
         }
-        Self { last: touches.iter().map(|touch| touch.commit).max().unwrap_or_default(), touches, furthest }
+        let starts = touches.iter().step_by(STRETCH).map(|touch| touch.range.start.ino).collect();
+        Self {
+            starts,
+            last: touches.iter().map(|touch| touch.commit).max().unwrap_or_default(),
+            touches,
+            furthest,
+        }
     }
 
     fn overlapping<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = &'a RunRef> {
-        let starts_in_time =
-            &self.touches[..self.touches.partition_point(|touch| touch.range.start < keys.end)];
+        let low = self.starts.partition_point(|ino| *ino < keys.end.ino).saturating_sub(1) * STRETCH;
+        let high = self.touches.len().min(self.starts.partition_point(|ino| *ino <= keys.end.ino) * STRETCH);
+        let in_time = low + self.touches[low..high].partition_point(|touch| touch.range.start < keys.end);
+        let starts_in_time = &self.touches[..in_time];
         let reaches = |place: usize| self.touches[place].range.end > keys.start;
         (starts_in_time.chunks(STRETCH).zip(&self.furthest).rev())
             .take_while(move |(_, (_, so_far))| reaches(*so_far))
@@ -134,7 +144,7 @@ impl RunIndex {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use shoal_format::{DiskAddr, Ino, Key, Ptr, Slot};
+    use shoal_format::{DiskAddr, Key, Ptr, Slot};
 
     use super::*;
 

@@ -367,9 +367,14 @@ impl Session<'_> {
             let keys = range::inodes(fresh.clone());
             let sent = self.with_roster(|roster| {
                 let serial = roster.locks.grant_fresh(self.holder, &keys)?;
-                let ranges = vec![(keys, Mode::Exclusive)];
-                let grant = self.leader.grant(&mut roster.censuses, id, serial, ranges, Some(fresh));
-                roster.send(self.holder, &ToNode::Grant(grant));
+                self.leader.grant(
+                    roster,
+                    self.holder,
+                    id,
+                    serial,
+                    vec![(keys, Mode::Exclusive)],
+                    Some(fresh),
+                );
                 Some(())
             });
             if sent?.is_some() {
