@@ -42,7 +42,7 @@ pub struct Volume(Arc<Inner>);
 
 struct Inner {
     disks: Vec<Member>,
-    cache: Cache<Ptr, Bytes, BySize, FixedState>,
+    cache: Arc<Cache<Ptr, Bytes, BySize, FixedState>>,
 }
 
 struct Member {
@@ -80,6 +80,12 @@ impl Volume {
         Ok(Self::new(disks, cache_bytes))
     }
 
+    /// The same disks and cache by connections of their own, for requests that must not queue behind ours.
+    pub async fn open_beside(&self, devices: &[Arc<dyn Device>], access: Access) -> Result<Self> {
+        let Inner { disks, .. } = Arc::into_inner(Self::open(devices, access, 0).await?.0).expect("it is new");
+        Ok(Self(Arc::new(Inner { disks, cache: self.0.cache.clone() })))
+    }
+
     /// From disks in order, whose labels need not be written yet.
     pub fn new(disks: Vec<(Arc<dyn Disk>, Label)>, cache_bytes: u64) -> Self {
         let mut options = OptionsBuilder::new();
@@ -90,7 +96,7 @@ impl Volume {
         let options = options.build().expect("both capacities are set");
         let cache = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
         let member = |(disk, label)| Member { disk, label, started: 0.into(), flushed: 0.into() };
-        Self(Arc::new(Inner { disks: disks.into_iter().map(member).collect(), cache }))
+        Self(Arc::new(Inner { disks: disks.into_iter().map(member).collect(), cache: Arc::new(cache) }))
     }
 
     pub fn id(&self) -> VolumeId {

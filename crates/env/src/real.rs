@@ -35,12 +35,13 @@ impl Threads {
     /// For the checker.
     pub fn whole_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Threads { prompt: (cores / 2).clamp(1, 4), bulk: cores.clamp(2, 32), priorities: [0, 0] }
+        Threads { prompt: 1 + (cores / 2).min(4), bulk: cores.clamp(2, 32), priorities: [0, 0] }
     }
 
-    /// For a server or a store.
+    /// For a server or a store. They leave some cores to the rest of the machine, its network included.
     pub fn serving() -> Self {
-        Threads { priorities: [3, 1], ..Self::whole_machine() }
+        let all = Self::whole_machine();
+        Threads { bulk: (all.bulk * 3 / 8).max(2), priorities: [3, 1], ..all }
     }
 }
 
@@ -224,8 +225,9 @@ struct RealListener {
 }
 
 impl RealListener {
+    /// The first thread is left to the process's own work, such as its links to the stores.
     fn place_of(&self, connection: usize) -> usize {
-        connection / self.group % self.threads.len()
+        (self.threads.len() - 1).checked_sub(1).map_or(0, |last| 1 + connection / self.group % (last + 1))
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Leader {
     pub volume: Volume,
     /// The same disks again, for the journal, whose writes must not queue behind a merge's.
     pub journal_volume: Volume,
+    /// And again, for the reads that a node is waiting for.
+    pub prompt_volume: Volume,
     pub term: Term,
     pub address: String,
     pub pulse: Arc<Pulse>,
@@ -96,6 +98,8 @@ impl Leader {
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
+        let beside = || volume.open_beside(&server.devices, Access::Leader(term));
+        let (journal_volume, prompt_volume) = futures::try_join!(beside(), beside())?;
         let leader = Leader {
             server: server.clone(),
             env: env.clone(),
@@ -112,7 +116,8 @@ impl Leader {
             sketches: Sketches::default(),
             closed: Signal::default(),
             compacted: Signal::default(),
-            journal_volume: Volume::open(&server.devices, Access::Leader(term), 0).await?,
+            journal_volume,
+            prompt_volume,
             volume,
         };
         leader.announce_closed();

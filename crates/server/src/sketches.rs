@@ -11,9 +11,11 @@ use shoal_format::{Ptr, Settings, Tag, postings};
 use shoal_tree::Cursor;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// For each chunk, by its root: the hashes of its tags, sorted.
+type Sketch = Box<[u32]>;
+
+/// For each chunk, by its root: the hashes of its tags, sorted. `None` while some search is working them out.
 #[derive(Default)]
-pub struct Sketches(RwLock<HashMap<Ptr, Box<[u32]>, FixedState>>);
+pub struct Sketches(RwLock<HashMap<Ptr, Option<Sketch>, FixedState>>);
 
 impl Sketches {
     /// Leaves out chunks that don't have `tag`, if there are many.
@@ -25,18 +27,20 @@ impl Sketches {
         {
             let known = self.0.read();
             chunks.retain(|Part { root, .. }| match known.get(root) {
-                Some(hashes) => hashes.binary_search(&hash).is_ok(),
+                Some(hashes) => hashes.as_ref().is_none_or(|hashes| hashes.binary_search(&hash).is_ok()),
                 None => {
                     new.push(*root);
                     true
                 }
             });
         }
+        {
+            let mut known = self.0.write();
+            new.retain(|root| !known.contains_key(root) && known.insert(*root, None).is_none());
+        }
         // The search will meet any damage again, and deal with it.
         let sketched = join_all(new.iter().map(|root| sketch(volume, *root))).await;
-        self.0
-            .write()
-            .extend(new.into_iter().zip(sketched).filter_map(|(root, hashes)| Some((root, hashes.ok()?))));
+        self.0.write().extend(new.into_iter().zip(sketched.into_iter().map(Result::ok)));
     }
 
     /// These chunks wait no longer. A search that is under way may yet sketch a few, hence `waiting`.
@@ -49,7 +53,7 @@ impl Sketches {
     }
 }
 
-async fn sketch(volume: &Volume, root: Ptr) -> Result<Box<[u32]>> {
+async fn sketch(volume: &Volume, root: Ptr) -> Result<Sketch> {
     let (mut cursor, mut hashes) = (Cursor::seek(volume, root, &[], Caching::Keep).await?, Vec::new());
     while let Some((key, _)) = cursor.item() {
         hashes.push(xxh3_64(postings::decode_key(key)?.0) as u32);

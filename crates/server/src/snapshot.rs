@@ -38,8 +38,8 @@ pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
     }
     // Hundreds of chunks wait at any time. Read once here, they serve every search.
     let with_recent = tags.iter().zip(found).map(|(tag, (mut sources, mut chunks))| async move {
-        leader.sketches.sift(&leader.volume, &mut chunks, tag, &leader.settings).await;
-        match entries_of(&leader.volume, &chunks, tag, MAX_RECENT).await {
+        leader.sketches.sift(&leader.prompt_volume, &mut chunks, tag, &leader.settings).await;
+        match entries_of(&leader.prompt_volume, &chunks, tag, MAX_RECENT).await {
             Ok(Some(recent)) => sources.recent = recent,
             // The node will meet any trouble that we met, and knows what to do about it.
             Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
