@@ -162,3 +162,6 @@ kernel. The simulation found it in 52 of 1,000 seeds. The change is one step aga
 **A test stopped reaching its case.** To have a compaction resumed, it cut the leader's power at each of its first 16 messages, and a slice was published after
 about 15. A faster path for locks added a message, and the test failed its own check that anything had been resumed. It now cuts at each of the first 32,
 the old 16 among them, and asks for eight resumptions instead of one.
+
+**A test damaged the wrong block.** It wrote a file line by line and spoiled the first copy of a line on the disk. On a crowded machine a commit came while the
+file still fitted its inode, so that copy was in a run, and the checker rightly named three problems instead of one. It now writes whole sectors.

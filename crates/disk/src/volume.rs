@@ -82,7 +82,8 @@ impl Volume {
 
     /// The same disks and cache by connections of their own, for requests that must not queue behind ours.
     pub async fn open_beside(&self, devices: &[Arc<dyn Device>], access: Access) -> Result<Self> {
-        let Inner { disks, .. } = Arc::into_inner(Self::open(devices, access, 0).await?.0).expect("it is new");
+        let Inner { disks, .. } =
+            Arc::into_inner(Self::open(devices, access, 0).await?.0).expect("it is new");
         Ok(Self(Arc::new(Inner { disks, cache: self.0.cache.clone() })))
     }
 

@@ -45,7 +45,8 @@ async fn read(leader: &Leader, keys: KeyRange, mode: Mode) -> Option<Found> {
     let (View { main, upto }, index) = leader.view();
     let runs = index.touching(&window, main.through, upto).collect();
     let layers = Layers::within_reach(main, runs, Vec::new(), &mut window, Reach::POINT);
-    let (keys, items) = layers.scan(&leader.prompt_volume, &window, &window.end, Reach::POINT.items).await.ok()?;
+    let (keys, items) =
+        layers.scan(&leader.prompt_volume, &window, &window.end, Reach::POINT.items).await.ok()?;
     // Large attributes aren't worth a place in the queue of everybody's locks.
     (items.iter().map(|(_, value)| value.len()).sum::<usize>() <= Found::MAX_BYTES)
         .then_some(Found { keys, items })

@@ -98,7 +98,8 @@ fn a_volume_in_use() {
 #[test]
 fn a_newer_a_missing_and_a_damaged_disk() {
     let cluster = Scratch::up("--servers 1 --size 128MiB");
-    cluster.ok("for i in $(seq 2000); do echo a needle; done > D/mnt/0/file; shoal down --dir D");
+    // In whole sectors. A few lines alone would be in the inode, and so perhaps in a run too.
+    cluster.ok("seq 2000 | sed 's/.*/a needle/' > D/mnt/0/file; shoal down --dir D");
     let chunk = cluster.ok("grep -rl ShoalFS D/store");
     let find = |text: &str| -> u64 {
         cluster.ok(&format!("grep -abo {text} {} | sed -n '1s/:.*//p'", chunk.trim())).trim().parse().unwrap()
