@@ -10,7 +10,7 @@
 //! asks only for what can be done: the pages that the kernel has locked while it waits for us are
 //! left out, since they will be filled after the other node's change.
 
-use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
@@ -102,6 +102,8 @@ struct Promise {
 pub struct Promises {
     cache: Option<Box<dyn OuterCache>>,
     made: BTreeMap<Key, Promise>,
+    /// Promises that a change of our own has outdated. The kernel learns of that only from our answer.
+    outdated: BTreeSet<Key>,
     restless: BTreeMap<Ino, Instant>,
     /// How often the kernel has been handed each inode that it still has.
     lookups: HashMap<Ino, u64, FixedState>,
@@ -193,7 +195,14 @@ impl Promises {
         if let Some(cache) = self.cache.as_ref().filter(|_| !useless.is_empty()) {
             cache.prune(useless);
         }
+        self.outdated.retain(|key| self.made.contains_key(key));
         self.restless.retain(|_, since| now < *since + RESTLESS);
+    }
+
+    pub fn outdate(&mut self, key: Key) {
+        if self.made.contains_key(&key) {
+            self.outdated.insert(key);
+        }
     }
 
     /// The kernel has dropped this of its own accord.
@@ -306,6 +315,19 @@ impl State {
             promises.made.extract_if(&keys.start..&keys.end, |_, _| true).for_each(drop);
         }
         !waiting
+    }
+
+    /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.
+    pub(super) fn revoke_outdated(&mut self, keys: &KeyRange) -> bool {
+        let mut is_done = true;
+        for key in Vec::from_iter(self.promises.outdated.range(&keys.start..&keys.end).cloned()) {
+            if self.revoke(&key.only()) {
+                self.promises.outdated.remove(&key);
+            } else {
+                is_done = false;
+            }
+        }
+        is_done
     }
 
     /// For when the lease is over, as all other promises are by then.

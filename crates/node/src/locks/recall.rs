@@ -72,8 +72,9 @@ impl State {
                 self.locks.pins.values().flatten().any(|(pinned, intent)| recalled.forbids(pinned, *intent));
             let is_open = !keep_shared && self.open_keys(keys).next().is_some();
             let (keys, keep_shared) = (keys.clone(), *keep_shared);
+            let revoke = if keep_shared { Self::revoke_outdated } else { Self::revoke };
             // The commit and the kernel's part go on side by side.
-            if is_pinned || is_open || !(self.commit_range(&keys) & (keep_shared || self.revoke(&keys))) {
+            if is_pinned || is_open || !(self.commit_range(&keys) & revoke(self, &keys)) {
                 at += 1;
                 continue;
             }

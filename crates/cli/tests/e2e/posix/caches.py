@@ -1,6 +1,7 @@
 """What the kernel caches (names, attributes, ACLs, mapped pages) is never older than another node's change."""
 
 import fcntl
+import functools
 import itertools
 import mmap
 
@@ -117,6 +118,31 @@ def a_new_owner_has_a_say():
     os.chown(f"{B}/tmp/dir", 1002, 1002)
     with user(1002):
         os.rmdir(f"{A}/tmp/dir")
+
+
+def a_kernel_never_hides_a_change_that_another_node_has_seen():
+    """Not even one of its own, whose call has yet to return."""
+
+    def count(change):
+        os.nice(19)
+        for number in itertools.count(1):
+            change(number)
+
+    write(f"{A}/data", bytes(8)), write(f"{A}/time"), os.utime(f"{A}/time", (0, 0))
+    data, theirs = functools.cache(lambda: os.open(f"{A}/data", os.O_RDWR)), os.open(f"{B}/data", os.O_RDONLY)
+    mapping = mmap.mmap(os.open(f"{A}/data", os.O_RDONLY), 8, prot=mmap.PROT_READ)
+    cases = [
+        (lambda n: os.pwrite(data(), n.to_bytes(8, "big"), 0), lambda: os.pread(theirs, 8, 0), lambda: mapping[:]),
+        (lambda n: os.utime(f"{A}/time", (n, n)), lambda: os.stat(f"{B}/time").st_mtime, lambda: os.stat(f"{A}/time").st_mtime),
+    ]
+    for change, there, here in cases:
+        children = [Child(lambda: count(change)), Child(lambda: count(lambda _: here()))]
+        first = there()
+        eventually(lambda: there() != first)
+        looks = [(there(), here()) for _ in range(1500)]
+        for child in children:
+            child.kill()
+        same([look for look in looks if look[0] > look[1]], [])
 
 
 def acls_follow_other_nodes():
