@@ -165,3 +165,10 @@ the old 16 among them, and asks for eight resumptions instead of one.
 
 **A test damaged the wrong block.** It wrote a file line by line and spoiled the first copy of a line on the disk. On a crowded machine a commit came while the
 file still fitted its inode, so that copy was in a run, and the checker rightly named three problems instead of one. It now writes whole sectors.
+`shoal bench faults`, once it read through mappings, found two more ([22](22-faults-under-load.md)):
+
+- **A node that was stopped with SIGTERM could leave mapped pages stale for good.** It began to revoke them, but left at once and forced its
+  unmount, after which the kernel drops nothing. It now waits for the revocations before it leaves, and has the warden sweep before it unmounts.
+- **A node's kernel could hide a change that another node had already seen,** while the `write` or `utimes` that made it had yet to return. A recall that
+  left a shared lock revoked nothing. It now revokes mapped pages and attributes that those calls have outdated. A loop that aims at this saw 235 of
+  1,847 mapped reads and 1,481 of 2,547 `stat`s behind before, and none after. By reading, the same window remains for other changes, such as a `rename`, or the size after a `write`.

@@ -58,12 +58,12 @@ most nodes at once counts as one fault.
 | Disk at the end, with the record | 5.0 GiB | 7.2 GiB | 5.1 GiB | not measured |
 
 A further five minutes at 240 nodes on 045ff5b, on 32 cores, had 91 faults and 0.9 million calls: nothing wrong or lost, a clean volume,
-and a longest stall of 12.7 s. No full hour has run since the work on speed.
+and a longest stall of 12.7 s.
 
 Of those in the table, only the last had the fault that stops a process with SIGTERM. The stores' files were still growing at the end of each hour; the first volume held 0.5 GiB.
 
 The stalls include the faults themselves, which can follow one another with no gap. One of 23 s was looked into: five leaders in a row had been
-cut off, paused or killed, each within four seconds of taking over. The longest single calls weren't looked into. No search was refused in these runs, so
+cut off, paused or killed, each within four seconds of taking over. No search was refused in these runs, so
 they don't test P5. Runs of three to five minutes with 6 to 16 nodes and small limits did: 36 refusals, and no wrong answer.
 
 **On separate machines** (b597767): two stores, three servers, and four machines with four mounts each, for 18 minutes. There were 29 losses of
@@ -73,10 +73,45 @@ lost, doubled and reordered. Of 1.4 million calls none was wrong and nothing syn
 clean with 40 ms and not with 30; with 20 ms it has files being read before they were written. One machine's clients were idle for about 100 s, because the benchmark
 couldn't restart on a dead mount.
 
-## What it found, and didn't try
+## The second check: links, moved directories, mappings and a full volume
 
-Three bugs, in [the list](21-bugs-found.md). None lost anything that was synced.
+Those runs found three bugs, in [the list](21-bugs-found.md), and none lost anything that was synced. A second independent check then added hard links,
+directories that are moved and removed, a file that is read through a lasting mapping, even for 5 s after its mount dies, and `--fill`.
+**Its hour failed,** on two more bugs. These runs shared a machine of 32 cores, with Linux 7.3, and had 8 cores each or less.
 
-A paused or dead node's mapped pages, and the ACL of a file that is open there, can still be read after another node has changed them. The kernel has no timeout for them.
+| Code | Run | Faults | Calls judged | Offences | Checker |
+|---|---|---|---|---|---|
+| Before the warden | 6 nodes, 1 minute | 64 | 28,000 | 37, so the new check can fail | clean |
+| With it (75db0c4) | **240 nodes, 1 hour** | 548 | 14.1 million | **27**, from both bugs | clean |
+| One more change (46bdeba) | 240 nodes, `--rate 2500 --stores 2`, 33 minutes, cut short | 145 | 7.2 million | 5 | not run |
+| | 12 nodes, 7 minutes: small limits; `--fill` | 455; 499 | 0.2; 0.3 million | 10; 15, from the first bug | clean |
+| The first fixed (467b9b5) | 240 nodes, 22 minutes | 159 | 5.2 million | 1, from the second | clean |
+| | The two small runs | 481; 522 | 0.2; 0.3 million | 1, from the second; 0 | clean |
+| Both fixed | The two small runs | 456; 485 | 0.2; 0.3 million | **0; 0** | clean |
+| | 240 nodes, 8 minutes | 58 | 2.1 million | **0** | clean |
 
-The workload doesn't move or remove directories, make hard links, map files or fill the volume. Other tests do, but not with real processes under random faults.
+The hour's report describes 16 of its 27 offences. Each was a read from the kernel's cache: of a mapping on a node that had just been stopped, or of what the
+reader's own node was changing. The judge calls a stale read of something synced a loss, so 16 of the 27 counted as `lost_synced`.
+In the last two small runs 1,018 searches were refused (P5) and 14,746 calls found no space. **No full hour has run since both fixes.**
+
+The new workload is heavier, and the next fault often waits until every node has synced. So on a crowded machine the hour had half the faults of
+earlier ones, a longest stall of 23.8 s, and one wait of 73 s until every node had synced again.
+
+## Why single calls wait so long
+
+The record of the 51 s call is gone, so this is from the calls of over 5 s in four later runs at 240 nodes, held against the faults.
+
+- **Faults in a row.** A new leader serves syncs at once, but grants no lock until it has waited 3.9 s for dead nodes, and its successor starts over.
+  Killing most nodes costs two such waits, since the leader first steps aside. `max_stall_s` counts only syncs, and so shows none of this.
+  The hour's longest call under faults took 33 s, and spanned six. No such call there spanned more than 11 s with no fault in force.
+- **Queues.** At `--rate 2500` one `flock` took 20 s with no fault at all. Thirteen were ahead of it, and the lock changed hands 16 times meanwhile.
+- **The audit's search for every file of the run** took 76 s, while all nodes were auditing.
+
+None of those that we looked at was stuck.
+
+## Why the stores' files grow
+
+It is no leak: the checker accounts for every byte. After 8 minutes the files held 1,283 MiB, of which 75 were live and 1,076 free. Only freed extents of
+4 MiB are discarded. 700 MiB was in extents that are granted again, and 376 in crumbs of under 260 KiB, which data takes only when
+nothing larger is left. On a sparse volume of 2 PiB that is never, so **the files grow for as long as small files are overwritten and deleted:** to 4.9 GiB in the hour,
+for 0.5 live. Give a volume a `--size` that its disks can hold.
