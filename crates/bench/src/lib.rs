@@ -8,6 +8,7 @@ pub mod ceiling;
 mod client;
 mod clock;
 mod crew;
+pub mod data;
 pub mod demo;
 mod draw;
 pub mod faults;
@@ -31,6 +32,8 @@ pub enum Bench {
     /// One of the mounts that do nothing, for `ceiling`, which starts it
     #[command(hide = true)]
     CeilingMount,
+    /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
+    Data(Box<data::Args>),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -47,6 +50,7 @@ impl Bench {
             Bench::IngestWorker => ingest::worker::run(),
             Bench::Ceiling(args) => ceiling::run(*args),
             Bench::CeilingMount => ceiling::serve(),
+            Bench::Data(args) => data::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

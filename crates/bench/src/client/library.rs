@@ -4,6 +4,7 @@ use std::ffi::CStr;
 use std::io;
 use std::path::Path;
 
+use bytes::Bytes;
 use futures::executor::block_on;
 use shoal_cluster::Config;
 use shoal_env::Threads;
@@ -78,6 +79,36 @@ impl Client for Library {
                 self.0.create(dir, name, New { contents, xattrs: &xattrs, ..New::file(0o644) }).await?;
             self.0.write(file.ino, contents.len() as u64, rest).await?;
             Ok(())
+        })
+    }
+
+    fn write_pieces(
+        &self,
+        at: &Ino,
+        path: &[u8],
+        pieces: impl Iterator<Item = Bytes>,
+        sync: bool,
+    ) -> io::Result<()> {
+        wait(async {
+            let (dir, name) = self.parent(*at, path).await?;
+            let ino = self.0.create(dir, name, New::file(0o644)).await?.ino;
+            for piece in pieces {
+                self.0.append(ino, &piece).await?;
+            }
+            if sync { self.0.sync().await } else { Ok(()) }
+        })
+    }
+
+    fn starts_with(&self, at: &Ino, path: &[u8], pieces: impl Iterator<Item = Bytes>) -> io::Result<bool> {
+        wait(async {
+            let (ino, mut offset) = (self.find(*at, path).await?, 0);
+            for piece in pieces {
+                if self.0.read(ino, offset, piece.len()).await? != piece {
+                    return Ok(false);
+                }
+                offset += piece.len() as u64;
+            }
+            Ok(true)
         })
     }
 

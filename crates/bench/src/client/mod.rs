@@ -7,6 +7,7 @@ use std::ffi::CStr;
 use std::io;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::Tag;
 
@@ -38,6 +39,22 @@ pub trait Client: Sync {
         contents: &[u8],
         xattrs: impl Iterator<Item = (&'a CStr, &'a [u8])>,
     ) -> io::Result<()>;
+
+    /// Creates a file with one write for each piece, and perhaps syncs before closing it.
+    fn write_pieces(
+        &self,
+        at: &Self::Dir,
+        path: &[u8],
+        pieces: impl Iterator<Item = Bytes>,
+        sync: bool,
+    ) -> io::Result<()>;
+    /// Whether a file starts with these pieces, by one read for each.
+    fn starts_with(
+        &self,
+        at: &Self::Dir,
+        path: &[u8],
+        pieces: impl Iterator<Item = Bytes>,
+    ) -> io::Result<bool>;
 
     fn replace_xattr(&self, at: &Self::Dir, path: &[u8], name: &CStr, value: &[u8]) -> io::Result<()>;
     fn remove(&self, at: &Self::Dir, path: &[u8]) -> io::Result<()>;

@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
@@ -71,6 +72,38 @@ impl Client for Mounted {
         }
         // Some file systems report a failed write only here.
         Ok(nix::unistd::close(file)?)
+    }
+
+    fn write_pieces(
+        &self,
+        at: &OwnedFd,
+        path: &[u8],
+        mut pieces: impl Iterator<Item = Bytes>,
+        sync: bool,
+    ) -> io::Result<()> {
+        let mut file = open(at, path, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
+        pieces.try_for_each(|piece| file.write_all(&piece))?;
+        if sync {
+            file.sync_all()?;
+        }
+        Ok(nix::unistd::close(file)?)
+    }
+
+    fn starts_with(
+        &self,
+        at: &OwnedFd,
+        path: &[u8],
+        pieces: impl Iterator<Item = Bytes>,
+    ) -> io::Result<bool> {
+        let (mut file, mut found) = (open(at, path, OFlags::RDONLY)?, Vec::new());
+        for piece in pieces {
+            found.resize(piece.len(), 0);
+            file.read_exact(&mut found)?;
+            if found != piece {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn replace_xattr(&self, at: &OwnedFd, path: &[u8], name: &CStr, value: &[u8]) -> io::Result<()> {

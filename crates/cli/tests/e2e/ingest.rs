@@ -161,3 +161,14 @@ fn held_work_piles_up_while_the_gauge_reads_and_goes_on_once_released() {
         assert!(series.iter().any(|second| second["held"] == true && second["stats_us"].is_array()));
     }
 }
+
+#[test]
+fn files_are_measured_beside_a_bare_store() {
+    for via in ["mount", "library"] {
+        let scratch = Scratch::new();
+        let sizes = "--large 40MiB --small 500 --synced 20";
+        let report = scratch.json(&format!("shoal bench data --dir D --nodes 2 --via {via} {sizes} --json"));
+        assert!(report["synced_file_ratio"].as_f64() > Some(0.0), "{report}");
+        assert_eq!((scratch.those("alive"), scratch.mounts()), (vec![], 0));
+    }
+}
