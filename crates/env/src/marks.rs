@@ -66,6 +66,7 @@ pub enum Mark {
     NamesGuessed,
     CommitForRecall,
     CommitInCrumbs,
+    SectorsReadAhead,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,

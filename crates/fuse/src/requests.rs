@@ -500,13 +500,15 @@ impl Filesystem for Requests {
         answer!(
             requests,
             reply,
-            |fs| if by.is_some() {
-                fs.node.read(file, offset, len).await
-            } else {
-                fs.warden.watch(&fs.node, file, offset + len as u64);
-                fs.node.read_pages(file, offset, len).await
+            |fs| {
+                if by.is_none() {
+                    fs.warden.watch(&fs.node, file, offset + len as u64);
+                }
+                fs.node.read_parts(file, offset, len, by.is_none()).await
             },
-            |data| reply.data(&data)
+            |parts| {
+                reply.data_vectored(&parts.iter().map(|part| io::IoSlice::new(part)).collect::<Vec<_>>())
+            }
         );
     }
 

@@ -16,7 +16,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Overtaken, SectorCache};
+use crate::fs::{Overtaken, ReadAhead, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Locks, Promises};
@@ -33,6 +33,7 @@ pub struct Core {
     /// For reading. It outlives incarnations, and its reads don't queue behind a commit's writes.
     pub volume: Volume,
     pub sectors: SectorCache,
+    pub ahead: ReadAhead,
     pub state: Mutex<State>,
     pub signals: Arc<Signals>,
     pub ended: Arc<Signal>,
@@ -140,6 +141,7 @@ impl Core {
             }),
             env: env.clone(),
             name: name.to_owned(),
+            ahead: ReadAhead::new(env, &volume, settings.node_cache_bytes),
             sectors: SectorCache::new(settings.node_cache_bytes / 2),
             settings,
             devices,

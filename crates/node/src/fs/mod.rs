@@ -5,6 +5,7 @@
 //! this library holds the keys to the disk anyway.
 
 mod access;
+mod ahead;
 mod attrs;
 mod data;
 mod file;
@@ -15,6 +16,7 @@ mod rename;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller};
+pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SetAttr, SetTime, Usage};
 pub use self::file::File;
 pub use self::names::{New, Owner};

@@ -3,7 +3,9 @@
 //! The pointers are taken under the lock, and the sectors read afterwards without it. If one has been
 //! freed and reused meanwhile, its checksum says so and the read starts again.
 
-use bytes::{Bytes, BytesMut};
+use std::ops::Range;
+
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
@@ -12,7 +14,7 @@ use shoal_disk::Error::Mismatch;
 use shoal_format::item::Span;
 use shoal_format::limits::{SECTOR, SPAN_BYTES, SPAN_SECTORS};
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Ptr};
+use shoal_format::{Extent, Ino, Ptr};
 use tracing::error;
 
 use super::File;
@@ -22,8 +24,9 @@ use crate::state::Core;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-/// A small read fetches up to this much, if it starts a file or follows the last one.
-const READ_AHEAD: u64 = 512 << 10;
+/// What a longer read took whole is unlikely to be wanted again.
+const CACHED_READ: u64 = 64 << 10;
+static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
 /// Spans that one step of a seek looks at.
 const SEEK_STEP: usize = 256;
 
@@ -33,51 +36,62 @@ pub enum Whence {
     Hole,
 }
 
-/// Sectors read ahead or lately. Keyed by pointer, and so never stale.
-pub struct SectorCache {
-    sectors: Mutex<Cache<Ptr, Bytes, UnitWeighter, FixedState>>,
-    /// Where the last few reads ended.
-    ends: Mutex<[(Ino, u64); 8]>,
-}
+/// Sectors read lately. Keyed by pointer, and so never stale.
+pub struct SectorCache(Mutex<Cache<Ptr, Bytes, UnitWeighter, FixedState>>);
 
 impl SectorCache {
     pub fn new(bytes: u64) -> Self {
         let count = (bytes / SECTOR).max(1);
-        let cache = Cache::with(count, UnitWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { sectors: Mutex::new(cache), ends: Mutex::default() }
+        Self(Mutex::new(Cache::with(count, UnitWeighter, FixedState::default(), DefaultLifecycle::default())))
     }
 
     pub fn get(&self, ptr: Ptr) -> Option<Bytes> {
-        self.sectors.lock().get(&ptr).cloned()
-    }
-
-    /// Notes a read, and says whether it looks like part of a pass through the file.
-    fn is_sequential(&self, ino: Ino, offset: u64, len: u64) -> bool {
-        let mut ends = self.ends.lock();
-        let follows = ends.iter().position(|end| *end == (ino, offset));
-        ends[..=follows.unwrap_or(7)].rotate_right(1);
-        ends[0] = (ino, offset.saturating_add(len));
-        follows.is_some() || offset == 0
+        self.0.lock().get(&ptr).cloned()
     }
 }
 
 /// What a read found under the lock.
+#[derive(Default)]
 struct Plan {
-    /// The answer, with zeros where `missing` goes.
-    bytes: BytesMut,
-    /// Sectors to fetch, by where they start in the file. Those past the answer are read ahead.
-    missing: Vec<(u64, Ptr)>,
+    bytes: Range<u64>,
+    is_whole_file: bool,
+    /// Those that hold `bytes`.
+    sectors: Vec<Bytes>,
+    /// What is still to be read, and the places in `sectors` where it goes.
+    missing: Vec<Ptr>,
+    places: Vec<usize>,
+    ahead: Vec<Ptr>,
 }
 
 impl Plan {
-    fn fill(&mut self, offset: u64, start: u64, stored: &[u8]) {
-        let (from, to) =
-            (start.max(offset), (start + stored.len() as u64).min(offset + self.bytes.len() as u64));
-        if from < to {
-            self.bytes[(from - offset) as usize..(to - offset) as usize]
-                .copy_from_slice(&stored[(from - start) as usize..(to - start) as usize]);
+    fn answer(mut self) -> Vec<Bytes> {
+        if let Some(last) = self.sectors.last_mut() {
+            last.truncate(((self.bytes.end - 1) % SECTOR + 1) as usize);
+            self.sectors[0] = self.sectors[0].slice((self.bytes.start % SECTOR) as usize..);
+        }
+        self.sectors
+    }
+}
+
+/// Where these sectors are, joined where they follow one another.
+fn stretches(ptrs: &[Ptr]) -> impl Iterator<Item = Extent> {
+    ptrs.chunk_by(|a, b| a.addr + SECTOR == b.addr)
+        .map(|stretch| Extent { start: stretch[0].addr, len: stretch.len() as u64 * SECTOR })
+}
+
+/// Calls `visit` with each stored sector among `numbers`.
+fn each_sector(txn: &Txn, file: &File, numbers: Range<u64>, mut visit: impl FnMut(u64, Ptr)) -> Step<()> {
+    if file.sectors == 0 || numbers.is_empty() {
+        return Ok(());
+    }
+    for index in numbers.start / SPAN_SECTORS..numbers.end.div_ceil(SPAN_SECTORS) {
+        for (number, ptr) in (index * SPAN_SECTORS..).zip(file.span(txn, index)?.0) {
+            if let Some(ptr) = ptr.filter(|_| numbers.contains(&number)) {
+                visit(number, ptr);
+            }
         }
     }
+    Ok(())
 }
 
 impl Core {
@@ -100,77 +114,99 @@ impl Core {
         }
     }
 
-    fn plan_read(&self, txn: &mut Txn, ino: Ino, offset: u64, len: u64, ahead: u64) -> Step<Plan> {
+    fn plan_read(&self, txn: &mut Txn, ino: Ino, read: &Range<u64>, ahead: &Range<u64>) -> Step<Plan> {
         let file = File::load(txn, ino, Intent::Pass)?;
         file.check_regular()?;
-        let end = offset.saturating_add(len).min(file.size).max(offset);
-        let mut plan = Plan { bytes: BytesMut::zeroed((end - offset) as usize), missing: Vec::new() };
-        plan.fill(offset, 0, &file.inline);
-        if file.sectors == 0 || offset == end {
-            return Ok(plan);
+        let bytes = read.start..read.end.min(file.size);
+        if bytes.is_empty() {
+            return Ok(Plan::default());
         }
-        let sectors = offset / SECTOR..end.max(offset + ahead).min(file.size).div_ceil(SECTOR);
-        for index in sectors.start / SPAN_SECTORS..sectors.end.div_ceil(SPAN_SECTORS) {
-            for (number, ptr) in (index * SPAN_SECTORS..).zip(file.span(txn, index)?.0) {
-                if number * SECTOR >= end && plan.missing.is_empty() {
-                    return Ok(plan);
-                }
-                let Some(ptr) = ptr.filter(|_| sectors.contains(&number)) else { continue };
-                match txn.state.items.unwritten(ptr.addr).cloned().or_else(|| self.sectors.get(ptr)) {
-                    Some(sector) => plan.fill(offset, number * SECTOR, &sector),
-                    None => plan.missing.push((number * SECTOR, ptr)),
-                }
+        let numbers = bytes.start / SECTOR..bytes.end.div_ceil(SECTOR);
+        let sectors = vec![Bytes::from_static(&HOLE); (numbers.end - numbers.start) as usize];
+        let mut plan = Plan { is_whole_file: bytes == (0..file.size), bytes, sectors, ..Plan::default() };
+        if numbers.start == 0 && !file.inline.is_empty() {
+            let mut first = file.inline.to_vec();
+            first.resize(plan.bytes.end.min(SECTOR) as usize, 0);
+            plan.sectors[0] = first.into();
+        }
+        let at_hand =
+            |ptr: Ptr| txn.state.items.unwritten(ptr.addr).cloned().or_else(|| self.sectors.get(ptr));
+        each_sector(txn, &file, numbers.clone(), |number, ptr| {
+            let place = (number - numbers.start) as usize;
+            if let Some(sector) = at_hand(ptr) {
+                plan.sectors[place] = sector;
+            } else {
+                plan.missing.push(ptr);
+                plan.places.push(place);
             }
-        }
+        })?;
+        let later = ahead.start.div_ceil(SECTOR)..ahead.end.min(file.size).div_ceil(SECTOR);
+        each_sector(txn, &file, later, |_, ptr| plan.ahead.extend(at_hand(ptr).is_none().then_some(ptr)))?;
         Ok(plan)
+    }
+
+    /// As [`Core::read_sectors`], but with what was read ahead. It reads further ahead meanwhile.
+    async fn read_planned(&self, plan: &Plan, suspect: &mut Option<Ptr>) -> Result<Option<Vec<Bytes>>> {
+        let fetch_more = || {
+            stretches(&plan.ahead).for_each(|stretch| self.ahead.fetch(stretch));
+            if plan.is_whole_file {
+                stretches(&plan.missing).for_each(|stretch| self.ahead.after_file(stretch));
+            }
+        };
+        let reading = async {
+            let mut sectors = Vec::with_capacity(plan.missing.len());
+            while let some = self.ahead.take(&plan.missing[sectors.len()..]).await
+                && !some.is_empty()
+            {
+                sectors.extend(some);
+            }
+            let rest = self.read_sectors(&plan.missing[sectors.len()..], suspect).await?;
+            Ok(rest.map(|rest| sectors.into_iter().chain(rest).collect()))
+        };
+        // In this order, so that what is wanted now is first in the queue.
+        futures::future::join(reading, async { fetch_more() }).await.0
     }
 }
 
 impl Node {
     /// Up to `len` bytes; fewer only at the end of the file.
     pub async fn read(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
-        self.read_for(ino, offset, len as u64, false).await
+        let mut parts = self.read_parts(ino, offset, len, false).await?;
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
-    /// The same, for pages that an attached cache keeps until they are revoked.
-    pub async fn read_pages(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
-        self.read_for(ino, offset, len as u64, true).await
-    }
-
-    async fn read_for(&self, ino: Ino, offset: u64, len: u64, is_kept: bool) -> Result<Bytes> {
-        let core = &self.core;
-        let mut ahead = if core.sectors.is_sequential(ino, offset, len) { READ_AHEAD } else { 0 };
+    /// The same, in parts that haven't been copied. `is_kept` says that they are pages, which an
+    /// attached cache keeps until they are revoked.
+    pub async fn read_parts(&self, ino: Ino, offset: u64, len: usize, is_kept: bool) -> Result<Vec<Bytes>> {
+        let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
+        let mut ahead = core.ahead.after(ino, read.clone());
         let mut suspect = None;
         loop {
-            let mut pages =
-                is_kept.then(|| core.use_pages(ino, PageUse::Reading(offset..offset.saturating_add(len))));
+            let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
-                let plan = core.plan_read(txn, ino, offset, len, ahead)?;
+                let plan = core.plan_read(txn, ino, &read, &ahead)?;
                 if let Some(pages) = &mut pages {
                     pages.end(txn.state);
                     txn.state.promise_pages(ino);
-                    txn.state.overtaken.pages_read(ino, offset..offset.saturating_add(len));
+                    txn.state.overtaken.pages_read(ino, read.clone());
                 }
                 Ok(plan)
             });
-            let mut plan = planning.await?;
-            if plan.missing.is_empty() {
-                return Ok(plan.bytes.freeze());
-            }
-            let ptrs: Vec<Ptr> = plan.missing.iter().map(|(_, ptr)| *ptr).collect();
-            // Damage that nobody asked for must not fail the read.
-            ahead = 0;
-            let Some(sectors) = core.read_sectors(&ptrs, &mut suspect).await? else { continue };
-            let mut cache = core.sectors.sectors.lock();
-            for ((start, ptr), sector) in std::mem::take(&mut plan.missing).into_iter().zip(sectors) {
-                plan.fill(offset, start, &sector);
-                // What a large read took whole is unlikely to be wanted again. The copy lets go of
-                // the buffer that the sector came in.
-                if len < READ_AHEAD / 8 || start + SECTOR > offset + len {
+            let mut plan = match (planning.await, std::mem::take(&mut ahead).is_empty()) {
+                // Damage that nobody asked for must not fail the read.
+                (Err(Error::Disk(_)), false) => continue,
+                (plan, _) => plan?,
+            };
+            let Some(sectors) = core.read_planned(&plan, &mut suspect).await? else { continue };
+            let mut cache = core.sectors.0.lock();
+            for ((&place, &ptr), sector) in plan.places.iter().zip(&plan.missing).zip(sectors) {
+                if len as u64 <= CACHED_READ || place + 1 == plan.sectors.len() {
+                    // The copy lets go of the buffer that the sector came in.
                     cache.insert(ptr, Bytes::copy_from_slice(&sector));
                 }
+                plan.sectors[place] = sector;
             }
-            return Ok(plan.bytes.freeze());
+            return Ok(plan.answer());
         }
     }
 
