@@ -16,7 +16,7 @@ pub use error::{Error, Result};
 pub use nbd::{device, device_over, devices};
 pub use shoal_format::reservation::{Access, Lead, Traffic};
 pub use volume::{Caching, Volume, read_label};
-pub use writer::{Area, BlockWriter, Packing, Space};
+pub use writer::{Area, BlockWriter, Packing, Space, Writes};
 
 /// A disk that isn't open yet: a way to reach it.
 #[async_trait]

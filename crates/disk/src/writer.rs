@@ -1,14 +1,15 @@
 //! Writes metadata blocks into fresh space, in few and large requests.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use shoal_format::limits::SECTOR;
-use shoal_format::{Extent, ExtentSet, Ptr, block};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, block};
 
 use crate::{Caching, Error, Result, Volume};
 
@@ -63,6 +64,51 @@ pub enum Packing {
     Tight,
 }
 
+/// Writes that have been started. A flush covers those, so it needn't wait for their answers.
+pub struct Writes {
+    volume: Volume,
+    in_flight: FuturesUnordered<BoxFuture<'static, Result<()>>>,
+}
+
+impl Writes {
+    pub fn new(volume: &Volume) -> Self {
+        Self { volume: volume.clone(), in_flight: FuturesUnordered::new() }
+    }
+
+    /// Starts one more, and waits only if many are in flight.
+    pub async fn start(&mut self, addr: DiskAddr, data: Bytes) -> Result<()> {
+        let volume = self.volume.clone();
+        let mut write = async move { volume.write(addr, data).await }.boxed();
+        // Polling is what sends the request on its way.
+        match futures::poll!(&mut write) {
+            Poll::Ready(written) => written?,
+            Poll::Pending => self.in_flight.push(write),
+        }
+        while let Poll::Ready(Some(written)) = futures::poll!(self.in_flight.next()) {
+            written?;
+        }
+        if self.in_flight.len() >= REQUESTS {
+            self.in_flight.next().await.transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Takes over another's.
+    pub fn join(&mut self, other: Writes) {
+        self.in_flight.extend(other.in_flight);
+    }
+
+    pub async fn finish(self) -> Result<()> {
+        self.in_flight.try_collect().await
+    }
+
+    /// Makes them durable, with all else that was written through the volume.
+    pub async fn flush(self) -> Result<()> {
+        let volume = self.volume.clone();
+        try_join(self.finish(), volume.flush()).await.map(drop)
+    }
+}
+
 pub struct BlockWriter {
     volume: Volume,
     space: Arc<dyn Space>,
@@ -70,7 +116,7 @@ pub struct BlockWriter {
     /// The extent being filled, and its contents so far.
     open: Option<Extent>,
     buffer: Vec<u8>,
-    in_flight: FuturesUnordered<BoxFuture<'static, Result<()>>>,
+    writes: Writes,
     used: ExtentSet,
 }
 
@@ -82,7 +128,7 @@ impl BlockWriter {
             packing,
             open: None,
             buffer: Vec::new(),
-            in_flight: FuturesUnordered::new(),
+            writes: Writes::new(volume),
             used: ExtentSet::default(),
         }
     }
@@ -114,12 +160,15 @@ impl BlockWriter {
     }
 
     /// Waits for all writes, without flushing them, and gives the space that they took.
-    pub async fn finish(mut self) -> Result<ExtentSet> {
+    pub async fn finish(self) -> Result<ExtentSet> {
+        let (used, writes) = self.send().await?;
+        writes.finish().await.map(|()| used)
+    }
+
+    /// The same, but the waiting is left to the caller.
+    pub async fn send(mut self) -> Result<(ExtentSet, Writes)> {
         self.close().await?;
-        while let Some(written) = self.in_flight.next().await {
-            written?;
-        }
-        Ok(self.used)
+        Ok((self.used, self.writes))
     }
 
     fn pad(&mut self) {
@@ -135,15 +184,6 @@ impl BlockWriter {
             self.space.give_back(rest);
         }
         self.used.insert(filled);
-        let (volume, data) = (self.volume.clone(), Bytes::from(std::mem::take(&mut self.buffer)));
-        self.in_flight.push(async move { volume.write(filled.start, data).await }.boxed());
-        // Polling is what sends the new request on its way.
-        while let std::task::Poll::Ready(Some(written)) = futures::poll!(self.in_flight.next()) {
-            written?;
-        }
-        if self.in_flight.len() >= REQUESTS {
-            self.in_flight.next().await.transpose()?;
-        }
-        Ok(())
+        self.writes.start(filled.start, std::mem::take(&mut self.buffer).into()).await
     }
 }

@@ -7,13 +7,12 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use foldhash::fast::FixedState;
-use futures::{StreamExt, TryStreamExt, stream};
-use shoal_disk::{Area, BlockWriter, Caching, Packing, Volume};
+use shoal_disk::{Area, BlockWriter, Caching, Packing, Writes};
 use shoal_env::{Mark, Milestone};
 use shoal_format::record::{Chunk, Commit, Run};
 use shoal_format::tag::Change;
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{Extent, Ino, KeyRange, Kind, Ledger, Settings, Tag, codec};
+use shoal_format::{Ino, KeyRange, Kind, Ledger, Settings, Tag, codec};
 use shoal_tree::Builder;
 use smallvec::SmallVec;
 
@@ -22,9 +21,8 @@ use crate::pacing::COMMIT_COST;
 use crate::state::{Core, Ending, Life, State};
 use crate::{Error, Result};
 
-/// The most file data in one request, and the most requests in flight.
+/// The most file data in one request.
 const WRITE_BYTES: u64 = 1 << 20;
-const WRITES: usize = 16;
 /// A run's ranges are coarsened to fit this. They stay in the server's memory until it is merged.
 const TOUCHES_BYTES: u64 = 256 << 10;
 
@@ -170,9 +168,10 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes());
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
-    let ((), (run, chunk)) =
-        futures::try_join!(write_data(volume, &changes), write_logs(writer, &changes, touches, settings))?;
-    volume.flush().await?;
+    let mut writes = Writes::new(volume);
+    write_data(&mut writes, &changes).await?;
+    let (run, chunk) = write_logs(&mut writes, writer, &changes, touches, settings).await?;
+    writes.flush().await?;
 
     let commit = Commit {
         counter,
@@ -200,24 +199,23 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     }
 }
 
-async fn write_data(volume: &Volume, changes: &Changes) -> Result<()> {
-    let pieces = changes.data.iter().flat_map(|mut extent| {
-        std::iter::from_fn(move || Some(extent.split_front(WRITE_BYTES)).filter(|piece| piece.len > 0))
-    });
-    let write = |piece: Extent| {
-        let mut bytes = BytesMut::with_capacity(piece.len as usize);
-        changes
-            .sectors
-            .range(piece.start..piece.end())
-            .for_each(|(_, sector)| bytes.extend_from_slice(sector));
-        assert_eq!(bytes.len() as u64, piece.len);
-        volume.write(piece.start, bytes.freeze())
-    };
-    Ok(stream::iter(pieces.collect::<Vec<_>>()).map(Ok).try_for_each_concurrent(WRITES, write).await?)
+async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
+    for mut rest in changes.data.iter().collect::<Vec<_>>() {
+        while rest.len > 0 {
+            let piece = rest.split_front(WRITE_BYTES);
+            let mut bytes = BytesMut::with_capacity(piece.len as usize);
+            let sectors = changes.sectors.range(piece.start..piece.end());
+            sectors.for_each(|(_, sector)| bytes.extend_from_slice(sector));
+            assert_eq!(bytes.len() as u64, piece.len);
+            writes.start(piece.start, bytes.freeze()).await?;
+        }
+    }
+    Ok(())
 }
 
-/// Writes the run and then the chunk, which follows it on the disk. Neither waits for the other's write.
+/// Starts writing the run and then the chunk, which follows it on the disk.
 async fn write_logs(
+    writes: &mut Writes,
     new_writer: impl Fn() -> BlockWriter,
     changes: &Changes,
     touches: Vec<KeyRange>,
@@ -240,17 +238,20 @@ async fn write_logs(
         builder.push(&encoded, value.as_deref()).await?;
     }
     let root = builder.finish().await?;
+    let mut send = async |writer: BlockWriter| {
+        writer.send().await.map(|(space, started)| {
+            writes.join(started);
+            space
+        })
+    };
+    let space = send(writer).await?;
 
-    let entries = net_entries(&changes.tags);
-    let chunk = async {
-        if entries.is_empty() {
-            return Ok(None);
-        }
+    let (entries, mut chunk) = (net_entries(&changes.tags), None);
+    if !entries.is_empty() {
         let mut writer = new_writer();
         let written = shoal_tags::write_chunk(&mut writer, &entries, settings).await?;
-        Ok(Some(Chunk { ledger: written.ledger, segment: written.into_segment(writer.finish().await?) }))
-    };
-    let (space, chunk) = futures::try_join!(writer.finish(), chunk)?;
+        chunk = Some(Chunk { ledger: written.ledger, segment: written.into_segment(send(writer).await?) });
+    }
     Ok((root.map(|root| Arc::new(Run { root, space, touches, item_bytes, ledger })), chunk))
 }
 

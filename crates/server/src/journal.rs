@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::try_join;
 use parking_lot::Mutex;
-use shoal_disk::Result;
+use shoal_disk::{Result, Writes};
 use shoal_env::{Mark, Signal};
 use shoal_format::accounts::Accounts;
 use shoal_format::codec;
@@ -160,9 +160,12 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
         let batch = Bytes::from(journal::seal(volume.id(), pos, leader.term, &bytes));
         let pieces =
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
-        try_join_all(pieces.into_iter().map(|(addr, piece)| volume.write(addr, piece))).await?;
+        let mut writes = Writes::new(volume);
+        for (addr, piece) in pieces {
+            writes.start(addr, piece).await?;
+        }
         // The journal is on the first disk. What the records point to was flushed before they were queued.
-        volume.arbiter().flush().await?;
+        try_join(writes.finish(), volume.arbiter().flush()).await?;
 
         let end = JournalPos(pos.0 + batch.len() as u64);
         leader.publish(&records, end);
