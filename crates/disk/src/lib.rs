@@ -48,6 +48,11 @@ pub trait Disk: Send + Sync {
     /// Until a flush *through this handle* returns, the write may be repeated: don't hand its space on.
     async fn write(&self, offset: u64, data: Bytes) -> Result<()>;
 
+    /// The same, of parts that follow one another.
+    async fn write_parts(&self, offset: u64, parts: Vec<Bytes>) -> Result<()> {
+        self.write(offset, parts.concat().into()).await
+    }
+
     /// Makes durable every write that was started through this handle before the call, even if the
     /// disk has restarted since; and every other client's that the disk has acknowledged and still has.
     async fn flush(&self) -> Result<()>;

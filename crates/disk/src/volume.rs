@@ -191,16 +191,21 @@ impl Volume {
 
     /// Whole sectors. Durable after the next [`Volume::flush`].
     pub async fn write(&self, addr: DiskAddr, data: Bytes) -> Result<()> {
-        assert!(
-            (addr.0 | data.len() as u64).is_multiple_of(SECTOR),
-            "a write of {} bytes at {addr}",
-            data.len()
-        );
-        let member = self.holder(addr, data.len() as u64)?;
+        self.write_parts(addr, vec![data]).await
+    }
+
+    /// The same, of parts that follow one another.
+    pub async fn write_parts(&self, addr: DiskAddr, mut parts: Vec<Bytes>) -> Result<()> {
+        let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        assert!((addr.0 | len).is_multiple_of(SECTOR), "a write of {len} bytes at {addr}");
+        let member = self.holder(addr, len)?;
         // Counted on both sides: a flush that began in between may have missed the write, and one
         // that begins after this call is dropped must still wait for it.
         member.started.fetch_add(1, Ordering::SeqCst);
-        let written = member.disk.write(addr.offset(), data).await;
+        let written = match parts.len() {
+            1 => member.disk.write(addr.offset(), parts.remove(0)).await,
+            _ => member.disk.write_parts(addr.offset(), parts).await,
+        };
         member.started.fetch_add(1, Ordering::SeqCst);
         written
     }

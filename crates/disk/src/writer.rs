@@ -76,9 +76,9 @@ impl Writes {
     }
 
     /// Starts one more, and waits only if many are in flight.
-    pub async fn start(&mut self, addr: DiskAddr, data: Bytes) -> Result<()> {
+    pub async fn start(&mut self, addr: DiskAddr, parts: Vec<Bytes>) -> Result<()> {
         let volume = self.volume.clone();
-        let mut write = async move { volume.write(addr, data).await }.boxed();
+        let mut write = async move { volume.write_parts(addr, parts).await }.boxed();
         // Polling is what sends the request on its way.
         match futures::poll!(&mut write) {
             Poll::Ready(written) => written?,
@@ -184,6 +184,6 @@ impl BlockWriter {
             self.space.give_back(rest);
         }
         self.used.insert(filled);
-        self.writes.start(filled.start, std::mem::take(&mut self.buffer).into()).await
+        self.writes.start(filled.start, vec![std::mem::take(&mut self.buffer).into()]).await
     }
 }

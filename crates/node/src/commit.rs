@@ -5,7 +5,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bytes::BytesMut;
 use foldhash::fast::FixedState;
 use shoal_disk::{Area, BlockWriter, Caching, Packing, Writes};
 use shoal_env::{Mark, Milestone};
@@ -203,11 +202,7 @@ async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
     for mut rest in changes.data.iter().collect::<Vec<_>>() {
         while rest.len > 0 {
             let piece = rest.split_front(WRITE_BYTES);
-            let mut bytes = BytesMut::with_capacity(piece.len as usize);
-            let sectors = changes.sectors.range(piece.start..piece.end());
-            sectors.for_each(|(_, sector)| bytes.extend_from_slice(sector));
-            assert_eq!(bytes.len() as u64, piece.len);
-            writes.start(piece.start, bytes.freeze()).await?;
+            writes.start(piece.start, changes.sectors_in(piece)).await?;
         }
     }
     Ok(())

@@ -15,7 +15,7 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
-use shoal_format::{DiskAddr, ExtentSet, Ino, Key, KeyRange, Kind, Tag};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, KeyRange, Kind, Tag};
 
 use crate::sieves::Sieves;
 
@@ -75,6 +75,13 @@ impl Changes {
 
     pub fn data_bytes(&self) -> u64 {
         self.sectors.len() as u64 * SECTOR
+    }
+
+    /// The contents of a part of `data`.
+    pub fn sectors_in(&self, extent: Extent) -> Vec<Bytes> {
+        let sectors: Vec<_> = self.sectors.range(extent.start..extent.end()).map(|it| it.1.clone()).collect();
+        assert_eq!(sectors.len() as u64 * SECTOR, extent.len);
+        sectors
     }
 }
 

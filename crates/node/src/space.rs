@@ -129,7 +129,7 @@ impl State {
             .purse
             .bytes_granted
             .min(self.settings.space_grant_bytes)
-            .max(4 * self.items.open.data_bytes());
+            .max(4 * self.items.uncommitted().map(Changes::data_bytes).max().unwrap_or(0));
         let bytes = bytes.max(FIRST_GRANT.min(self.settings.space_grant_bytes));
         let (heard, crumb) = (self.purse.heard[purpose as usize], self.purse.crumb);
         self.link.call(Call::Space(SpaceCall { purpose, heard, bytes, crumb }), self.env.now())

@@ -162,7 +162,7 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
         for (addr, piece) in pieces {
-            writes.start(addr, piece).await?;
+            writes.start(addr, vec![piece]).await?;
         }
         // The journal is on the first disk. What the records point to was flushed before they were queued.
         try_join(writes.finish(), volume.arbiter().flush()).await?;

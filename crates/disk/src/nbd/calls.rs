@@ -23,18 +23,19 @@ const FLUSH_BYTES: usize = 32 << 20;
 
 pub struct Call {
     pub request: Request,
-    pub payload: Bytes,
+    pub payload: Vec<Bytes>,
     /// `None` for a call that the link makes by itself.
     pub caller: Option<oneshot::Sender<Result<Bytes>>>,
 }
 
 impl Call {
     pub fn new(command: u16, offset: u64, len: u32) -> Self {
-        Self { request: Request { command, cookie: 0, offset, len }, payload: Bytes::new(), caller: None }
+        Self { request: Request { command, cookie: 0, offset, len }, payload: Vec::new(), caller: None }
     }
 
-    pub fn write(offset: u64, payload: Bytes) -> Self {
-        Self { payload: payload.clone(), ..Self::new(command::WRITE, offset, payload.len() as u32) }
+    pub fn write(offset: u64, payload: Vec<Bytes>) -> Self {
+        let len = payload.iter().map(Bytes::len).sum::<usize>();
+        Self { payload, ..Self::new(command::WRITE, offset, len as u32) }
     }
 
     pub fn flush() -> Self {
@@ -43,7 +44,7 @@ impl Call {
 
     pub fn control(control: &Control) -> Self {
         let payload = Bytes::from(codec::encode(control));
-        Self { payload: payload.clone(), ..Self::new(command::CONTROL, 0, payload.len() as u32) }
+        Self { payload: vec![payload.clone()], ..Self::new(command::CONTROL, 0, payload.len() as u32) }
     }
 }
 
@@ -82,7 +83,7 @@ impl Calls {
         self.last_cookie += 1;
         call.request.cookie = self.last_cookie;
         match call.request.command {
-            command::WRITE => self.unflushed_bytes += call.payload.len(),
+            command::WRITE => self.unflushed_bytes += call.request.payload(),
             command::FLUSH => self.unflushed_bytes = 0,
             _ => {}
         }
@@ -132,13 +133,13 @@ impl Calls {
         self.restoring.take_if(|last| *last == cookie);
         match call.request.command {
             command::WRITE => {
-                self.kept_bytes += call.payload.len();
+                self.kept_bytes += call.request.payload();
                 self.kept.insert(cookie, call);
             }
             command::FLUSH => {
                 let later = self.kept.split_off(&cookie);
                 let flushed = std::mem::replace(&mut self.kept, later);
-                self.kept_bytes -= flushed.values().map(|call| call.payload.len()).sum::<usize>();
+                self.kept_bytes -= flushed.values().map(|call| call.request.payload()).sum::<usize>();
             }
             _ => {}
         }

@@ -223,7 +223,7 @@ impl Driver {
 impl Connection {
     fn queue(&mut self, call: &Call) {
         self.wire.queue(call.request.encode().into());
-        self.wire.queue(call.payload.clone());
+        call.payload.iter().for_each(|part| self.wire.queue(part.clone()));
     }
 
     fn poll_reply(&mut self, context: &mut Context) -> Poll<Result<(Chunk, Bytes), Break>> {

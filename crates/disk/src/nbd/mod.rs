@@ -155,9 +155,19 @@ impl Disk for NbdDisk {
 
     async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
         self.check_change(offset, data.len() as u64)?;
-        let writes = pieces(data.len() as u64, MAX_REQUEST)
-            .map(|(start, len)| self.data.call(Call::write(offset + start, data.split_to(len as usize))));
+        let writes = pieces(data.len() as u64, MAX_REQUEST).map(|(start, len)| {
+            self.data.call(Call::write(offset + start, vec![data.split_to(len as usize)]))
+        });
         try_join_all(writes).await.map(drop)
+    }
+
+    async fn write_parts(&self, offset: u64, parts: Vec<Bytes>) -> Result<()> {
+        let len = parts.iter().map(|part| part.len() as u64).sum();
+        if !(1..=MAX_REQUEST.into()).contains(&len) {
+            return self.write(offset, parts.concat().into()).await;
+        }
+        self.check_change(offset, len)?;
+        self.data.call(Call::write(offset, parts)).await.map(drop)
     }
 
     async fn flush(&self) -> Result<()> {
