@@ -3,15 +3,18 @@
 //! One is in flight at a time, and operations go on into a fresh open set meanwhile.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
+use futures::future::select;
 use shoal_disk::{Area, BlockWriter, Caching, Packing, Writes};
 use shoal_env::{Mark, Milestone};
 use shoal_format::record::{Chunk, Commit, Run};
 use shoal_format::tag::Change;
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{Ino, KeyRange, Kind, Ledger, Settings, Tag, codec};
+use shoal_format::{Extent, Ino, KeyRange, Kind, Ledger, Settings, Tag, codec};
 use shoal_tree::Builder;
 use smallvec::SmallVec;
 
@@ -88,6 +91,20 @@ impl State {
 
     fn is_commit_urgent(&self) -> bool {
         self.commits.wanted > self.commits.frozen || self.is_commit_due_by_size()
+    }
+
+    pub fn has_data_to_send(&self) -> bool {
+        let open = &self.items.open;
+        self.items.frozen.is_some() && open.data_bytes() - open.sent.bytes() >= 2 * WRITE_BYTES
+    }
+
+    /// The oldest of the open set's data that isn't sent, if there is plenty.
+    fn next_to_send(&mut self) -> Option<(Extent, Vec<Bytes>)> {
+        let has_plenty = self.has_data_to_send();
+        let open = has_plenty.then_some(&mut self.items.open)?;
+        let piece = open.unsent().take_front(WRITE_BYTES)?;
+        open.sent.insert(piece);
+        Some((piece, open.sectors_in(piece)))
     }
 
     fn freeze(&mut self) -> Frozen {
@@ -170,7 +187,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     let mut writes = Writes::new(volume);
     write_data(&mut writes, &changes).await?;
     let (run, chunk) = write_logs(&mut writes, writer, &changes, touches, settings).await?;
-    writes.flush().await?;
+    meanwhile_send(core, &life, writes.flush()).await?;
 
     let commit = Commit {
         counter,
@@ -189,7 +206,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         state.return_log_space(log.drain());
         Ok(state.link.call(Call::Commit(commit), core.env.now()))
     });
-    match answer?.await {
+    match meanwhile_send(core, &life, answer?).await {
         Ok(Reply::Committed { .. }) => Ok(()),
         Ok(Reply::Refused(refusal)) => Err(Error::Refused(refusal.0)),
         Ok(_) => Err(Error::unexpected()),
@@ -198,8 +215,23 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
     }
 }
 
+/// Keeps the link busy with the next commit's data. That commit's flush will cover it, or fail.
+async fn meanwhile_send<T>(core: &Core, life: &Life, waiting: impl Future<Output = T>) -> T {
+    let sending = async {
+        let mut writes = Writes::new(&life.volume);
+        loop {
+            let next = || core.with(|state| state.is(life.who).then(|| state.next_to_send())?);
+            let (piece, sectors) = core.signals.commit_wanted.until(next).await;
+            if writes.start(piece.start, sectors).await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    };
+    select(pin!(waiting), pin!(sending)).await.factor_first().0
+}
+
 async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
-    for mut rest in changes.data.iter().collect::<Vec<_>>() {
+    for mut rest in changes.unsent().iter().collect::<Vec<_>>() {
         while rest.len > 0 {
             let piece = rest.split_front(WRITE_BYTES);
             writes.start(piece.start, changes.sectors_in(piece)).await?;

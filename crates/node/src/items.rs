@@ -55,6 +55,8 @@ pub struct Changes {
     /// Sectors of file data, by where they will be written.
     pub sectors: BTreeMap<DiskAddr, Bytes>,
     pub data: ExtentSet,
+    /// The part of `data` that has been sent to the disk ahead of the commit.
+    pub sent: ExtentSet,
     pub freed: ExtentSet,
     pub inodes: i64,
     /// The sum of the items' and tags' costs, and the greatest.
@@ -75,6 +77,12 @@ impl Changes {
 
     pub fn data_bytes(&self) -> u64 {
         self.sectors.len() as u64 * SECTOR
+    }
+
+    pub fn unsent(&self) -> ExtentSet {
+        let mut unsent = self.data.clone();
+        unsent.remove_all(&self.sent);
+        unsent
     }
 
     /// The contents of a part of `data`.

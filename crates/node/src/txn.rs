@@ -293,9 +293,10 @@ impl<'a> Txn<'a> {
             open.sectors.insert(ptr.addr, sector);
         }
         for ptr in self.freed.drain(..) {
-            // A sector that was never written can simply be used again.
+            // A sector that was never committed can simply be used again. Writes land in order.
             if open.sectors.remove(&ptr.addr).is_some() {
                 open.data.remove(ptr.extent());
+                open.sent.remove(ptr.extent());
                 state.purse.data.insert(ptr.extent());
             } else {
                 open.freed.insert(ptr.extent());
@@ -305,7 +306,7 @@ impl<'a> Txn<'a> {
         open.reshapes |= self.reshapes;
         open.are_owed |= effect != Effect::Tidies;
         state.charge(grown, self.now);
-        if was_empty || state.is_commit_due_by_size() {
+        if was_empty || state.is_commit_due_by_size() || state.has_data_to_send() {
             state.signals.commit_wanted.raise();
         }
         Ok(())
