@@ -34,6 +34,8 @@ pub struct Report {
     files: u64,
     /// With those that were synced after the time was up.
     files_written: u64,
+    /// When the last of those was.
+    last_synced_s: f64,
     /// Retags and deletions.
     changes_per_s: f64,
     sync_p50_ms: Option<f64>,
@@ -130,6 +132,7 @@ impl Report {
                 .map(|files| per_s(2 * files.unwrap_or(&0))),
             files,
             files_written: tally.files_written,
+            last_synced_s: tally.last_synced.as_secs_f64(),
             changes_per_s: per_s(tally.changes),
             sync_p50_ms: tally.syncs.quantile_ms(0.5),
             sync_p99_ms: tally.syncs.quantile_ms(0.99),

@@ -101,6 +101,7 @@ pub struct Tally {
     pub late_files_by_node: Vec<u64>,
     /// In the window or after it.
     pub files_written: u64,
+    pub last_synced: Duration,
     pub changes: u64,
     pub syncs: Latencies,
     pub searches: Latencies,
@@ -124,6 +125,7 @@ impl Tally {
         match *event {
             Event::Synced { began, returned, files, changes } => {
                 self.files_written += files;
+                self.last_synced = self.last_synced.max(returned);
                 if let Some(second) = self.second(began) {
                     second.slowest_sync_ms =
                         second.slowest_sync_ms.max((returned - began).as_millis() as u64);
