@@ -66,6 +66,7 @@ pub enum Mark {
     NamesGuessed,
     CommitForRecall,
     CommitInCrumbs,
+    DataSentEarly,
     SectorsReadAhead,
     ViewRefreshed,
     WriterPaced,

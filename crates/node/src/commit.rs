@@ -104,6 +104,7 @@ impl State {
         let open = has_plenty.then_some(&mut self.items.open)?;
         let piece = open.unsent().take_front(WRITE_BYTES)?;
         open.sent.insert(piece);
+        self.env.mark(Mark::DataSentEarly);
         Some((piece, open.sectors_in(piece)))
     }
 

@@ -12,6 +12,7 @@ mod searches;
 mod seeds;
 mod space;
 mod stores;
+mod streams;
 
 use std::ops::Range;
 use std::sync::Arc;
