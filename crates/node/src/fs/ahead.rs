@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::Shared;
 use parking_lot::Mutex;
 use shoal_disk::Volume;
-use shoal_env::{Env, Instant, Mark};
+use shoal_env::{Env, Instant, Lane, Mark, Task};
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::MAX_REQUEST;
 use shoal_format::{DiskAddr, Extent, Ino, Ptr};
@@ -34,11 +35,14 @@ pub struct ReadAhead {
     fetches: Mutex<BTreeMap<DiskAddr, Fetch>>,
 }
 
+type Sectors = Arc<[(Ptr, Bytes)]>;
+
 #[derive(Clone)]
 struct Fetch {
     extent: Extent,
     began: Instant,
-    bytes: Shared<BoxFuture<'static, Option<Bytes>>>,
+    /// With the pointer that each answers to. None if the read failed.
+    sectors: Shared<Task<Sectors>>,
 }
 
 /// The last few, latest first.
@@ -110,11 +114,15 @@ impl ReadAhead {
                 }
             }
             let volume = self.volume.clone();
-            let bytes = async move { volume.read_raw(extent.start, extent.len as usize).await.ok() };
-            let bytes = bytes.boxed().shared();
-            // Polling sends the request on its way. The answer will wait for us.
-            let _ = bytes.clone().now_or_never();
-            fetches.insert(extent.start, Fetch { extent, began, bytes });
+            // The checksums too are worked out ahead, on another thread than the reader's.
+            let sectors = self.env.start(Lane::Bulk, async move {
+                let bytes = volume.read_raw(extent.start, extent.len as usize).await.unwrap_or_default();
+                let sectors = (0..).step_by(SECTOR as usize).zip(bytes.chunks(SECTOR as usize));
+                sectors
+                    .map(|(at, it)| (volume.id().point_to(extent.start + at, it), bytes.slice_ref(it)))
+                    .collect()
+            });
+            fetches.insert(extent.start, Fetch { extent, began, sectors: sectors.shared() });
         }
     }
 
@@ -128,12 +136,11 @@ impl ReadAhead {
                 .filter(|(_, it)| ptr.addr < it.extent.end())
                 .map(|it| it.1.clone())
         };
-        let Some(Fetch { extent, bytes, .. }) = ptrs.first().and_then(holder) else { return Vec::new() };
-        let bytes = bytes.await.unwrap_or_default();
+        let Some(Fetch { extent, sectors, .. }) = ptrs.first().and_then(holder) else { return Vec::new() };
+        let fetched = sectors.await;
         let sector = |ptr: &Ptr| {
-            let start = ptr.addr.0.checked_sub(extent.start.0)? as usize;
-            let sector = bytes.get(start..start + SECTOR as usize)?;
-            self.volume.id().verifies(*ptr, sector).then(|| bytes.slice_ref(sector))
+            let (found, sector) = fetched.get((ptr.addr.0.checked_sub(extent.start.0)? / SECTOR) as usize)?;
+            (found == ptr).then(|| sector.clone())
         };
         let sectors: Vec<_> = ptrs.iter().map_while(sector).collect();
         if ptrs[..sectors.len()].last().is_none_or(|last| last.extent().end() == extent.end()) {
