@@ -172,3 +172,5 @@ file still fitted its inode, so that copy was in a run, and the checker rightly 
 - **A node's kernel could hide a change that another node had already seen,** while the `write` or `utimes` that made it had yet to return. A recall that
   left a shared lock revoked nothing. It now revokes mapped pages and attributes that those calls have outdated. A loop that aims at this saw 235 of
   1,847 mapped reads and 1,481 of 2,547 `stat`s behind before, and none after. By reading, the same window remains for other changes, such as a `rename`, or the size after a `write`.
+**Rewriting the mount's `read` for reading ahead dropped the call that tells the warden of mapped pages,** so a paused or dead node's could be read
+stale. The fault test and the two tests of such pages failed before the change was merged. The call is back.
