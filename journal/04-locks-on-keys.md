@@ -45,4 +45,4 @@ files (`18e9345`). We had expected them to vanish. Short runs mostly retag files
 ## What it costs
 
 Random names in a shared directory pay a round trip and usually a read for each file. Names that differ first
-in a counter and only later by node (`0001-n17`) behave like random ones.
+in a counter and only later by node (`0001-n17`) behave like random ones. [34](34-one-directory-for-all.md) takes that up, and measures all three options.

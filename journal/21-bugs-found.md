@@ -174,3 +174,6 @@ file still fitted its inode, so that copy was in a run, and the checker rightly 
   1,847 mapped reads and 1,481 of 2,547 `stat`s behind before, and none after. By reading, the same window remains for other changes, such as a `rename`, or the size after a `write`.
 **Rewriting the mount's `read` for reading ahead dropped the call that tells the warden of mapped pages,** so a paused or dead node's could be read
 stale. The fault test and the two tests of such pages failed before the change was merged. The call is back.
+**A dead node stalled writers that had no need of its locks,** and the main job struck too late to show it on a crowded machine.
+[35](35-stalls-under-faults.md) has both. **Guessing names kept serial names from being seen as a series;** a comparison of rates found that, and
+[34](34-one-directory-for-all.md) has the fix.
