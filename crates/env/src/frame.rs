@@ -1,14 +1,16 @@
 //! Messages over a stream: each is its length (`u32`, little-endian), then its encoding.
 
 use std::io;
-use std::sync::Arc;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_format::codec;
 use shoal_format::limits::MAX_MESSAGE;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
 use crate::Stream;
@@ -62,6 +64,7 @@ pub async fn write_frame<T: Serialize>(
 pub struct Outbox {
     unsent: Arc<Mutex<Vec<Piece>>>,
     bell: mpsc::Sender<()>,
+    writer: Weak<Mutex<Writer>>,
 }
 
 enum Piece {
@@ -70,9 +73,49 @@ enum Piece {
     Draft(Box<dyn FnOnce(Vec<u8>) -> Vec<u8> + Send>),
 }
 
+struct Writer {
+    stream: WriteHalf<Stream>,
+    bytes: Vec<u8>,
+    written: usize,
+    /// The stream has the waker of the writing task, which nobody may replace.
+    is_awaited: bool,
+}
+
+impl Writer {
+    fn poll_drain(&mut self, unsent: &Mutex<Vec<Piece>>, context: &mut Context) -> Poll<io::Result<()>> {
+        loop {
+            while self.written < self.bytes.len() {
+                match ready!(Pin::new(&mut self.stream).poll_write(context, &self.bytes[self.written..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    written => self.written += written,
+                }
+            }
+            let pieces = std::mem::take(&mut *unsent.lock());
+            self.written = 0;
+            self.bytes = pieces.into_iter().fold(Vec::new(), |mut bytes, piece| match piece {
+                Piece::Frames(frames) if bytes.is_empty() => frames,
+                Piece::Frames(frames) => {
+                    bytes.extend(frames);
+                    bytes
+                }
+                Piece::Draft(append) => append(bytes),
+            });
+            if self.bytes.is_empty() {
+                return Pin::new(&mut self.stream).poll_flush(context);
+            }
+        }
+    }
+}
+
 impl Outbox {
     /// Does nothing once the connection has ended.
     pub fn send<T: Serialize>(&self, message: &T) {
+        self.queue(message);
+        self.flush();
+    }
+
+    /// Takes its place in the order now, and is written along with the next, or when the outbox is told to.
+    pub fn queue<T: Serialize>(&self, message: &T) {
         if !self.bell.is_closed() {
             let unsent = &mut *self.unsent.lock();
             match unsent.last_mut() {
@@ -80,7 +123,6 @@ impl Outbox {
                 _ => unsent.push(Piece::Frames(frame_onto(message, Vec::with_capacity(256)))),
             }
         }
-        self.flush();
     }
 
     /// Takes a place in the order now, for a message that is made when it is written, and so under no
@@ -94,28 +136,36 @@ impl Outbox {
     pub fn flush(&self) {
         let _ = self.bell.try_send(());
     }
+
+    /// A flush that wakes nobody, but writes on this thread, if that takes no waiting.
+    pub fn write_here(&self) {
+        let written = self.writer.upgrade().and_then(|writer| {
+            let mut writer = writer.try_lock().filter(|writer| !writer.is_awaited)?;
+            Some(writer.poll_drain(&self.unsent, &mut Context::from_waker(Waker::noop())))
+        });
+        if !matches!(written, Some(Poll::Ready(Ok(())))) {
+            self.flush();
+        }
+    }
 }
 
 /// A stream's two directions. The future does the writing, and ends on an error, or once every
 /// [`Outbox`] is dropped and all is sent.
 pub fn split(stream: Stream) -> (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send) {
-    let (reader, mut writer) = tokio::io::split(stream);
+    let (reader, stream) = tokio::io::split(stream);
+    let writer = Arc::new(Mutex::new(Writer { stream, bytes: Vec::new(), written: 0, is_awaited: false }));
     let (bell, mut rung) = mpsc::channel(1);
-    let outbox = Outbox { unsent: Arc::default(), bell };
+    let outbox = Outbox { unsent: Arc::default(), bell, writer: Arc::downgrade(&writer) };
     let unsent = outbox.unsent.clone();
     let writing = async move {
         while rung.recv().await.is_some() {
-            let pieces = std::mem::take(&mut *unsent.lock());
-            let bytes = pieces.into_iter().fold(Vec::new(), |mut bytes, piece| match piece {
-                Piece::Frames(frames) if bytes.is_empty() => frames,
-                Piece::Frames(frames) => {
-                    bytes.extend(frames);
-                    bytes
-                }
-                Piece::Draft(append) => append(bytes),
+            let draining = std::future::poll_fn(|context| {
+                let writer = &mut *writer.lock();
+                let drained = writer.poll_drain(&unsent, context);
+                writer.is_awaited = drained.is_pending();
+                drained
             });
-            writer.write_all(&bytes).await?;
-            writer.flush().await?;
+            draining.await?;
         }
         Ok(())
     };

@@ -50,6 +50,12 @@ impl Link {
         self.outbox.is_some()
     }
 
+    /// An operation writes its own requests, which saves waking a thread. It does so once it has let go
+    /// of the mutex, which the answer will need.
+    pub fn outbox(&self) -> Option<Outbox> {
+        self.outbox.clone()
+    }
+
     pub fn connect(&mut self, outbox: Outbox, now: Instant) {
         self.pending.retain(|_, pending| {
             !matches!(pending.message, ToServer::Call { call: Call::Heartbeat { .. }, .. })
@@ -124,7 +130,10 @@ impl Link {
     fn request(&mut self, message: impl FnOnce(u64) -> ToServer, op: Option<OpId>, sent: Instant) -> Answer {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
-        self.send(&message);
+        match (&self.outbox, op) {
+            (Some(outbox), Some(_)) => outbox.queue(&message),
+            _ => self.send(&message),
+        }
         self.pending.insert(
             self.last_id,
             Pending { message, sent, op, awaited: Awaited::default(), withdrawn: false, answer },

@@ -137,7 +137,7 @@ impl Core {
             waited: BTreeMap::new(),
         };
         loop {
-            let wait = {
+            let (wait, outbox) = {
                 let state = &mut *self.state.lock();
                 let mut txn = Txn::new(state, &op);
                 match txn.run(effect, &mut body) {
@@ -146,10 +146,13 @@ impl Core {
                     Err(Stop::Missed(miss)) => {
                         let used = std::mem::take(&mut txn.used);
                         drop(txn);
-                        op.prepare(state, *miss, used)
+                        (op.prepare(state, *miss, used), state.link.outbox())
                     }
                 }
             };
+            if let (Wait::Grant(_), Some(outbox)) = (&wait, outbox) {
+                outbox.write_here();
+            }
             // Boxed, so that the future of an operation that never waits stays small.
             Box::pin(op.wait(wait, effect)).await?;
         }
