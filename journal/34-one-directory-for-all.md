@@ -28,6 +28,7 @@ Thousands of files a second, in three runs of 10 s, made in turn. Own directorie
 | | Random | 23.7, 23.9, 24.7 | 29.1, 29.6, 30.0 | 27.5, 27.9, 30.3 |
 
 Short runs flatter ranges. Over 45 s with random names by library, they fell from 19 to 14 and averaged 15.9; insert mode averaged 24.6 (one run each).
+Over 60 s it went from 29 to 31, with merge lag at most 3.3 s.
 
 Forwarding was given a cache of 1 GiB. With the usual 16 MiB its holder fell from 30 to 16 within one run. A mount forwards twice for each
 file, since the kernel looks a name up before it makes it. And it was never made safe: a file's inode and entry are in two nodes' commits,
@@ -47,22 +48,30 @@ A node also commits before its run's list of ranges would have to be coarsened, 
 
 ## Wrong guesses
 
-**We blamed the reads.** They were a fifth of the cost at first. The rest is the round trip: in a profile, two fifths of all time went on
+**We blamed the reads.** Removing them gained a fifth in short runs. The rest is the round trip: in a profile, two fifths of all time went on
 waking and switching threads. Sixteen writers on each node did no better than two. Forwarding keeps up by library with twice the messages,
 probably because they queue at the holder and so travel in batches. No exact design can avoid that trip for a name that nobody could foresee.
 
 **Guessing hid serial names.** Two writers on a mount take turns, and a series was only seen in two names in a row. That used to happen by
 chance within a few requests; with 48 names to a request it hardly did, and serial names lost a tenth. A node now compares with its last eight.
 
+## Since then
+
+The server now reads a name along with granting it (`939ee77`). With that, the census adds only 4% for random names while the directory is in the
+server's cache, but 45% for interleaved ones (two runs each). An operation now writes its request itself instead of waking a thread: random names by
+library went from 32.4, 33.2 and 35.3 to 37.2, 39.6 and 41.1. Own directories had gained more meanwhile, so the share fell.
+
 ## The main job's shared files
 
-LONG
+One file in twenty costs 15% of the rate: 30.1 against 35.6 by mount, in one run of 50 s each. That is about 800 µs, 0.6 grants and 0.4 recalls for
+each shared file. With no searches or retags it was 16% over 20 s, and 11% in the last quarter. One directory alone costs nothing like that, so we put it
+down to a writer's first visits to each of the hundred, which take two or three round trips. We did not find a way to cut it.
 
 We tried asking at once for a stem that had served in another directory (`771fdf8`, removed in the next commit). It saved a tenth of the grants.
 It was 5% faster by mount, and 6% slower with 240 library nodes, in two runs each. Keeping directories busy for 30 s gained 0 to 4%.
 
 ## What it costs
 
-Random names by library get 21% of the rate in own directories, which misses the aim. Filters take up to 128 MiB in the leader, enough for
+Random names by library get 19% of the rate in own directories, which misses the aim; by mount they get 47%. Filters take up to 128 MiB in the leader, enough for
 32 million names or more; beyond that, nodes read. Once the server's locks are busy all the time, more cores won't help. We have not
 measured where that is.
