@@ -250,7 +250,7 @@ impl Node {
                 file.drop_privileges();
             }
             file.write(txn, offset.unwrap_or(file.size), &data)?;
-            txn.state.promises.outdate(Key::first(ino, Kind::Span));
+            txn.state.promises.outdate(&Key::first(ino, Kind::Span));
             // The kernel may be wrong about where an append lands, and so keep the page.
             if let Some(offset) = offset {
                 txn.state.overtaken.written(ino, offset..offset + data.len() as u64);

@@ -84,6 +84,7 @@ impl File {
     /// It must have been loaded for writing.
     pub fn store(&mut self, txn: &mut Txn) -> Step<()> {
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
+        txn.state.promises.outdate(&Key::inode(self.ino));
         self.inode.with_encoded(|bytes| txn.put(Key::inode(self.ino), bytes))
     }
 

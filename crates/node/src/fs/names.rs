@@ -335,5 +335,6 @@ fn remove(txn: &mut Txn, dir: Ino, name: &[u8], is_dir: bool) -> Step<()> {
     }
     File::load(txn, found.ino, Intent::Write)?.unname(txn, dir, name)?;
     parent.stamp(txn, -i32::from(is_dir))?;
+    txn.state.promises.outdate(&key);
     txn.delete(key)
 }

@@ -120,6 +120,7 @@ fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
     }
     txn.state.promises.carry_over(&old_key, new_key.clone());
     txn.state.promises.carry_over(&new_key, old_key.clone());
+    [&old_key, &new_key].into_iter().for_each(|key| txn.state.promises.outdate(key));
     txn.put(new_key, &source.encode())?;
     match left_behind {
         Some(entry) => txn.put(old_key, &entry),

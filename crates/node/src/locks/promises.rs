@@ -10,7 +10,7 @@
 //! asks only for what can be done: the pages that the kernel has locked while it waits for us are
 //! left out, since they will be filled after the other node's change.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::Duration;
@@ -63,6 +63,8 @@ pub struct Revocation {
     key: Key,
     serial: u64,
     being_read: Vec<Range<u64>>,
+    /// The name may stay, once the call that changed it has ended.
+    only_waits: bool,
     /// After this it has run out anyway.
     pub deadline: Instant,
     core: Weak<Core>,
@@ -71,6 +73,7 @@ pub struct Revocation {
 impl Revocation {
     pub fn what(&self) -> Cached {
         match self.key.kind {
+            Kind::Entry if self.only_waits => Cached::Name { dir: self.key.ino, name: NO_NAME.to_vec() },
             Kind::Entry => Cached::Name { dir: self.key.ino, name: self.key.rest.to_vec() },
             Kind::Xattr => Cached::Acls(self.key.ino),
             Kind::Span => Cached::Pages { ino: self.key.ino, except: self.being_read.clone() },
@@ -82,11 +85,16 @@ impl Revocation {
     pub fn done(self) {
         let Some(core) = self.core.upgrade() else { return };
         core.with(|state| {
-            if state.promises.made.get(&self.key).is_some_and(|promise| promise.revoking == Some(self.serial))
-            {
-                state.promises.made.remove(&self.key);
-                state.answer_recalls();
+            match state.promises.made.get_mut(&self.key) {
+                Some(promise) if promise.outdated == Outdated::Until(self.serial) => {
+                    promise.outdated = Outdated::No
+                }
+                Some(promise) if promise.revoking == Some(self.serial) => {
+                    _ = state.promises.made.remove(&self.key)
+                }
+                _ => return,
             }
+            state.answer_recalls();
         });
     }
 }
@@ -96,14 +104,31 @@ struct Promise {
     /// ACLs and pages have no end until they are revoked.
     until: Option<Instant>,
     revoking: Option<u64>,
+    outdated: Outdated,
 }
+
+/// Whether the kernel may yet have to take in a change of our own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outdated {
+    No,
+    Yes,
+    /// Until the revocation with this serial is done.
+    Until(u64),
+}
+
+impl Promise {
+    fn new(until: Option<Instant>) -> Self {
+        Self { until, revoking: None, outdated: Outdated::No }
+    }
+}
+
+/// Dropping a name that no file can have drops nothing, but waits for the calls in its directory to end.
+const NO_NAME: &[u8] = b"/";
 
 #[derive(Default)]
 pub struct Promises {
     cache: Option<Box<dyn OuterCache>>,
     made: BTreeMap<Key, Promise>,
-    /// Promises that a change of our own has outdated. The kernel learns of that only from our answer.
-    outdated: BTreeSet<Key>,
     restless: BTreeMap<Ino, Instant>,
     /// How often the kernel has been handed each inode that it still has.
     lookups: HashMap<Ino, u64, FixedState>,
@@ -195,14 +220,19 @@ impl Promises {
         if let Some(cache) = self.cache.as_ref().filter(|_| !useless.is_empty()) {
             cache.prune(useless);
         }
-        self.outdated.retain(|key| self.made.contains_key(key));
         self.restless.retain(|_, since| now < *since + RESTLESS);
     }
 
-    pub fn outdate(&mut self, key: Key) {
-        if self.made.contains_key(&key) {
-            self.outdated.insert(key);
+    /// We have changed this, and the kernel will learn of that only from our answer.
+    pub fn outdate(&mut self, key: &Key) {
+        if let Some(promise) = self.made.get_mut(key) {
+            promise.outdated = Outdated::Yes;
         }
+    }
+
+    pub fn outdated_within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
+        let within = self.made.range(&keys.start..&keys.end);
+        within.filter(|(_, promise)| promise.outdated != Outdated::No).map(|(key, _)| key.clone())
     }
 
     /// The kernel has dropped this of its own accord.
@@ -214,7 +244,7 @@ impl Promises {
     pub fn carry_over(&mut self, from: &Key, to: Key) {
         if let Some(until) = self.made.get(from).map(|promise| promise.until) {
             let until = self.made.get(&to).map_or(until, |other| other.until.max(until));
-            self.made.insert(to, Promise { until, revoking: None });
+            self.made.insert(to, Promise::new(until));
         }
     }
 }
@@ -228,8 +258,8 @@ impl State {
             return Instant::default();
         }
         let until = now + time.min((self.lease_until - now).saturating_sub(SLACK));
-        let promise = self.promises.made.entry(key).or_insert(Promise { until: Some(until), revoking: None });
-        *promise = Promise { until: promise.until.max(Some(until)), revoking: None };
+        let promise = self.promises.made.entry(key).or_insert(Promise::new(Some(until)));
+        (promise.until, promise.revoking) = (promise.until.max(Some(until)), None);
         until
     }
 
@@ -257,15 +287,15 @@ impl State {
 
     /// Notes that the kernel is caching pages of a file that is locked.
     pub fn promise_pages(&mut self, ino: Ino) {
-        self.promises.made.insert(Key::first(ino, Kind::Span), Promise { until: None, revoking: None });
+        let promise = self.promises.made.entry(Key::first(ino, Kind::Span)).or_insert(Promise::new(None));
+        (promise.until, promise.revoking) = (None, None);
     }
 
     /// Notes that the kernel is caching an ACL, or the lack of one, of a file that is locked.
     pub fn promise_acls(&mut self, ino: Ino) {
         let (now, promises) = (self.env.now(), &mut self.promises);
         if promises.cache.is_some() {
-            let before =
-                promises.made.insert(Key::first(ino, Kind::Xattr), Promise { until: None, revoking: None });
+            let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new(None));
             promises.acls.extend(before.is_none_or(|before| before.revoking.is_some()).then_some((now, ino)));
         }
     }
@@ -299,6 +329,7 @@ impl State {
                     key: key.clone(),
                     serial: promises.last_serial,
                     being_read,
+                    only_waits: false,
                     deadline,
                     core: self.core.clone(),
                 });
@@ -320,14 +351,39 @@ impl State {
     /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.
     pub(super) fn revoke_outdated(&mut self, keys: &KeyRange) -> bool {
         let mut is_done = true;
-        for key in Vec::from_iter(self.promises.outdated.range(&keys.start..&keys.end).cloned()) {
-            if self.revoke(&key.only()) {
-                self.promises.outdated.remove(&key);
-            } else {
-                is_done = false;
-            }
+        for key in Vec::from_iter(self.promises.outdated_within(keys)) {
+            is_done &= if key.kind == Kind::Entry { self.await_name(key) } else { self.revoke(&key.only()) };
         }
         is_done
+    }
+
+    /// True once the kernel has the name right, or has let it run out. It isn't revoked, since that would
+    /// tear a directory that has just been renamed from under its users.
+    fn await_name(&mut self, key: Key) -> bool {
+        let (now, promises) = (self.env.now(), &mut self.promises);
+        let (Some(cache), Some(promise)) = (&promises.cache, promises.made.get_mut(&key)) else {
+            return true;
+        };
+        let deadline = promise.until.unwrap_or(now) + SLACK;
+        if now >= deadline {
+            return true;
+        }
+        if promise.outdated == Outdated::Yes {
+            promises.last_serial += 1;
+            let (serial, core) = (promises.last_serial, self.core.clone());
+            promise.outdated = Outdated::Until(serial);
+            cache.revoke(Revocation {
+                key,
+                serial,
+                being_read: Vec::new(),
+                only_waits: true,
+                deadline,
+                core,
+            });
+        }
+        promises.awaited = true;
+        self.signals.alarm.raise();
+        false
     }
 
     /// For when the lease is over, as all other promises are by then.

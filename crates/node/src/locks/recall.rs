@@ -113,7 +113,9 @@ impl State {
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
         }
-        if !keep_shared {
+        if keep_shared {
+            in_use.extend(ends(self.promises.outdated_within(keys)));
+        } else {
             in_use.extend(ends(self.promises.within(keys)).chain(ends(self.open_keys(keys))));
         }
         in_use

@@ -123,20 +123,38 @@ def a_new_owner_has_a_say():
 def a_kernel_never_hides_a_change_that_another_node_has_seen():
     """Not even one of its own, whose call has yet to return."""
 
-    def count(change):
-        os.nice(19)
+    def count(change, cores=None, nice=19):
+        os.nice(nice)
+        cores and os.sched_setaffinity(0, cores)
         for number in itertools.count(1):
             change(number)
 
     write(f"{A}/data", bytes(8)), write(f"{A}/time"), os.utime(f"{A}/time", (0, 0))
     data, theirs = functools.cache(lambda: os.open(f"{A}/data", os.O_RDWR)), os.open(f"{B}/data", os.O_RDONLY)
     mapping = mmap.mmap(os.open(f"{A}/data", os.O_RDONLY), 8, prot=mmap.PROT_READ)
+    write(f"{A}/size"), os.mkdir(f"{A}/names"), write(f"{A}/names/0")
+    sized = functools.cache(lambda: os.open(f"{A}/size", os.O_WRONLY))
+    seen = mmap.mmap(-1, 8)
+
+    def last_name():
+        seen[:] = max(map(int, os.listdir(f"{B}/names"))).to_bytes(8, "big")
+        return int.from_bytes(seen[:], "big")
+
+    def name_here():
+        """The name before the last that the other node has seen must be gone."""
+        last = int.from_bytes(seen[:], "big")
+        return last - os.path.exists(f"{A}/names/{last - 1}")
+
     cases = [
+        (lambda n: os.pwrite(sized(), b"x", n), lambda: os.stat(f"{B}/size").st_size, lambda: os.stat(f"{A}/size").st_size),
+        (lambda n: os.rename(f"{A}/names/{n - 1}", f"{A}/names/{n}"), last_name, name_here),
         (lambda n: os.pwrite(data(), n.to_bytes(8, "big"), 0), lambda: os.pread(theirs, 8, 0), lambda: mapping[:]),
         (lambda n: os.utime(f"{A}/time", (n, n)), lambda: os.stat(f"{B}/time").st_mtime, lambda: os.stat(f"{A}/time").st_mtime),
     ]
     for change, there, here in cases:
-        children = [Child(lambda: count(change)), Child(lambda: count(lambda _: here()))]
+        # The one that changes shares its core with a hog, and so is slow to take its answers in.
+        core = [max(os.sched_getaffinity(0))]
+        children = [Child(count, change, core), Child(count, int, core, 0), Child(count, lambda _: here())]
         first = there()
         eventually(lambda: there() != first)
         looks = [(there(), here()) for _ in range(1500)]

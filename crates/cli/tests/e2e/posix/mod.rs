@@ -43,7 +43,7 @@ scenarios! {
         a_directory_that_another_node_moved_can_be_moved_on: "--nodes 2",
         a_former_owner_has_no_say: "--nodes 2",
         a_new_owner_has_a_say: "--nodes 2",
-        a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2",
+        a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2 --set kernel_cache_time=30s",
         acls_follow_other_nodes: "--nodes 2",
         mappings_see_writes_and_are_seen: "--nodes 2",
         a_mapping_under_page_faults_is_never_stale: "--nodes 2",
