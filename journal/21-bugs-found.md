@@ -171,7 +171,10 @@ file still fitted its inode, so that copy was in a run, and the checker rightly 
   unmount, after which the kernel drops nothing. It now waits for the revocations before it leaves, and has the warden sweep before it unmounts.
 - **A node's kernel could hide a change that another node had already seen,** while the `write` or `utimes` that made it had yet to return. A recall that
   left a shared lock revoked nothing. It now revokes mapped pages and attributes that those calls have outdated. A loop that aims at this saw 235 of
-  1,847 mapped reads and 1,481 of 2,547 `stat`s behind before, and none after. By reading, the same window remains for other changes, such as a `rename`, or the size after a `write`.
+  1,847 mapped reads and 1,481 of 2,547 `stat`s behind before, and none after.
+  That fix missed the size after a `write`, which a test with a starved writer then showed, and neighbours that were given up along with the recalled range. Now
+  every stored inode counts as outdated. So does a name that is renamed or removed, for which a recall waits until the call has ended. We could not make
+  this kernel show a stale name, with or without that, so its test only shows that the wait ends.
 **Rewriting the mount's `read` for reading ahead dropped the call that tells the warden of mapped pages,** so a paused or dead node's could be read
 stale. The fault test and the two tests of such pages failed before the change was merged. The call is back.
 **A dead node stalled writers that had no need of its locks,** and the main job struck too late to show it on a crowded machine.

@@ -61,6 +61,6 @@ grants and eight reads each, at the price of a wake-up apiece.
 
 The slow searches are those for 1,000 hits. Each hit's name is in its inode's leaf, so they read up to 1,000 leaves.
 
-Two leads. Sending a lock's first items along with its grant should halve a retag. And a mount's thread that
+[38](38-round-trips-and-wake-ups.md) goes on from here. Two leads. Sending a lock's first items along with its grant should halve a retag. And a mount's thread that
 follows its caller's core, at idle priority, made one do-nothing mount 8 times faster; but at that priority it
 could be starved while holding the node's mutex, so we left it.
