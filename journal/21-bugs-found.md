@@ -180,3 +180,8 @@ stale. The fault test and the two tests of such pages failed before the change w
 **A dead node stalled writers that had no need of its locks,** and the main job struck too late to show it on a crowded machine.
 [35](35-stalls-under-faults.md) has both. **Guessing names kept serial names from being seen as a series;** a comparison of rates found that, and
 [34](34-one-directory-for-all.md) has the fix.
+**Searches and cold reads grew with the backlog,** tenfold at 10,000 runs. `bench ingest --hold` found it, and
+[31](31-a-backlog-that-costs-little.md) has the three causes.
+
+**A node that filled one large directory grew without end.** The benchmark's record of memory found it. The cache never let go of the
+range that it had read last, which was where the new names went. It now does once that is overgrown ([33](33-random-names-and-the-cache.md)).

@@ -129,13 +129,15 @@ def plot(results, folder):
             lines = {"cold stat": ms("stats_us"), "request": ms("requests_us")}
             lines |= {key: each(report, lambda second: second[f"{key}_ms"]) for key in ("sync", "search")}
             chart(Path(folder, f"{name}.svg"), panels + [("Milliseconds", lines)])
-        elif name.startswith("overload"):
+        elif name in ("overload-merging", "overload-compaction"):
             chart(Path(folder, f"{name}.svg"), panels + [("Pressure", {"": backlog(report, "pressure")})])
         elif name == "empty":
             roles = {role: each(report, lambda second: second["rss_mib"][role]) for role in ("server", "node")}
             chart(Path(folder, "memory.svg"), [(f"Largest {role}, MiB", {"": mib}) for role, mib in roles.items()])
-    policies = [(name, {"": backlog(report, "runs")}) for name, report in first.items() if name.startswith("policy")]
-    chart(Path(folder, "merge-policies.svg"), [(f"Waiting runs: {name}", lines) for name, lines in policies])
+    policies = {name[7:]: backlog(report, "runs") for name, report in first.items() if name.startswith("policy")}
+    pairs = {"with a wait": ("much", "default"), "without": ("little", "clocked")}
+    panels = [(f"Waiting runs, {title}", {name: policies[name] for name in pair}) for title, pair in pairs.items()]
+    chart(Path(folder, "merge-policies.svg"), panels)
 
 
 if __name__ == "__main__":
