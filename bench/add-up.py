@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Adds up the reports of one `shoal bench ingest --json --start DATE` from all its machines.
 
-    scripts/add-up.py REPORT...
+    bench/add-up.py REPORT...
 """
 
 import collections
