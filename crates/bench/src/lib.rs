@@ -12,6 +12,7 @@ pub mod data;
 pub mod demo;
 mod draw;
 pub mod faults;
+pub mod fill;
 pub mod ingest;
 mod interrupt;
 mod monitor;
@@ -32,6 +33,11 @@ pub enum Bench {
     /// One of the mounts that do nothing, for `ceiling`, which starts it
     #[command(hide = true)]
     CeilingMount,
+    /// Fill a volume with the main job's names and tags, in empty files. Run it again to resume
+    Fill(Box<fill::Args>),
+    /// One node's part of `fill`, which starts it
+    #[command(hide = true)]
+    FillWorker,
     /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
     Data(Box<data::Args>),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
@@ -50,6 +56,8 @@ impl Bench {
             Bench::IngestWorker => ingest::worker::run(),
             Bench::Ceiling(args) => ceiling::run(*args),
             Bench::CeilingMount => ceiling::serve(),
+            Bench::Fill(args) => fill::run(*args),
+            Bench::FillWorker => fill::worker::run(),
             Bench::Data(args) => data::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),

@@ -84,7 +84,7 @@ impl Monitor {
     }
 
     /// Gives the latest status, if there is a new one.
-    fn catch_up(&mut self) -> Option<Status> {
+    pub fn catch_up(&mut self) -> Option<Status> {
         self.statuses.try_iter().inspect(|status| self.leaders.get_or_insert_default().observe(status)).last()
     }
 

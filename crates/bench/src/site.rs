@@ -34,9 +34,9 @@ pub struct SiteArgs {
     /// How many nodes write. They take --mounts in turn [default: one for each of those]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub nodes: Option<u32>,
-    /// Write through FUSE mounts, or link a node into each writing process [default: mount]
+    /// Write through FUSE mounts, or link a node into each writing process [default: mount; for `fill`, library]
     #[arg(long)]
-    via: Option<Via>,
+    pub via: Option<Via>,
 
     #[command(flatten)]
     pub cluster: ClusterArgs,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blows::BlowArgs;
 use super::hold::HoldArgs;
-use super::workload::{FileId, Job, SURVEYS};
+use super::workload::{Job, SURVEYS};
 use crate::site::SiteArgs;
 
 const VARIATIONS: &str = "Variations, to find out what each part costs";
@@ -74,7 +74,7 @@ pub struct Args {
 }
 
 /// What is written.
-#[derive(Debug, Clone, Serialize, Deserialize, clap::Args)]
+#[derive(Debug, Clone, Serialize, Deserialize, clap::Parser)]
 pub struct Shape {
     /// `standard` is 0 to 128 bytes in 95% of files and 4 KiB in the rest
     #[arg(long, value_name = "standard|BYTES", default_value = "standard")]
@@ -117,6 +117,12 @@ pub struct Shape {
     pub no_tags: bool,
 }
 
+impl Default for Shape {
+    fn default() -> Self {
+        clap::Parser::parse_from(["ingest"])
+    }
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Payload {
@@ -154,15 +160,10 @@ impl Args {
         let run = self.run.clone().unwrap_or_else(|| {
             (0..6).filter_map(|_| char::from_digit(rand::random_range(0..36), 36)).collect()
         });
-        let is_plain = (1..=32).contains(&run.len()) && run.chars().all(|c| c.is_ascii_alphanumeric());
-        ensure!(is_plain, "--run takes 1 to 32 letters and digits");
-
-        let local_nodes = self.first_node..self.first_node.saturating_add(self.site.node_count());
-        let nodes = self.total_nodes.unwrap_or(local_nodes.end);
-        ensure!(local_nodes.end <= nodes, "nodes {local_nodes:?} aren't all among --total-nodes {nodes}");
-        ensure!(u64::from(nodes) * u64::from(self.shape.writers) <= FileId::MAX_WRITERS, "too many writers");
+        let (first, local) = (self.first_node, self.site.node_count());
+        let job = Job::new(run, self.seed, first, local, self.total_nodes, self.shape.clone())?;
         ensure!(self.blows.at() < Some(self.secs), "a fault must come before --secs are over");
-        ensure!(nodes > 1 || !self.blows.strike_a_node(), "the only node can't be struck");
-        Ok(Job { run, seed: self.seed, nodes, local_nodes, shape: self.shape.clone() })
+        ensure!(job.nodes > 1 || !self.blows.strike_a_node(), "the only node can't be struck");
+        Ok(job)
     }
 }

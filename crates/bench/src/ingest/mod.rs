@@ -5,18 +5,19 @@
 //! it has the [`judge`] put every answer to the [`oracle`], keeps the [`tally`] and makes the [`report`].
 
 mod archive;
-mod args;
+pub(crate) mod args;
 mod blows;
 mod board;
 mod gauge;
 mod hold;
 mod judge;
 mod oracle;
+pub(crate) mod pen;
 mod prober;
 mod report;
 mod tally;
 pub(crate) mod worker;
-mod workload;
+pub(crate) mod workload;
 mod writer;
 
 use std::sync::{Arc, mpsc};

@@ -219,9 +219,9 @@ impl<'a, C: Client> Prober<'a, C> {
 
     /// A read sees what any node has done, synced or not, unless that node has been struck since.
     fn read(&self, file: FileId) -> Result<()> {
-        let Worker { workload, board, client, top, .. } = self.worker;
+        let Worker { workload, board, client, places, .. } = self.worker;
         let mut sure = board.view(Stage::Done);
-        let found = match client.read(top, &workload.path(file)) {
+        let found = match client.read(&places.top, &workload.path(file)) {
             Ok((contents, tags)) => Some((xxh3_64(&contents), tags)),
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {
                 None

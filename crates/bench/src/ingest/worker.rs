@@ -3,7 +3,6 @@
 //! It is told its [`Orders`], then goes through three steps. Each starts with a word to all workers
 //! and ends with [`Event::StepDone`] from each: getting ready, the timed run, and the audit.
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
@@ -13,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::board::{Board, Stage, View};
 use super::oracle::{Answer, Reading};
+use super::pen::Places;
 use super::prober::Prober;
-use super::workload::{Directory, FileId, Job, SURVEYS, Workload};
+use super::workload::{FileId, Job, Workload};
 use super::writer::{Step, Writer};
 use crate::client::{Client, Library, Mounted, Route};
 use crate::clock::Clock;
@@ -84,9 +84,7 @@ pub(super) struct Worker<C: Client> {
     pub workload: Workload,
     pub board: Board,
     pub client: C,
-    pub top: C::Dir,
-    /// By survey.
-    pub shared: Vec<C::Dir>,
+    pub places: Places<C>,
 }
 
 pub fn run() -> Result<()> {
@@ -113,43 +111,11 @@ pub(super) fn or_fail(outcome: Result<()>) {
 }
 
 impl<C: Client> Worker<C> {
-    /// The first node makes the directories that all use. The others on its machine get their orders
-    /// only after that, and those on other machines wait.
     fn prepare(client: C, orders: Orders) -> Result<Self> {
         let workload = Workload::new(orders.job.clone());
-        let shared = (0..orders.job.shape.shared_dirs).map(|survey| Directory::Shared { survey });
-        let shared: Vec<_> = shared.map(|directory| workload.directory_path(directory)).collect();
-        let is_first = orders.node == 0;
-        let make = |at: &C::Dir, path: &[u8]| match client.make_dir(at, path) {
-            // A file system that does nothing has every directory.
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            made => made.with_context(|| format!("can't make {}", path.escape_ascii())),
-        };
-        let open = |at: &C::Dir, path: &[u8]| {
-            client.open_dir(at, path).with_context(|| format!("can't open {}", path.escape_ascii()))
-        };
-
-        let top = orders.job.top_directory();
-        if is_first {
-            make(client.root(), top.as_bytes())?;
-        } else if !orders.job.local_nodes.contains(&0) {
-            let last = [top.as_bytes(), b"/", shared.last().expect("there is one at least")].concat();
-            while client
-                .open_dir(client.root(), &last)
-                .is_err_and(|error| error.kind() == ErrorKind::NotFound)
-            {
-                thread::sleep(Duration::from_secs(1));
-            }
-        }
-        let top = open(client.root(), top.as_bytes())?;
-        if is_first {
-            (0..SURVEYS).try_for_each(|survey| make(&top, &Workload::survey_path(survey)))?;
-            shared.iter().try_for_each(|path| make(&top, path))?;
-            client.sync().context("can't sync")?;
-        }
-        let shared = shared.iter().map(|path| open(&top, path)).collect::<Result<_>>()?;
+        let places = Places::open(&workload, &client, orders.node)?;
         let board = Board::open(&orders.board, orders.job.writers())?;
-        Ok(Self { orders, workload, board, client, top, shared })
+        Ok(Self { orders, workload, board, client, places })
     }
 
     fn work(&self) -> Result<()> {

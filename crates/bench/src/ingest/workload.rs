@@ -12,6 +12,7 @@ use std::ffi::CStr;
 use std::io::Write;
 use std::ops::Range;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use shoal_format::Tag;
 
@@ -36,6 +37,24 @@ pub struct Job {
 }
 
 impl Job {
+    /// This machine has `local` nodes, from the `first` on.
+    pub fn new(
+        run: String,
+        seed: u64,
+        first: u32,
+        local: u32,
+        total: Option<u32>,
+        shape: Shape,
+    ) -> Result<Self> {
+        let is_plain = (1..=32).contains(&run.len()) && run.chars().all(|c| c.is_ascii_alphanumeric());
+        ensure!(is_plain, "--run takes 1 to 32 letters and digits");
+        let local_nodes = first..first.saturating_add(local);
+        let nodes = total.unwrap_or(local_nodes.end);
+        ensure!(local_nodes.end <= nodes, "nodes {local_nodes:?} aren't all among --total-nodes {nodes}");
+        ensure!(u64::from(nodes) * u64::from(shape.writers) <= FileId::MAX_WRITERS, "too many writers");
+        Ok(Self { run, seed, nodes, local_nodes, shape })
+    }
+
     pub fn top_directory(&self) -> String {
         format!("run-{}", self.run)
     }

@@ -14,8 +14,9 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::board::{Progress, Stage};
+use super::pen::{Pen, Places};
 use super::worker::{Event, Worker};
-use super::workload::{Change, Directory, FileId};
+use super::workload::{Change, FileId};
 use crate::client::Client;
 use crate::clock::Clock;
 use crate::crew::say;
@@ -45,12 +46,7 @@ pub struct Writer<'a, C: Client> {
     rng: SmallRng,
     done: Progress,
     changed: HashSet<FileId>,
-    /// The directory of its own that it is filling.
-    own: Option<(Directory, C::Dir)>,
-    // Buffers, kept so that a file allocates nothing.
-    path: Vec<u8>,
-    contents: Vec<u8>,
-    values: [Vec<u8>; 4],
+    pen: Pen<'a, C>,
 }
 
 impl<'a, C: Client> Writer<'a, C> {
@@ -62,10 +58,7 @@ impl<'a, C: Client> Writer<'a, C> {
             rng: SmallRng::seed_from_u64(mix(worker.orders.job.seed) ^ u64::from(id)),
             done: Progress::default(),
             changed: HashSet::default(),
-            own: None,
-            path: Vec::new(),
-            contents: Vec::new(),
-            values: Default::default(),
+            pen: Pen::new(&worker.workload, &worker.client, &worker.places),
         }
     }
 
@@ -77,9 +70,7 @@ impl<'a, C: Client> Writer<'a, C> {
             self.done.files += 1;
             board.post(self.id, Stage::Begun, self.done);
             let mut began = clock.now();
-            let step = self
-                .write(file)
-                .with_context(|| format!("can't write {}", self.worker.workload.name(file)))?;
+            let step = self.pen.write(file)?;
             board.post(self.id, Stage::Done, self.done);
             began = time(step, began, clock)?;
 
@@ -112,37 +103,6 @@ impl<'a, C: Client> Writer<'a, C> {
         now.max(due) < orders.window
     }
 
-    fn write(&mut self, file: FileId) -> Result<Step> {
-        let Worker { workload, client, top, shared, .. } = self.worker;
-        let directory = workload.directory(file);
-        let (step, dir) = match (directory, &self.own) {
-            (Directory::Shared { survey }, _) => (Step::SharedFile, &shared[survey as usize]),
-            (_, Some((own, dir))) if *own == directory => (Step::OwnFile, dir),
-            _ => {
-                let path = workload.directory_path(directory);
-                client.make_dir(top, &path).context("can't make its directory")?;
-                (Step::NewDirectory, &self.own.insert((directory, client.open_dir(top, &path)?)).1)
-            }
-        };
-
-        self.path.clear();
-        let at = if workload.job.shape.full_paths {
-            workload.append_path(&mut self.path, file);
-            top
-        } else {
-            workload.append_name(&mut self.path, file);
-            dir
-        };
-        workload.contents(file, &mut self.contents);
-        let xattrs = workload.labels(file, None).zip(&mut self.values).map(|(label, value)| {
-            value.clear();
-            workload.append_value(value, label);
-            (label.xattr(), &value[..])
-        });
-        client.create(at, &self.path, &self.contents, xattrs)?;
-        Ok(step)
-    }
-
     /// Any closed file of any node, synced or not.
     fn pick_change(&mut self) -> Option<(FileId, Change)> {
         let (shape, stride) = (&self.worker.orders.job.shape, self.peers.len());
@@ -164,7 +124,7 @@ impl<'a, C: Client> Writer<'a, C> {
     }
 
     fn change(&self, file: FileId, change: Change) -> std::io::Result<()> {
-        let Worker { workload, client, top, .. } = self.worker;
+        let Worker { workload, client, places: Places { top, .. }, .. } = self.worker;
         let path = workload.path(file);
         let label = match change {
             Change::Delete => return client.remove(top, &path),

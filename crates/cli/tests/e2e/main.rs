@@ -5,6 +5,7 @@
 mod bad_input;
 mod durability;
 mod faults;
+mod fill;
 mod harness;
 mod ingest;
 mod lifecycle;

@@ -1,0 +1,24 @@
+//! Filling a volume, small.
+
+use crate::harness::Scratch;
+
+#[test]
+fn a_fill_that_is_killed_is_resumed_from_two_machines_and_ends_with_exactly_its_files() {
+    let scratch = Scratch::up("--nodes 1");
+    let fill = "shoal bench fill --config D/shoal.toml --every 1";
+    scratch.ok(&format!(
+        "{fill} --nodes 2 --files 1000000000 > log &
+        until shoal search D/mnt/0 cast=fill-0003-00003000 | grep -q .; do kill -0 $!; done
+        kill $!; ! wait $!"
+    ));
+    let refused = scratch.run(&format!("{fill} --nodes 3 --files 10"));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("begun by 2 nodes"));
+
+    // No writer can have more than all of them together.
+    let begun = scratch.json("shoal status --dir D --json")["inodes"].as_u64().unwrap();
+    let files = (4 * begun).next_multiple_of(12);
+    let part = format!("{fill} --nodes 1 --total-nodes 2 --files {files} --first-node");
+    scratch.ok(&format!("{part} 1 & {part} 0 && wait $! && shoal down --dir D"));
+    let check = scratch.json("shoal check --dir D --json");
+    assert_eq!((check["files"].as_u64(), check["tags"].as_u64()), (Some(files + 1), Some(files / 3 * 10)));
+}
