@@ -95,7 +95,7 @@ def show(results):
             print(name, facts, "retries", report["search_retries"], "search p99", report["search_p99_ms"])
 
 
-def chart(path, panels):
+def chart(path, panels, label="{} s".format):
     """Panels one above another, each a title and its lines by name, with a value for each second."""
     svg = [f'<svg xmlns="http://www.w3.org/2000/svg" width="720" height="{150 * len(panels) + 20}" '
            'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>']
@@ -113,7 +113,7 @@ def chart(path, panels):
             svg.append(f'<polyline points="{points}" fill="none" stroke="{COLOURS[nth]}" stroke-width="1.5"/>')
             svg.append(f'<text x="{700 - 90 * (len(lines) - nth)}" y="{y(top) - 8}" fill="{COLOURS[nth]}">{name}</text>')
     for at in range(0, secs + 1, 10 if secs < 150 else 30):
-        svg.append(f'<text x="{x(at)}" y="{y(0) + 18}" text-anchor="middle">{at} s</text>')
+        svg.append(f'<text x="{x(at)}" y="{y(0) + 18}" text-anchor="middle">{label(at)}</text>')
     path.write_text("\n".join(svg) + "\n</svg>\n")
 
 

@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""The benchmarks of docs/archive.md.
+
+    bench/archive.py run SHOAL DIR FILES...      on one machine: fills to each size in turn, and measures there
+    bench/archive.py mount SHOAL CONFIG          times mounting, up to the first read of an old file
+    bench/archive.py stall SHOAL CONFIG SECS     syncs without a break; kill the leader meanwhile
+    bench/archive.py memory PID                  records a server's memory, where no fill runs beside it
+    bench/archive.py plot OUT.svg RECORD...      draws those, and what `shoal bench fill --json` printed on each machine
+"""
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from statistics import mean
+
+from backlog import chart
+
+STEPS = 150
+
+
+@contextmanager
+def mounted(shoal, config):
+    at = tempfile.mkdtemp()
+    node = subprocess.Popen([shoal, "mount", at, "--config", config], stderr=subprocess.DEVNULL)
+    try:
+        while not os.path.ismount(at):
+            assert node.poll() is None, "the mount failed"
+            time.sleep(0.001)
+        yield Path(at)
+    finally:
+        node.terminate()
+        node.wait()
+        os.rmdir(at)
+
+
+def mount(shoal, config):
+    def once():
+        began = time.monotonic()
+        with mounted(shoal, config) as at:
+            (at / "run-fill/survey-0000/shared" / next(os.scandir(at / "run-fill/survey-0000/shared")).name).read_bytes()
+            return round(time.monotonic() - began, 3)
+
+    return {"mount_s": sorted(once() for _ in range(5))}
+
+
+def stall(shoal, config, secs, meanwhile=lambda: None):
+    with mounted(shoal, config) as at, tempfile.NamedTemporaryFile(dir=at, buffering=0) as file:
+        threading.Timer(1, meanwhile).start()
+        times = [time.monotonic()]
+        while times[-1] < times[0] + float(secs):
+            file.write(b".")
+            os.fsync(file.fileno())
+            times.append(time.monotonic())
+    return {"stall_s": round(max(after - before for before, after in zip(times, times[1:])), 2)}
+
+
+def run(shoal, folder, *sizes):
+    def ask(*words):
+        return subprocess.run([shoal, *words, "--dir", folder], stdout=subprocess.PIPE, check=True).stdout
+
+    def kill_leader():
+        os.kill(next(it["pid"] for it in json.loads(ask("ps", "--json")) if it["leader"]), signal.SIGKILL)
+
+    for size in sizes:
+        sys.stdout.buffer.write(ask("bench", "fill", "--files", size, "--nodes", "16", "--json"))
+        ask("up", "--nodes", "0")
+        config = f"{folder}/shoal.toml"
+        facts = mount(shoal, config) | stall(shoal, config, 6, kill_leader)
+        ask("down")
+        began = time.monotonic()
+        facts["check"] = json.loads(ask("check", "--json"))
+        facts["check_s"] = round(time.monotonic() - began, 1)
+        facts["store_bytes"] = sum(file.stat().st_blocks * 512 for file in Path(folder).rglob("chunk-*"))
+        print(json.dumps(facts), flush=True)
+
+
+def memory(pid):
+    while (statm := Path(f"/proc/{pid}/statm")).exists():
+        mib = int(statm.read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
+        print(json.dumps({"time": int(time.time()), "rss_mib": {"server": mib}}), flush=True)
+        time.sleep(2)
+
+
+def plot(out, *records):
+    lines = [json.loads(line) for record in records for line in open(record)]
+    lines = sorted((line for line in lines if "time" in line), key=lambda line: line["time"])
+    end = max(line["volume"]["inodes"] for line in lines if line.get("volume"))
+    steps, last = [[] for _ in range(STEPS)], None
+    for line in lines:
+        if volume := line.get("volume"):
+            # Not across a pause in the fill.
+            if last and 0 < (secs := line["time"] - last["time"]) < 30:
+                line["rate"] = (volume["inodes"] - last["volume"]["inodes"]) / secs
+            last = line
+        if last and line["time"] - last["time"] < 30:
+            steps[min(STEPS - 1, last["volume"]["inodes"] * STEPS // end)].append(line)
+
+    def each(summary, values):
+        found = ([value for line in step for value in values(line) if value is not None] for step in steps)
+        return [summary(values) if values else None for values in found]
+
+    of_volume = lambda summary, value: each(summary, lambda line: [line.get("volume") and value(line["volume"])])
+    search = lambda share: each(lambda ms: sorted(ms)[int(len(ms) * share)], lambda line: line.get("searches_ms", []))
+    rss = lambda role: each(max, lambda line: [line["rss_mib"].get(role)])
+    kept = lambda key: of_volume(min, lambda volume: volume[key] / volume["inodes"])
+    chart(Path(out), [
+        ("Thousands of files a second", {"": each(lambda rates: mean(rates) / 1000, lambda line: [line.get("rate")])}),
+        ("Bytes kept for each file", {"all": kept("used_bytes"), "index": kept("index_bytes")}),
+        ("Longest merge lag, s", {"": of_volume(max, lambda volume: volume["backlog"]["merge_lag_s"])}),
+        ("Most sorted files", {"": of_volume(max, lambda volume: sum(volume["files_by_tier"][1:]))}),
+        ("Largest process, MiB", {"server": rss("server"), "node": rss("node")}),
+        ("A station's paths, ms", {"median": search(0.5), "p99": search(0.99)}),
+    ], lambda step: f"{end * step / STEPS / 1e6:,.0f}M")
+
+
+if __name__ == "__main__":
+    facts = {"run": run, "mount": mount, "stall": stall, "memory": memory, "plot": plot}[sys.argv[1]](*sys.argv[2:])
+    if facts:
+        print(json.dumps(facts))
