@@ -13,6 +13,7 @@ mod search;
 mod server;
 mod status;
 mod store;
+mod tag;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -53,6 +54,9 @@ enum Command {
     Down(local::Down),
     /// Print the files that have all the given tags
     Search(search::Search),
+    /// Set, remove or list the tags of files
+    #[command(subcommand)]
+    Tag(tag::Tagging),
     /// Show the leader, the members, the backlog and the index's tiers
     Status(status::Status),
     /// Check a volume that is not in use, changing nothing
@@ -82,6 +86,7 @@ impl Command {
             Command::Restart(restart) => restart.run(),
             Command::Down(down) => down.run(),
             Command::Search(search) => search.run(),
+            Command::Tag(tag) => tag.run(),
             Command::Status(status) => status.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),

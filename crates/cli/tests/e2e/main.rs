@@ -13,4 +13,5 @@ mod machines;
 mod posix;
 mod search;
 mod suites;
+mod tag;
 mod uninvited;

@@ -1,0 +1,289 @@
+//! `shoal tag`: sets, removes and lists the tags of many files.
+//!
+//! These are plain calls on extended attributes, so the kernel checks permissions, and files can be
+//! tagged on another file system before they are copied in. A file that fails doesn't stop the rest.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufWriter, IsTerminal, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressStyle};
+use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
+use rustix::io::Errno;
+use serde_json::json;
+use shoal_format::Tag;
+use shoal_format::limits::MAX_XATTR_VALUE;
+use shoal_format::tag::XATTR_PREFIX;
+
+use crate::Exit;
+
+#[derive(Subcommand)]
+#[command(after_help = "With no FILE, names are read from standard input:
+
+    shoal search -0 /mnt/archive station=7 | shoal tag set -0 -C /mnt/archive qc=good
+
+`set` and `rm` sync before they exit, so every search on every machine then sees the change.
+Exits with 0 if every file was dealt with, with 1 if any wasn't, and with 2 for bad usage.")]
+pub enum Tagging {
+    /// Give files tags, in place of any other values that they have for those keys
+    #[command(override_usage = "shoal tag set [OPTIONS] <KEY=VALUE>... [--] [FILE]...")]
+    Set {
+        /// Tags, and then files. Put `--` before a file that has `=` in its path
+        #[arg(required = true, value_name = "KEY=VALUE")]
+        words: Vec<OsString>,
+        #[arg(last = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Take tags off files. It is no error if a file lacks one
+    Rm {
+        #[arg(value_name = "KEY[,KEY...]")]
+        keys: OsString,
+        #[arg(value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Print a line for each file: its path and its tags, with tabs between
+    Ls {
+        #[arg(value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// Print an object a line, with `path` and `tags`; and `path_bytes` or `tags_bytes` if not UTF-8
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        input: Input,
+    },
+}
+
+#[derive(Args)]
+pub struct Input {
+    /// Names on standard input end with NUL instead of a newline
+    #[arg(short = '0', long)]
+    null: bool,
+    /// Take relative paths from here. Those that `shoal search` prints start at the mount's root
+    #[arg(short = 'C', long, value_name = "DIR")]
+    directory: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Change {
+    /// Don't wait until the change is durable, which it will be in about a second
+    #[arg(long)]
+    no_sync: bool,
+    #[command(flatten)]
+    input: Input,
+}
+
+impl Tagging {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Tagging::Set { words, files, change } => {
+                change.input.enter()?;
+                let (tags, files) = tags_and_files(words, files)?;
+                let xattrs: Vec<_> = tags.iter().map(|tag| (xattr(tag.key()), tag.value())).collect();
+                change.make(files, |file| {
+                    xattrs
+                        .iter()
+                        .try_for_each(|(name, value)| setxattr(file, name, value, XattrFlags::empty()))
+                })
+            }
+            Tagging::Rm { keys, files, change } => {
+                change.input.enter()?;
+                let name = |key| Tag::new(key, b"").map(|_| xattr(key)).map_err(|why| usage(&keys, why));
+                let names: Vec<_> = keys.as_bytes().split(|&b| b == b',').map(name).collect::<Result<_>>()?;
+                change.make(files, |file| {
+                    names.iter().try_for_each(|name| match removexattr(file, name) {
+                        Err(Errno::NODATA) => Ok(()),
+                        removed => removed,
+                    })
+                })
+            }
+            Tagging::Ls { files, json, input } => {
+                input.enter()?;
+                list(&input, files, json)
+            }
+        }
+    }
+}
+
+fn xattr(key: &[u8]) -> Vec<u8> {
+    [XATTR_PREFIX, key].concat()
+}
+
+fn usage(word: &OsStr, why: impl std::fmt::Display) -> anyhow::Error {
+    Exit::with(Exit::USAGE, format!("`{}`: {why}", printable(word.as_bytes())))
+}
+
+/// Without `--`, the tags end at the first word that has no `=`.
+fn tags_and_files(mut words: Vec<OsString>, mut files: Vec<PathBuf>) -> Result<(Vec<Tag>, Vec<PathBuf>)> {
+    if files.is_empty() {
+        let tags = 1 + words[1..].iter().take_while(|word| word.as_bytes().contains(&b'=')).count();
+        files = words.drain(tags..).map(PathBuf::from).collect();
+        if let Some(word) = words[1..].iter().find(|word| fs::symlink_metadata(word).is_ok()) {
+            return Err(usage(word, "it could be a tag or a file; put `--` between the tags and the files"));
+        }
+    }
+    let tags = words.iter().map(|word| Tag::parse(word.as_bytes()).map_err(|why| usage(word, why)));
+    Ok((tags.collect::<Result<_>>()?, files))
+}
+
+impl Input {
+    fn enter(&self) -> Result<()> {
+        let Some(dir) = &self.directory else { return Ok(()) };
+        std::env::set_current_dir(dir).with_context(|| format!("can't enter {}", dir.display()))
+    }
+
+    /// Visits `files`, or else those that standard input names. A visit's inner error is its file's alone.
+    fn each(
+        &self,
+        files: Vec<PathBuf>,
+        shows_progress: bool,
+        mut visit: impl FnMut(&Path) -> Result<io::Result<()>>,
+    ) -> Result<()> {
+        let is_piped = files.is_empty();
+        if is_piped && io::stdin().is_terminal() {
+            return Err(Exit::with(Exit::USAGE, "name some files, or pipe their names in; see --help"));
+        }
+        let bar = if shows_progress { progress(files.len()) } else { ProgressBar::hidden() };
+        let piped = is_piped.then(|| io::stdin().lock().split(if self.null { 0 } else { b'\n' }));
+        let piped = piped.into_iter().flatten().map(|name| name.map(|name| OsString::from_vec(name).into()));
+        let (mut all, mut failed, mut are_from_elsewhere) = (0, 0, is_piped && self.directory.is_none());
+        for file in files.into_iter().map(Ok).chain(piped) {
+            let file: PathBuf = file.context("can't read standard input")?;
+            let name = file.as_os_str().as_bytes();
+            if name.contains(&0) {
+                return Err(Exit::with(Exit::USAGE, "the names on standard input end with NUL; give -0"));
+            } else if is_piped && name.is_empty() {
+                continue;
+            }
+            let error = visit(&file)?.err();
+            are_from_elsewhere &= file.is_relative() && error.as_ref().is_some_and(is_not_found);
+            if let Some(error) = error {
+                bar.suspend(|| drop(writeln!(io::stderr(), "shoal: {}: {error}", printable(name))));
+                failed += 1;
+            }
+            all += 1;
+            bar.inc(1);
+        }
+        match failed {
+            0 => Ok(()),
+            _ if are_from_elsewhere => {
+                bail!("no file was found; for paths from `shoal search`, give -C MOUNT")
+            }
+            _ => bail!("{failed} of {all} files failed"),
+        }
+    }
+}
+
+fn is_not_found(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound
+}
+
+/// Drawn only on a terminal, and cleared when dropped. `files` is 0 if their number isn't known.
+fn progress(files: usize) -> ProgressBar {
+    let template = match files {
+        0 => "{spinner} {human_pos} files in {elapsed}",
+        _ => "{wide_bar} {human_pos} of {human_len} files, {eta} left",
+    };
+    ProgressBar::new(files as u64)
+        .with_style(ProgressStyle::with_template(template).expect("it is well formed"))
+}
+
+impl Change {
+    fn make(&self, files: Vec<PathBuf>, change: impl Fn(&Path) -> Result<(), Errno>) -> Result<()> {
+        // A file of each file system, opened before the first change to it. If a mount dies with our
+        // changes and another takes its place, it is the dead one that we sync, and that fails.
+        let mut handles = BTreeMap::new();
+        let mut change = |file: &Path| {
+            let found = fs::metadata(file)?;
+            if !found.is_file() && !found.is_dir() {
+                return Err(io::Error::other("only files and directories have tags"));
+            }
+            if let (Entry::Vacant(place), false) = (handles.entry(found.dev()), self.no_sync) {
+                place.insert(File::open(file).or_else(|_| File::options().write(true).open(file))?);
+            }
+            Ok(change(file)?)
+        };
+        let outcome = self.input.each(files, true, |file| Ok(change(file)));
+        for handle in handles.values() {
+            // Other file systems need the first, and a mount that root didn't make needs the second.
+            let synced = rustix::fs::syncfs(handle).map_err(io::Error::from).and_then(|()| handle.sync_all());
+            synced.context("the changes may be lost, since the sync failed")?;
+        }
+        outcome
+    }
+}
+
+fn list(input: &Input, files: Vec<PathBuf>, json: bool) -> Result<()> {
+    let (mut out, mut buffer) = (BufWriter::new(io::stdout().lock()), vec![0; MAX_XATTR_VALUE]);
+    let is_watched = io::stdout().is_terminal();
+    let outcome = input.each(files, !is_watched, |file| {
+        let tags = match tags_of(file, &mut buffer) {
+            Ok(tags) => tags,
+            Err(error) => return Ok(Err(error.into())),
+        };
+        let path = file.as_os_str().as_bytes();
+        writeln!(out, "{}", if json { as_json(path, &tags) } else { as_text(path, &tags) })?;
+        if is_watched {
+            out.flush()?;
+        }
+        Ok(Ok(()))
+    });
+    out.flush()?;
+    outcome
+}
+
+type Tags = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn tags_of(file: &Path, buffer: &mut [u8]) -> Result<Tags, Errno> {
+    let len = listxattr(file, &mut *buffer)?;
+    let (names, mut tags) = (buffer[..len].to_vec(), Tags::new());
+    for name in names.split(|&byte| byte == 0) {
+        let Some(key) = name.strip_prefix(XATTR_PREFIX) else { continue };
+        match getxattr(file, name, &mut *buffer) {
+            // It has just been removed.
+            Err(Errno::NODATA) => {}
+            len => drop(tags.insert(key.to_vec(), buffer[..len?].to_vec())),
+        }
+    }
+    Ok(tags)
+}
+
+fn as_text(path: &[u8], tags: &Tags) -> String {
+    let tags = tags.iter().map(|(key, value)| format!("\t{}={}", printable(key), printable(value)));
+    printable(path) + &tags.collect::<String>()
+}
+
+fn as_json(path: &[u8], tags: &Tags) -> String {
+    let text = String::from_utf8_lossy;
+    let readable: BTreeMap<_, _> = tags.iter().map(|(key, value)| (text(key), text(value))).collect();
+    let mut object = json!({ "path": text(path), "tags": readable });
+    if str::from_utf8(path).is_err() {
+        object["path_bytes"] = json!(path);
+    }
+    if tags.keys().chain(tags.values()).any(|bytes| str::from_utf8(bytes).is_err()) {
+        object["tags_bytes"] = json!(Vec::from_iter(tags));
+    }
+    object.to_string()
+}
+
+/// With backslashes, control characters and what isn't UTF-8 escaped, so that it stays in its column.
+fn printable(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        for c in chunk.valid().chars() {
+            if c.is_control() || c == '\\' { text.extend(c.escape_default()) } else { text.push(c) }
+        }
+        text += &chunk.invalid().escape_ascii().to_string();
+    }
+    text
+}
