@@ -37,7 +37,11 @@ impl Server {
         let toggles = SigSet::from_iter([Signal::SIGUSR1, Signal::SIGUSR2]);
         toggles.thread_block()?;
         let mut daemon = Daemon::start(&self.daemon)?;
-        let (env, devices) = config.connect(Threads::serving())?;
+        let mut threads = Threads::serving();
+        if config.settings.server_threads > 0 {
+            threads.bulk = config.settings.server_threads.min(1024) as usize;
+        }
+        let (env, devices) = config.connect(threads)?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
             let address = self.advertise.unwrap_or_else(|| listener.address());

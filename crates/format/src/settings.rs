@@ -94,6 +94,9 @@ settings! {
 
     /// The server's cache of pages.
     server_cache_bytes: u64 = 1024 * MIB,
+    /// The server's threads for merging and compacting. 0: three for every eight cores, which suits a
+    /// machine that it shares.
+    server_threads: u64 = 0,
     /// A merge round waits until the oldest run is this old. Waiting lets changes to one leaf add up.
     #[serde(with = "humantime_serde")]
     merge_delay: Duration = ms(3000),
