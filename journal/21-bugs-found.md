@@ -165,6 +165,10 @@ the old 16 among them, and asks for eight resumptions instead of one.
 
 **A test damaged the wrong block.** It wrote a file line by line and spoiled the first copy of a line on the disk. On a crowded machine a commit came while the
 file still fitted its inode, so that copy was in a run, and the checker rightly named three problems instead of one. It now writes whole sectors.
+
+An independent review found those two changes as strict as before. It found a third slightly looser: the test of a paused node's kernel cache had come to
+take any page fault for a call that waits on the node, and so could resume the node early. Only the test of mapped pages does that now.
+
 `shoal bench faults`, once it read through mappings, found two more ([22](22-faults-under-load.md)):
 
 - **A node that was stopped with SIGTERM could leave mapped pages stale for good.** It began to revoke them, but left at once and forced its

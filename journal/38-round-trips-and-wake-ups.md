@@ -82,3 +82,7 @@ Merging kept up in none of the three. It does at 200,000 a second, where a round
 
 What is left there is the server's one network link. It carries every lock, every run, every chunk and every rewritten leaf, and a round writes its leaves
 into some ten thousand scattered holes, a request each. Handing merges to a standby server would take about half of that away. We have not built it.
+
+With a machine for each of the 240 nodes the leader did worse: at 200,000 a second merging fell 30 s behind, and a sync took 131 ms at the median instead of
+a few round trips. Those machines are joined by tunnels, and the leader's had 245 to keep. In a later run at 120,000 a second they and the kernel took about
+as much of its CPU as the server did, and the host withheld a sixth.

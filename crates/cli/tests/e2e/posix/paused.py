@@ -23,7 +23,7 @@ def outcome(call):
         return "failed"
 
 
-def ask_then_resume(pid, calls):
+def ask_then_resume(pid, calls, waits_in=b"fuse"):
     """Makes each call on a thread, and resumes the node once each has returned or waits for it."""
 
     def ask(name):
@@ -31,7 +31,7 @@ def ask_then_resume(pid, calls):
         return outcome(calls[name])
 
     def waits_for_node(name):
-        return name in threads and re.search(b"fuse|filemap_fault", read(f"/proc/self/task/{threads[name]}/stack"))
+        return name in threads and re.search(waits_in, read(f"/proc/self/task/{threads[name]}/stack"))
 
     threads, asked = {}, {}
     with ThreadPoolExecutor(len(calls)) as pool:
@@ -95,7 +95,7 @@ def a_paused_nodes_mapped_pages_and_acls_are_never_read_stale():
     os.pwrite(os.open(there, os.O_WRONLY), b"n" * 200 * page, 100 * page)
     os.setxattr(f"{M[1]}/acl", ACL, new)
     calls = {"page": lambda: byte_at(100 * page), "last": lambda: byte_at(299 * page), "acl": lambda: os.getxattr(with_acl, ACL)}
-    same(ask_then_resume(pid, calls), {"page": b"n", "last": b"n", "acl": new})
+    same(ask_then_resume(pid, calls, b"fuse|filemap_fault"), {"page": b"n", "last": b"n", "acl": new})
     mapping.flush()
     same(read(there)[:: 20 * page], b"dodoo" + b"n" * 10)
 
