@@ -2,7 +2,7 @@
 //!
 //! One side states each [`Fact`] with a weight, and the other with its negative, in any order and on
 //! any thread. On a healthy volume every fact comes to zero. The first pass only adds weight × hash
-//! into buckets, and a bucket with a wrong fact in it comes to zero once in 2⁶⁴ times. A second pass
+//! into buckets, and wrong facts leave them all at zero about once in 2⁶⁴ times. A second pass
 //! keeps the facts themselves, for as many of the unbalanced buckets as fit in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,15 +11,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_format::item::Entry;
 use shoal_format::{DiskAddr, Extent, Ino, Ledgers, Tag, codec};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::report::{Problems, found};
 use crate::space::{Edges, Watch};
 
 /// With 10 billion tags, the facts of one bucket then take some 15 MB to hold.
 const MOST_BUCKETS: i64 = 1 << 17;
-/// What a map spends on a fact, beyond its bytes.
-const FACT_OVERHEAD: u64 = 80;
+/// What a map spends on a fact, beyond its name or tag.
+const FACT_OVERHEAD: u64 = 96;
 const PENDING: usize = 256;
 const RELATIONS: usize = 4;
 const EDGES: usize = 2;
@@ -51,12 +51,14 @@ fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok,
 }
 
 impl Fact<'_> {
-    fn relation(&self) -> usize {
-        match self {
-            Fact::Name { .. } => 0,
-            Fact::Tag { .. } => 1,
-            Fact::Edge(_) => EDGES,
-            Fact::Large(_) => 3,
+    /// Its relation, and all else that it says. Encoding it for a hash would cost more than the hash.
+    #[inline]
+    fn parts(&self) -> (usize, [u64; 3], &[u8]) {
+        match *self {
+            Fact::Name { dir, entry, name } => (0, [dir.0, entry.ino.0, entry.file_type as u64], name),
+            Fact::Tag { ino, tag } => (1, [ino.0, 0, 0], tag),
+            Fact::Edge(addr) => (EDGES, [addr.0, 0, 0], &[]),
+            Fact::Large(extent) => (3, [extent.start.0, extent.len, 0], &[]),
         }
     }
 
@@ -153,24 +155,25 @@ impl Balance {
         Self::Sums(Sums { buckets: vec![0; RELATIONS * each], bytes: [0; RELATIONS], pending: Vec::new() })
     }
 
-    pub fn add(&mut self, fact: &Fact, weight: i64, scratch: &mut Vec<u8>) {
-        scratch.clear();
-        *scratch = codec::encode_onto(fact, std::mem::take(scratch));
-        let (hash, relation) = (xxh3_128(scratch), fact.relation());
+    #[inline]
+    pub fn add(&mut self, fact: &Fact, weight: i64) {
+        let (relation, [a, b, c], bytes) = fact.parts();
+        let numbers = [a.to_le_bytes(), b.to_le_bytes(), c.to_le_bytes()];
+        let hash = xxh3_64_with_seed(numbers.as_flattened(), xxh3_64(bytes));
         let bucket = |of: usize| {
             let each = of / RELATIONS;
-            relation * each + (((hash >> 64) * each as u128) >> 64) as usize
+            relation * each + ((u128::from(hash) * each as u128) >> 64) as usize
         };
         match self {
             Self::Sums(sums) => {
-                sums.bytes[relation] += scratch.len() as u64 + FACT_OVERHEAD;
-                sums.pending.push((bucket(sums.buckets.len()), (hash as u64).wrapping_mul(weight as u64)));
+                sums.bytes[relation] += bytes.len() as u64 + FACT_OVERHEAD;
+                sums.pending.push((bucket(sums.buckets.len()), hash.wrapping_mul(weight as u64)));
                 if sums.pending.len() == PENDING {
                     sums.settle();
                 }
             }
             Self::Suspects(suspects) if suspects.chosen.contains(&bucket(suspects.buckets)) => {
-                *suspects.facts.entry(scratch.clone()).or_default() += weight;
+                *suspects.facts.entry(codec::encode(fact)).or_default() += weight;
             }
             Self::Suspects(_) | Self::Owners(_) => {}
         }

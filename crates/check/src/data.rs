@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 
-use futures::future::try_join_all;
-use shoal_disk::{Error, Result, Volume};
+use shoal_disk::{Result, Volume};
 use shoal_env::{Lane, Task};
-use shoal_format::limits::SECTOR;
 use shoal_format::{Ino, Ptr};
 
 use crate::pass::Subject;
+use crate::reads;
 use crate::report::{Problems, demand, found};
 
 /// The sectors that one task reads, all at once.
@@ -67,32 +66,20 @@ impl<'a> Verifier<'a> {
     }
 }
 
-async fn verify(volume: Volume, mut sectors: Vec<Sector>, mut problems: Problems) -> Result<Problems> {
-    sectors.sort_by_key(|sector| sector.ptr.addr);
-    let stretches: Vec<&[Sector]> = sectors.chunk_by(|a, b| a.ptr.addr + SECTOR == b.ptr.addr).collect();
-    let reads = stretches.iter().map(|stretch| async {
-        match volume.read_raw(stretch[0].ptr.addr, stretch.len() * SECTOR as usize).await {
-            Err(Error::Malformed(_)) => Ok(None),
-            read => read.map(Some),
-        }
-    });
-    for (stretch, bytes) in stretches.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
-        let Some(bytes) = bytes else {
-            found!(problems, Structure, "data of inode {} lies outside the volume", stretch[0].ino);
-            continue;
-        };
-        for (Sector { ino, offset, ptr, filled }, bytes) in stretch.iter().zip(bytes.chunks(SECTOR as usize))
-        {
-            if volume.id().verifies(*ptr, bytes) {
-                let zeros = bytes[*filled..].iter().all(|&byte| byte == 0);
+async fn verify(volume: Volume, sectors: Vec<Sector>, mut problems: Problems) -> Result<Problems> {
+    let stored = reads::stored(&volume, &Vec::from_iter(sectors.iter().map(|sector| sector.ptr))).await?;
+    for (Sector { ino, offset, ptr, filled }, bytes) in sectors.into_iter().zip(stored) {
+        match bytes {
+            Err(_) => found!(problems, Structure, "data of inode {ino} lies outside the volume"),
+            Ok(bytes) if volume.id().verifies(ptr, &bytes) => {
+                let zeros = bytes[filled..].iter().all(|&byte| byte == 0);
                 demand!(problems, zeros, Inode, "inode {ino} has more than zeros past its end");
-            } else {
-                found!(
-                    problems,
-                    Checksum,
-                    "the sector at {ptr:?}, byte {offset} of inode {ino}, doesn't match its checksum"
-                );
             }
+            Ok(_) => found!(
+                problems,
+                Checksum,
+                "the sector at {ptr:?}, byte {offset} of inode {ino}, doesn't match its checksum"
+            ),
         }
     }
     Ok(problems)

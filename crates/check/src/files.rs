@@ -8,7 +8,9 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_NAME, SECTOR, SPAN_BYTES};
+use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::{Extent, Ino, Key, Kind, Ledger, Malformed, Ptr, Tag};
+use smallvec::SmallVec;
 
 use crate::ancestry::Ancestry;
 use crate::balance::Fact;
@@ -36,7 +38,9 @@ pub async fn check(subject: &Subject, inos: Range<Ino>, tally: &mut Tally) -> Re
             if let Err(why) = file.take(&key, &value, &mut data, tally) {
                 found!(tally.problems, Structure, "the item {key:?} is wrong: {why}");
             }
-            data.keep_up(&mut tally.problems).await?;
+            if key.kind == Kind::Span {
+                data.keep_up(&mut tally.problems).await?;
+            }
             next = items.next(Some(tally)).await?;
         }
 
@@ -101,7 +105,8 @@ impl File {
             Kind::Stamp if key.rest.len() == 4 => self.stamped += i64::from(Stamp::decode(value)?.subdirs),
             Kind::Xattr => {
                 self.spilled_names += key.rest.len() as u64 + 1;
-                self.attribute(&key.rest, value, usize::MAX, tally);
+                let is_repeat = self.inline_attributes().any(|(name, _)| *name == *key.rest);
+                self.attribute(&key.rest, value, is_repeat, tally);
             }
             Kind::Link if value.is_empty() => {
                 let (dir, name) = key.as_link()?;
@@ -133,18 +138,21 @@ impl File {
         }
     }
 
-    /// One attribute, which comes after the first `after` of the inline ones.
-    fn attribute(&self, name: &[u8], value: &[u8], after: usize, tally: &mut Tally) {
-        let (ino, shown) = (self.ino, name.escape_ascii());
-        let mut earlier = self.inode.iter().flat_map(|inode| inode.xattrs.iter().take(after));
-        let once = earlier.all(|(other, _)| other != name);
-        demand!(tally.problems, once, Inode, "inode {ino} has the attribute {shown} twice");
-        match Tag::of_xattr(name, value) {
-            Some(Ok(tag)) if self.live().is_some() => {
-                tally.totals.tags += 1;
-                tally.state(&Fact::Tag { ino, tag: tag.as_bytes() }, -1);
+    fn inline_attributes(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.inode.iter().flat_map(|inode| inode.xattrs.iter())
+    }
+
+    fn attribute(&self, name: &[u8], value: &[u8], is_repeat: bool, tally: &mut Tally) {
+        let (ino, Tally { problems, totals, balance, tag }) = (self.ino, tally);
+        demand!(problems, !is_repeat, Inode, "inode {ino} has the attribute {} twice", name.escape_ascii());
+        match name.strip_prefix(XATTR_PREFIX).map(|key| Tag::spell(key, value, tag)) {
+            Some(Ok(())) if self.live().is_some() => {
+                totals.tags += 1;
+                balance.add(&Fact::Tag { ino, tag }, -1);
             }
-            Some(Err(why)) => found!(tally.problems, Tag, "{shown} of inode {ino} can't be indexed: {why}"),
+            Some(Err(why)) => {
+                found!(problems, Tag, "{} of inode {ino} can't be indexed: {why}", name.escape_ascii())
+            }
             _ => {}
         }
     }
@@ -190,10 +198,12 @@ impl File {
     }
 
     /// Once all its items have gone by.
-    fn finish(self, next_ino: Ino, tally: &mut Tally) -> Option<Inode> {
+    fn finish(&self, next_ino: Ino, tally: &mut Tally) -> Option<&Inode> {
         let (ino, inode) = (self.ino, self.inode.as_ref()?);
-        for (at, (name, value)) in inode.xattrs.iter().enumerate() {
-            self.attribute(name, value, at, tally);
+        let mut names = SmallVec::<[&[u8]; 8]>::new();
+        for (name, value) in inode.xattrs.iter() {
+            self.attribute(name, value, names.contains(&name), tally);
+            names.push(name);
         }
         if ino == Ino::ROOT {
             let proper = inode.is_dir() && inode.nlink > 0 && inode.parent == ino && inode.name.is_empty();
@@ -251,7 +261,7 @@ impl File {
             Inode,
             "inode {ino} counts {spilled_names} bytes of attribute names, and its items have {named}"
         );
-        self.inode
+        Some(inode)
     }
 }
 
@@ -266,5 +276,7 @@ fn may_have(inode: &Inode, kind: Kind) -> bool {
 }
 
 fn is_name(name: &[u8]) -> bool {
-    !matches!(name, b"" | b"." | b"..") && name.len() <= MAX_NAME && !name.iter().any(|b| b"/\0".contains(b))
+    !matches!(name, b"" | b"." | b"..")
+        && name.len() <= MAX_NAME
+        && !name.iter().any(|b| matches!(b, 0 | b'/'))
 }

@@ -1,6 +1,5 @@
 //! Checks one segment of a sorted file, and states what its entries say.
 
-use bytes::Bytes;
 use shoal_disk::{Caching, Result};
 use shoal_format::catalog::{Part, Segment, SortedFile};
 use shoal_format::ledger::TagHash;
@@ -79,7 +78,7 @@ fn decode<'k>(
     list: &mut Vec<(Ino, Change)>,
 ) -> Result<&'k [u8], Malformed> {
     let (tag, last) = postings::decode_key(key)?;
-    Tag::try_from(Bytes::copy_from_slice(tag)).map_err(|_| Malformed("tag"))?;
+    Tag::vet(tag).map_err(|_| Malformed("tag"))?;
     postings::decode(last, value.ok_or(Malformed("list: a tombstone"))?, list)?;
     Ok(tag)
 }

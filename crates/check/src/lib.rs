@@ -18,6 +18,7 @@ mod index;
 mod items;
 mod orphans;
 mod pass;
+mod reads;
 mod report;
 mod space;
 mod state;
@@ -42,7 +43,7 @@ pub use report::{Damage, Problem, Report};
 /// What bounds the checker's memory. None of them changes whether a volume is found clean.
 #[derive(Debug, Clone)]
 pub struct Limits {
-    /// Jobs that run side by side. Each takes a window, 4 MiB of sums and 8 MiB of reads.
+    /// Jobs that run side by side. Each takes a window, 4 MiB of sums and up to 16 MiB of reads.
     pub workers: usize,
     /// A job holds this much of the unmerged runs at a time.
     pub window_bytes: usize,
@@ -79,7 +80,8 @@ pub async fn check_with(
     progress: &Progress,
 ) -> Result<Report> {
     let opened = async {
-        let volume = Volume::open(devices, Access::Observer, limits.cache_bytes).await?;
+        let volume =
+            Volume::open(&reads::dealt_out(env, devices), Access::Observer, limits.cache_bytes).await?;
         Ok(match recover(&volume).await {
             Err(error @ (Error::Volume(_) | Error::Malformed(_))) => Err(error),
             recovered => Ok((recovered?, volume)),

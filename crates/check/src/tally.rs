@@ -13,7 +13,8 @@ pub struct Tally {
     pub problems: Problems,
     pub totals: Totals,
     pub balance: Balance,
-    scratch: Vec<u8>,
+    /// Room to spell out a tag in.
+    pub tag: Vec<u8>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -31,7 +32,7 @@ pub struct Totals {
 
 impl Tally {
     pub fn new(problems: Problems, balance: Balance) -> Self {
-        Self { problems, totals: Totals::default(), balance, scratch: Vec::new() }
+        Self { problems, totals: Totals::default(), balance, tag: Vec::new() }
     }
 
     /// Later passes are only after facts, and skip the checks that take reads of their own.
@@ -39,8 +40,9 @@ impl Tally {
         matches!(self.balance, Balance::Sums(_))
     }
 
+    #[inline]
     pub fn state(&mut self, fact: &Fact, weight: i64) {
-        self.balance.add(fact, weight, &mut self.scratch);
+        self.balance.add(fact, weight);
     }
 
     pub fn claim(&mut self, extent: Extent, owner: Owner) {

@@ -12,12 +12,10 @@ use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::page::{Page, Reader};
 use shoal_format::{ExtentSet, Malformed, Ptr};
 
+use crate::reads;
 use crate::report::{demand, found};
 use crate::space::Owner;
 use crate::tally::Tally;
-
-/// Reads in flight at each level.
-const READ_AHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -131,11 +129,9 @@ impl<'a> Walk<'a> {
         let (volume, caching, range) = (self.volume, self.caching, &self.range);
         children
             .retain(|child| child.bounds.ends_after(&range.start) && range.ends_after(&child.bounds.start));
-        let read = move |child: Child| async move {
-            let block = volume.read_block(child.ptr, caching).await;
-            (child, block.and_then(|block| Ok(Page::decode(block)?)))
-        };
-        self.levels.push(futures::stream::iter(children).map(read).buffered(READ_AHEAD).boxed());
+        let blocks = reads::blocks(volume, children.iter().map(|child| child.ptr).collect(), caching);
+        let pages = blocks.map(|block| Ok(Page::decode(block?)?));
+        self.levels.push(futures::stream::iter(children).zip(pages).boxed());
     }
 }
 

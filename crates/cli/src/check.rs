@@ -2,13 +2,17 @@
 
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
 use futures::future::try_join_all;
-use shoal_check::Report;
+use indicatif::{ProgressBar, ProgressStyle};
+use shoal_check::{Limits, Progress, Report};
 use shoal_cluster::Config;
 use shoal_disk::Access;
 use shoal_env::Threads;
@@ -32,10 +36,10 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        let report = match &self.dir {
-            Some(dir) => shoal_cluster::check(dir),
-            None => self.reach.config().and_then(|config| check_stores(&config)),
-        };
+        let report = with_bar(|progress| match &self.dir {
+            Some(dir) => shoal_cluster::check_with(dir, progress),
+            None => self.reach.config().and_then(|config| check_stores(&config, progress)),
+        });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report)?) };
         ensure!(report.is_clean(), "the volume is damaged");
@@ -43,8 +47,26 @@ impl Check {
     }
 }
 
+/// Shows how far `check` is, if standard error is a terminal.
+fn with_bar<T>(check: impl FnOnce(&Progress) -> T) -> T {
+    let style = ProgressStyle::with_template("Checking {wide_bar} {percent:>3}%, {elapsed} gone, {eta} left");
+    let bar = ProgressBar::no_length().with_style(style.expect("the template is right"));
+    let (progress, (running, ended)) = (&Progress::default(), mpsc::channel::<()>());
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            while ended.recv_timeout(Duration::from_millis(200)) == Err(RecvTimeoutError::Timeout) {
+                bar.set_length(progress.total().max(1));
+                bar.set_position(progress.done());
+            }
+            bar.finish_and_clear();
+        });
+        let _running = running;
+        check(progress)
+    })
+}
+
 /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
-fn check_stores(config: &Config) -> Result<Report> {
+fn check_stores(config: &Config, progress: &Progress) -> Result<Report> {
     const IN_USE: &str = "the volume is in use; stop its servers first";
     let (env, devices) = config.connect(Threads::whole_machine())?;
     block_on(async {
@@ -54,7 +76,7 @@ fn check_stores(config: &Config) -> Result<Report> {
         let before = leads().await?;
         // If the volume can't be opened, the checker says why.
         ensure!(shoal_check::in_use(&env, &devices, &config.settings).await != Ok(true), IN_USE);
-        let report = shoal_check::check(&env, &devices).await;
+        let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
         ensure!(leads().await? == before, IN_USE);
         Ok(report?)
     })

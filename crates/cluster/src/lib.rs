@@ -33,7 +33,7 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use serde::Serialize;
-use shoal_check::Report;
+use shoal_check::{Limits, Progress, Report};
 use shoal_env::{RealHost, Threads};
 use shoal_format::status::Status;
 
@@ -187,6 +187,10 @@ fn is_crash(status: ExitStatus) -> bool {
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
 pub fn check(dir: &Path) -> Result<Report> {
+    check_with(dir, &Progress::default())
+}
+
+pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
     let cluster = Cluster::open(dir)?;
     cluster.ensure_formatted()?;
     ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
@@ -199,7 +203,7 @@ pub fn check(dir: &Path) -> Result<Report> {
         for index in 0..cluster.manifest.stores {
             devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
         }
-        Ok(shoal_check::check(&env, &devices).await?)
+        Ok(shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?)
     })
 }
 

@@ -29,24 +29,31 @@ pub struct Tag(Bytes);
 
 impl Tag {
     pub fn new(key: &[u8], value: &[u8]) -> Result<Self, BadTag> {
-        if key.is_empty()
-            || key.len() > MAX_NAME - XATTR_PREFIX.len()
-            || key.iter().any(|b| b"\0=".contains(b))
-        {
-            return Err(BadTag::Key);
-        }
-        if value.len() > MAX_TAG_VALUE {
-            return Err(BadTag::ValueTooLong);
-        }
         let mut bytes = Vec::with_capacity(key.len() + value.len() + 3);
+        Self::spell(key, value, &mut bytes)?;
+        Ok(Self(bytes.into()))
+    }
+
+    /// Replaces `bytes` with what [`Tag::as_bytes`] would give.
+    pub fn spell(key: &[u8], value: &[u8], bytes: &mut Vec<u8>) -> Result<(), BadTag> {
+        vet_parts(key, value.len())?;
+        bytes.clear();
         bytes.extend_from_slice(key);
         bytes.push(0);
-        for (i, part) in value.split(|&byte| byte == 0).enumerate() {
-            bytes.extend_from_slice(if i == 0 { &[] } else { &[0, 255] });
+        for part in value.split_inclusive(|&byte| byte == 0) {
             bytes.extend_from_slice(part);
+            bytes.extend(part.ends_with(&[0]).then_some(255));
         }
         bytes.extend_from_slice(&[0, 0]);
-        Ok(Self(bytes.into()))
+        Ok(())
+    }
+
+    /// Whether these are the bytes of some tag.
+    pub fn vet(bytes: &[u8]) -> Result<(), BadTag> {
+        let mut parts = bytes.strip_suffix(&[0, 0]).ok_or(BadTag::Key)?.split(|&byte| byte == 0);
+        let (Some(key), Some(first)) = (parts.next(), parts.next()) else { return Err(BadTag::Key) };
+        let len = parts.try_fold(first.len(), |len, part| part.starts_with(&[255]).then(|| len + part.len()));
+        vet_parts(key, len.ok_or(BadTag::Key)?)
     }
 
     /// From `key=value`.
@@ -74,6 +81,16 @@ impl Tag {
     }
 }
 
+fn vet_parts(key: &[u8], value_len: usize) -> Result<(), BadTag> {
+    if key.is_empty()
+        || key.len() > MAX_NAME - XATTR_PREFIX.len()
+        || key.iter().any(|b| matches!(b, 0 | b'='))
+    {
+        return Err(BadTag::Key);
+    }
+    if value_len > MAX_TAG_VALUE { Err(BadTag::ValueTooLong) } else { Ok(()) }
+}
+
 fn split(bytes: &[u8]) -> (&[u8], Vec<u8>) {
     let mut parts = bytes[..bytes.len().saturating_sub(2)].split(|&byte| byte == 0);
     let key = parts.next().unwrap_or_default();
@@ -90,8 +107,8 @@ impl TryFrom<Bytes> for Tag {
 
     /// From what [`Tag::as_bytes`] gave.
     fn try_from(bytes: Bytes) -> Result<Self, BadTag> {
-        let (key, value) = split(&bytes);
-        Some(Self::new(key, &value)?).filter(|tag| tag.0 == bytes).ok_or(BadTag::Key)
+        // A copy, so that the tag doesn't keep a whole page or message alive.
+        Self::vet(&bytes).map(|()| Self(Bytes::copy_from_slice(&bytes)))
     }
 }
 
@@ -120,6 +137,32 @@ impl Change {
         match self {
             Change::Added => 1,
             Change::Removed => -1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    const PARTS: &[&[u8]] = &[&[0], &[0, 0], &[0, 255], &[255], b"b", &[b'c'; MAX_TAG_VALUE - 1]];
+
+    proptest! {
+        #[test]
+        fn just_the_bytes_that_some_tag_spells_pass(
+            key in vec(select(&b"aaaaa=\0"[..]), 0..3),
+            rest in vec(select(PARTS), 0..5),
+            framed in prop::bool::weighted(0.8),
+        ) {
+            let frame: &[u8] = if framed { &[0] } else { &[] };
+            let bytes = [&key, frame, &rest.concat(), frame, frame].concat();
+            let (key, value) = split(&bytes);
+            let is_spelt = Tag::new(key, &value).is_ok_and(|tag| tag.0 == bytes);
+            assert_eq!(Tag::vet(&bytes).is_ok(), is_spelt);
         }
     }
 }

@@ -1,0 +1,105 @@
+//! Keeps distant disks busy, with few and large requests.
+//!
+//! What a merge or a compaction wrote together lies together, so blocks that adjoin are read as one.
+//! They stay as they were stored until their turn comes, which keeps a deep read-ahead small.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use shoal_disk::{Access, Caching, Device, Disk, Error, Result, Volume};
+use shoal_env::{Env, Lane};
+use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
+use shoal_format::{Malformed, Ptr};
+
+/// The blocks of one batch take about this much of the disk.
+const BATCH_BYTES: u64 = 512 << 10;
+/// Batches in flight for one series. They take ten times as long to check as to fetch from 2 ms away.
+const BATCHES: usize = 4;
+/// Likewise for single blocks that go through the cache.
+const SINGLES: usize = 16;
+
+/// The contents of metadata blocks, in order.
+pub fn blocks(volume: &Volume, ptrs: Vec<Ptr>, caching: Caching) -> BoxStream<'_, Result<Bytes>> {
+    if caching == Caching::Keep {
+        return stream::iter(ptrs).map(move |ptr| volume.read_block(ptr, caching)).buffered(SINGLES).boxed();
+    }
+    let (mut batches, mut room) = (Vec::<Vec<Ptr>>::new(), 0u64);
+    for ptr in ptrs {
+        if room == 0 {
+            batches.push(Vec::new());
+            room = BATCH_BYTES;
+        }
+        batches.last_mut().expect("there is one with room").push(ptr);
+        room = room.saturating_sub(u64::from(ptr.len).max(SECTOR));
+    }
+    let read = move |batch: Vec<Ptr>| async move {
+        let stored = stored(volume, &batch).await?;
+        let unpack = move |(ptr, stored): (Ptr, Result<Bytes, Malformed>)| volume.unpack(ptr, &stored?);
+        Ok::<_, Error>(stream::iter(batch.into_iter().zip(stored).map(unpack)))
+    };
+    stream::iter(batches).map(read).buffered(BATCHES).try_flatten().boxed()
+}
+
+/// What lies at each pointer, unverified, or why nothing can. All the requests go out at once.
+pub async fn stored(volume: &Volume, ptrs: &[Ptr]) -> Result<Vec<Result<Bytes, Malformed>>> {
+    let mut all: Vec<_> = ptrs.iter().map(|ptr| vet(volume, *ptr).map(|()| Bytes::new())).collect();
+    let mut order: Vec<usize> = (0..ptrs.len()).filter(|&at| all[at].is_ok()).collect();
+    order.sort_unstable_by_key(|&at| ptrs[at].addr);
+
+    let end = |at: usize| ptrs[at].addr + u64::from(ptrs[at].len);
+    let adjoin = |&a: &usize, &b: &usize| {
+        ptrs[a].addr.disk() == ptrs[b].addr.disk() && (end(a)..end(a) + SECTOR).contains(&ptrs[b].addr)
+    };
+    let stretches: Vec<&[usize]> = order.chunk_by(adjoin).collect();
+    let reads = stretches.iter().map(|stretch| {
+        let start = ptrs[stretch[0]].addr;
+        volume.read_raw(start, (end(stretch[stretch.len() - 1]).0 - start.0) as usize)
+    });
+    for (stretch, bytes) in stretches.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+        for &at in *stretch {
+            let offset = (ptrs[at].addr.0 - ptrs[stretch[0]].addr.0) as usize;
+            all[at] = Ok(bytes.slice(offset..offset + ptrs[at].len as usize));
+        }
+    }
+    Ok(all)
+}
+
+/// A wild pointer must not fail the request that its neighbours are in.
+fn vet(volume: &Volume, ptr: Ptr) -> Result<(), Malformed> {
+    let size = volume.labels().nth(ptr.addr.disk()).map(|label| label.size);
+    match u64::from(ptr.len) {
+        len if len > MIN_LOG_EXTENT => Err(Malformed("pointer: no block is that long")),
+        len if Some(ptr.addr.offset() + len) > size => Err(Malformed("pointer: it leads outside the volume")),
+        _ => Ok(()),
+    }
+}
+
+/// The same devices, whose connections are dealt out among the threads. One couldn't decrypt it all.
+pub fn dealt_out(env: &Env, devices: &[Arc<dyn Device>]) -> Vec<Arc<dyn Device>> {
+    let deal = |(place, device): (usize, &Arc<dyn Device>)| {
+        Arc::new(Dealt { env: env.clone(), place, device: device.clone() }) as _
+    };
+    devices.iter().enumerate().map(deal).collect()
+}
+
+struct Dealt {
+    env: Env,
+    place: usize,
+    device: Arc<dyn Device>,
+}
+
+#[async_trait]
+impl Device for Dealt {
+    fn name(&self) -> &str {
+        self.device.name()
+    }
+
+    async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        let device = self.device.clone();
+        self.env.start(Lane::PromptOn(self.place), async move { device.open(access).await }).await
+    }
+}
