@@ -121,18 +121,21 @@ settings! {
     backlog_bytes: u64 = 1024 * MIB,
     /// Likewise for chunks not yet compacted. Searches are refused at the hard limit.
     backlog_chunks: u64 = 3000,
-    /// Likewise for the entries in those chunks. One compaction takes in at most half as many.
-    backlog_entries: u64 = 16 * MIB,
+    /// Likewise for the entries in those chunks. At most half as many are compacted at once.
+    backlog_entries: u64 = 8 * MIB,
     backlog_hard_factor: u64 = 3,
 
     /// Chunks are compacted when the oldest is this old.
     #[serde(with = "humantime_serde")]
     compact_delay: Duration = ms(400),
     /// This many sorted files of a tier are merged into one of the next. A search reads up to this
-    /// many for each tier, and an entry is rewritten once for each.
+    /// many for each tier, and an entry is rewritten once for each. Writers are slowed when a tier
+    /// has four times as many.
     compact_fan_in: u64 = 6,
-    /// One compaction merges at most this many chunks, each of which takes a few pages of memory.
-    compact_max_chunks: u64 = 2048,
+    /// One compaction merges at most this many chunks. More would not fit a core's cache.
+    compact_max_chunks: u64 = 256,
+    /// At most this many compactions of chunks run side by side. Each higher tier has one.
+    compact_jobs: u64 = 4,
     /// A compaction publishes its work after reading this many entries. A failover loses no more.
     compact_slice_entries: u64 = 8 * MIB,
     /// Each tier's compaction reads at most this many entries a second. 0: no limit.
@@ -186,6 +189,7 @@ impl Settings {
             self.backlog_chunks,
             self.backlog_entries,
             self.compact_max_chunks,
+            self.compact_jobs,
             self.compact_slice_entries,
         ];
         let rules = [

@@ -7,13 +7,19 @@
 //!
 //! The backlog itself falls in steps, a round at a time, and writers who followed it would lurch. So
 //! the round that is under way counts as draining evenly, at the speed of the one before.
+//!
+//! Slowed nodes commit as often as before, so a *count* of runs or chunks answers only once those of
+//! the fast times have drained, and writers who followed it would overshoot. The limits on sizes are
+//! therefore set to be met first.
 
 use std::time::Duration;
 
 use shoal_env::Instant;
+use shoal_format::catalog::Catalog;
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Settings};
 
+use crate::compacting::{self, TIERS};
 use crate::published::Published;
 
 /// So many runs and the bytes of their items, or so many chunks and their entries.
@@ -58,7 +64,25 @@ impl Drain {
 pub fn pressure(published: &Published, settings: &Settings, now: Instant) -> u16 {
     let runs = published.merging.rest_of(runs(published), now);
     let chunks = published.compacting.rest_of(chunks(published), now);
-    between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings))
+    let waiting =
+        between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings));
+    waiting.max(of_tiers(&published.state.catalog, settings))
+}
+
+/// From the tier that is furthest behind: it has more sorted files than one compaction takes. A file that
+/// is being made counts for as much as is done, and its inputs for as much as is left, so nothing jumps.
+///
+/// It never stops writers, since a tier may be waiting for the space that deleting would free.
+fn of_tiers(catalog: &Catalog, settings: &Settings) -> u16 {
+    const WHOLE: u64 = 1000;
+    let (most, mut waiting) = (compacting::most_inputs(settings), [0; TIERS.end as usize + 1]);
+    for file in catalog.files.iter().take_while(|file| file.tier > 0).filter(|file| file.tier <= TIERS.end) {
+        let left = (WHOLE as f64 * file.unmoved.count as f64 / file.ledger.count as f64) as u64;
+        waiting[usize::from(file.tier)] += WHOLE - left.min(WHOLE);
+        waiting[usize::from(file.tier) - 1] += left.min(WHOLE) * most.min(file.inputs.len() as u64);
+    }
+    let size = waiting[1..].iter().copied().max().unwrap_or(0);
+    between(Load { count: 0, size }, Load { count: 1, size: most * WHOLE }, settings).min(News::STOP / 8 * 7)
 }
 
 /// The part of it that merging relieves, unsmoothed.

@@ -4,17 +4,21 @@
 //! only neighbours in commit order are ever merged, no two lanes want the same file, and a huge
 //! compaction delays no small one. Every slice is published, so a new leader resumes where the last stopped.
 //!
+//! Chunks cost several times as much an entry as sorted files do, so their lane runs a few jobs side by
+//! side. These are published oldest first, which keeps the files in order of tier.
+//!
 //! A removal meets its addition only as new entries push it up the tiers. When none come, [`purge`] does it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use shoal_disk::{Error, Result};
-use shoal_env::Mark;
+use shoal_env::{Lane, Mark};
 use shoal_format::catalog::{Body, Catalog, SortedFile};
 use shoal_format::record::{Record, Slice, Turnover};
 use shoal_format::{CommitNo, Ledger, Settings};
-use shoal_tags::compact_slice;
+use shoal_tags::{Sliced, compact_slice};
 use tracing::error;
 
 use crate::backlog::Load;
@@ -50,6 +54,11 @@ impl Job {
             begun: false,
         })
     }
+
+    fn rest_of(file: &SortedFile) -> Self {
+        let SortedFile { first, last, unmoved, .. } = *file;
+        Job { first, last, inputs: file.inputs.clone(), unmoved, begun: true }
+    }
 }
 
 pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
@@ -57,30 +66,33 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
     let mut settings = leader.settings.clone();
     let mut has_worked = false;
     loop {
-        leader.compacted.when(|| tier == 0 || due_job(&leader, tier).is_some()).await;
+        leader.compacted.when(|| tier == 0 || !due_jobs(&leader, tier).is_empty()).await;
         let working = leader.reindexer.compactions.read().await;
-        let Some(job) = due_job(&leader, tier).filter(|_| !leader.server.holds(Work::Compacting)) else {
+        let jobs = due_jobs(&leader, tier);
+        let Some((oldest, newest)) =
+            jobs.first().zip(jobs.last()).filter(|_| !leader.server.holds(Work::Compacting))
+        else {
             drop(working);
             env.sleep(look_interval(settings.compact_delay)).await;
             continue;
         };
-        if job.begun && !has_worked {
+        if oldest.begun && !has_worked {
             env.mark(Mark::CompactionResumed);
         }
         has_worked = true;
-        if tier == 0 && !job.begun {
-            let size = job.inputs.iter().flatten().map(|segment| segment.entries).sum();
-            let load = Load { count: job.inputs.len() as u64, size };
-            leader.published.write().compacting.begin(job.last, load, env.now());
+        let segments = || jobs.iter().flat_map(|job| job.inputs.iter().flatten());
+        if tier == 0 && !oldest.begun {
+            let load = Load { count: segments().count() as u64, size: segments().map(|s| s.entries).sum() };
+            leader.published.write().compacting.begin(newest.last, load, env.now());
         }
-        let outcome = compact(&leader, &job, &settings).await;
+        let outcome = compact(&leader, &jobs, &settings).await;
         if let Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) = outcome {
             leader.reindexer.report_damage();
         }
         drop(working);
         if tier == 0 {
             let waiting = leader.published.read().chunks();
-            leader.sketches.retire(job.inputs.iter().flatten().map(|chunk| chunk.part.root), waiting);
+            leader.sketches.retire(segments().map(|chunk| chunk.part.root), waiting);
         }
         match outcome {
             Ok(()) => {
@@ -91,7 +103,7 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
                 settings.compact_slice_entries /= 4
             }
             Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
-                error!("the tags of commits {} to {} can't be compacted: {why}", job.first, job.last);
+                error!("the tags of commits {} to {} can't be compacted: {why}", oldest.first, newest.last);
                 env.sleep(settings.lease).await;
             }
             Err(error) => return Err(error),
@@ -99,31 +111,45 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
     }
 }
 
-fn due_job(leader: &Leader, tier: u8) -> Option<Job> {
+/// A lane above the chunks that has fallen behind catches up by taking this many files at once.
+pub fn most_inputs(settings: &Settings) -> u64 {
+    4 * settings.compact_fan_in
+}
+
+/// Oldest first. Those that are begun are finished before any other begins.
+fn due_jobs(leader: &Leader, tier: u8) -> Vec<Job> {
     let settings = &leader.settings;
     let published = leader.published.read();
     let catalog = &published.state.catalog;
-    if let Some(file) = of_tier(catalog, tier + 1).last().filter(|file| file.is_unfinished()) {
-        let (first, last, unmoved) = (file.first, file.last, file.unmoved);
-        return Some(Job { first, last, inputs: file.inputs.clone(), unmoved, begun: true });
-    }
-    let (least, most) = if tier == 0 {
-        let is_due = leader.env.now() - published.oldest_chunk()? >= settings.compact_delay
+    let begun: Vec<_> =
+        of_tier(catalog, tier + 1).filter(|file| file.is_unfinished()).map(Job::rest_of).collect();
+    if !begun.is_empty() {
+        begun
+    } else if tier == 0 {
+        let is_old = |arrival| leader.env.now() - arrival >= settings.compact_delay;
+        let is_due = published.oldest_chunk().is_some_and(is_old)
+            || published.chunks() as u64 >= settings.compact_max_chunks
             || backlog::of_chunks(&published, settings) > 0;
-        (if is_due { 1 } else { settings.compact_max_chunks }, settings.compact_max_chunks)
+        if is_due { share_out(of_tier(catalog, 0), settings) } else { Vec::new() }
     } else {
-        // A lane that has fallen behind catches up by taking more at once.
-        (settings.compact_fan_in, 4 * settings.compact_fan_in)
-    };
-    let ready = || of_tier(catalog, tier).take_while(|file| !file.is_unfinished()).take(most as usize);
-    if (ready().count() as u64) < least {
-        return None;
+        let ready = of_tier(catalog, tier).take_while(|file| !file.is_unfinished());
+        let job = Job::of(ready.take(most_inputs(settings) as usize));
+        job.filter(|job| job.inputs.len() as u64 >= settings.compact_fan_in).into_iter().collect()
     }
-    let mut room = if tier == 0 { settings.backlog_entries.div_ceil(2) } else { u64::MAX };
-    Job::of(ready().take_while(|file| {
-        let left = room.saturating_sub(file.entries());
-        std::mem::replace(&mut room, left) > 0
-    }))
+}
+
+/// Deals the oldest chunks to as few jobs as will be done soon.
+fn share_out<'a>(chunks: impl Iterator<Item = &'a SortedFile>, settings: &Settings) -> Vec<Job> {
+    let (most, mut entries) = (settings.backlog_entries.div_ceil(2), 0);
+    let has_room = |chunk: &&SortedFile| {
+        entries += chunk.entries();
+        entries - chunk.entries() < most
+    };
+    let most_chunks = settings.compact_max_chunks.saturating_mul(settings.compact_jobs);
+    let chunks: Vec<_> = chunks.take(most_chunks as usize).take_while(has_room).collect();
+    let jobs = (entries.min(most) * settings.compact_jobs / most).max(1);
+    let each = (chunks.len() as u64).div_ceil(jobs).clamp(1, settings.compact_max_chunks);
+    chunks.chunks(each as usize).filter_map(|share| Job::of(share.iter().copied())).collect()
 }
 
 /// Merges all files into one when the index is at rest and half its entries would cancel. So it reads
@@ -144,7 +170,7 @@ pub async fn purge(leader: Arc<Leader>) -> Result<()> {
             && let Ok(_no_lane_works) = leader.reindexer.compactions.try_write()
             && let Some(job) = due_purge(&leader)
         {
-            match compact(&leader, &job, &settings).await {
+            match compact(&leader, &[job], &settings).await {
                 Ok(()) => leader.env.mark(Mark::IndexPurged),
                 Err(Error::NoSpace) => {}
                 Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => {
@@ -175,21 +201,34 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
     )
 }
 
-/// Does one slice of `job`, and publishes it.
-async fn compact(leader: &Arc<Leader>, job: &Job, settings: &Settings) -> Result<()> {
-    leader.env.mark(Mark::CompactionBegun);
-    let started = leader.env.now();
-    let loan = Arc::new(Loan::new(leader, Need::Compacting));
-    let sliced = compact_slice(&leader.volume, loan.clone(), &job.inputs, settings).await;
-    // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
-    leader.volume.flush().await?;
-    let sliced = sliced?;
+/// Does one slice of each job, side by side, and publishes them in order until one has failed.
+async fn compact(leader: &Arc<Leader>, jobs: &[Job], settings: &Settings) -> Result<()> {
+    let Leader { env, volume, .. } = &**leader;
+    let started = env.now();
+    let loans: Vec<_> = jobs.iter().map(|_| Arc::new(Loan::new(leader, Need::Compacting))).collect();
+    let start = |(job, loan): (&Job, &Arc<Loan>)| {
+        env.mark(Mark::CompactionBegun);
+        let (volume, loan, inputs, settings) =
+            (volume.clone(), loan.clone(), job.inputs.clone(), settings.clone());
+        env.start(Lane::Bulk, async move { compact_slice(&volume, loan, &inputs, &settings).await })
+    };
+    let slices = join_all(jobs.iter().zip(&loans).map(start).collect::<Vec<_>>()).await;
+    // Also before a loan's space goes back: a write that isn't flushed may yet be sent again.
+    volume.flush().await?;
+    let read = slices.iter().flatten().map(|sliced| sliced.read).sum();
+    keep_to(env, settings.compact_entries_per_s, read, started).await;
+    for ((job, loan), sliced) in jobs.iter().zip(&loans).zip(slices) {
+        publish(leader, job, loan, sliced?).await?;
+    }
+    Ok(())
+}
+
+async fn publish(leader: &Leader, job: &Job, loan: &Loan, sliced: Sliced) -> Result<()> {
     if sliced.resume.is_none() && sliced.moved != job.unmoved {
         leader.env.mark(Mark::Unbalanced);
         return Err(Error::Volume("the ledger doesn't balance".into()));
     }
 
-    keep_to(&leader.env, settings.compact_entries_per_s, sliced.read, started).await;
     let passed = job
         .inputs
         .iter()

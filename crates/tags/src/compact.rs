@@ -2,25 +2,28 @@
 //!
 //! A slice ends between two positions, so all the entries for one tag and file move together, and the
 //! index sums to the same before and after it is published.
+//!
+//! What is merged is whole lists, in the order of their first entries. Lists seldom overlap, since
+//! each node has inodes of its own, so laying them end to end leaves little to sort. An entry is settled
+//! once the next list starts above it. Each input has at most one list that reaches past that point.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use shoal_disk::{BlockWriter, Packing, Result, Space, Volume};
 use shoal_format::catalog::{Body, Position, Segment};
-use shoal_format::ledger::TagHash;
-use shoal_format::tag::Change;
-use shoal_format::{Ino, Ledger, Malformed, Settings, postings};
+use shoal_format::postings::{self, Posting};
+use shoal_format::{Ino, Ledger, Malformed, Settings};
 
 use crate::lists::{Lists, Scope};
 use crate::net_change;
-use crate::write::SegmentWriter;
+use crate::tournament::Tournament;
+use crate::write::{SegmentWriter, ledger_of};
 
-/// The leaves that all inputs together hold, read ahead. Each has 4 to 64 of them.
-const READ_AHEAD: usize = 4096;
+/// The leaves that all inputs together hold, read ahead. Each has 2 to 64 of them.
+const READ_AHEAD: usize = 512;
+/// The entries that are gathered, at least, before those that are settled are written.
+const BATCH: usize = 4096;
 
 #[derive(Debug, Clone)]
 pub struct Sliced {
@@ -45,22 +48,22 @@ pub async fn compact_slice(
     let mut writer = BlockWriter::new(volume, space, Packing::Tight);
     let mut segment = SegmentWriter::new(&mut writer, settings);
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
-    while let Some(ino) = inputs.next_ino() {
-        if read >= settings.compact_slice_entries {
+    while let settled @ 1.. = inputs.gather().await? {
+        let Inputs { tag, gathered, .. } = &mut inputs;
+        let mut count = (settings.compact_slice_entries.saturating_sub(read)).min(settled as u64) as usize;
+        while (1..settled).contains(&count) && gathered[count].0 == gathered[count - 1].0 {
+            count += 1;
+        }
+        read += count as u64;
+        moved += ledger_of(tag, &gathered[..count]);
+        segment.extend(tag, cancel(&mut gathered[..count])?).await?;
+        if count < settled {
             let mut position = Vec::new();
-            postings::encode_key(&inputs.tag, ino, &mut position);
+            postings::encode_key(tag, gathered[count].0, &mut position);
             resume = Some(Position(position.into()));
             break;
         }
-        let mut sum = 0;
-        while let Some(change) = inputs.take(ino).await? {
-            sum += change.weight();
-            moved += Ledger::of_tag(inputs.hash, ino, change);
-            read += 1;
-        }
-        if let Some(change) = net_change(sum)? {
-            segment.push(&inputs.tag, (ino, change)).await?;
-        }
+        gathered.drain(..count);
     }
 
     let written = segment.finish().await?;
@@ -71,74 +74,73 @@ pub async fn compact_slice(
     Ok(Sliced { output: written.map(|written| written.into_segment(space)), resume, moved, read })
 }
 
-/// All inputs' entries in one order. Tags are compared once for each input that has them, and from
-/// then on only inode numbers are.
+/// Sums the entries for each inode, in place, and gives what is left.
+fn cancel(entries: &mut [Posting]) -> Result<&[Posting], Malformed> {
+    let Some(mut kept) = entries.windows(2).position(|pair| pair[0].0 == pair[1].0) else {
+        return Ok(entries);
+    };
+    let mut at = kept;
+    while let Some(&(ino, _)) = entries.get(at) {
+        let same = entries[at..].iter().take_while(|entry| entry.0 == ino);
+        let (count, sum) = same.fold((0, 0), |(count, sum), entry| (count + 1, sum + entry.1.weight()));
+        at += count;
+        if let Some(change) = net_change(sum)? {
+            entries[kept] = (ino, change);
+            kept += 1;
+        }
+    }
+    Ok(&entries[..kept])
+}
+
+/// All inputs' entries in one order.
 struct Inputs {
     bodies: Vec<Lists>,
-    /// The tag being merged, and the bodies that are at it, by their next inode.
+    order: Tournament,
+    /// Entries of one tag that have been taken from the bodies.
     tag: Vec<u8>,
-    hash: TagHash,
-    at_tag: BinaryHeap<Reverse<(Ino, usize)>>,
-    /// The other bodies that have entries left, by their next tag.
-    waiting: BinaryHeap<Reverse<(Vec<u8>, usize)>>,
-    /// Memory for those tags.
-    spare: Vec<Vec<u8>>,
+    gathered: Vec<Posting>,
 }
 
 impl Inputs {
     async fn open(volume: &Volume, inputs: &[Body]) -> Result<Self> {
-        let leaves = (READ_AHEAD / inputs.len().max(1)).clamp(4, 64);
+        let leaves = (READ_AHEAD / inputs.len().max(1)).clamp(2, 64);
         let lists = |body: &Body| {
             Lists::new(volume, body.iter().map(|segment| segment.part.clone()), Scope::All { leaves })
         };
         let mut bodies: Vec<Lists> = inputs.iter().map(lists).collect();
         try_join_all(bodies.iter_mut().map(|body| body.seek(&[])).collect::<Vec<_>>()).await?;
-        let (tag, at_tag, waiting, spare) = Default::default();
-        let mut this = Self { bodies, tag, hash: TagHash::of(&[]), at_tag, waiting, spare };
-        (0..inputs.len()).for_each(|body| this.queue(body));
-        Ok(this)
+        let order = Tournament::new(bodies.iter().map(start_of));
+        Ok(Self { bodies, order, tag: Vec::new(), gathered: Vec::new() })
     }
 
-    /// The inode of the next entry, whose tag is then `self.tag`.
-    fn next_ino(&mut self) -> Option<Ino> {
-        if self.at_tag.is_empty() {
-            self.tag.clone_from(&self.waiting.peek()?.0.0);
-            self.hash = TagHash::of(&self.tag);
-            while let Some(next) = self.waiting.peek_mut().filter(|next| next.0.0 == self.tag) {
-                let Reverse((tag, body)) = PeekMut::pop(next);
-                self.spare.push(tag);
-                self.at_tag.push(Reverse((self.bodies[body].entries()[0].0, body)));
+    /// Adds to what is gathered and sorts it. Gives how many of its entries are settled: none only at the end.
+    async fn gather(&mut self) -> Result<usize> {
+        // Half as many again as were left over, so that no entry is sorted more than a few times.
+        let enough = BATCH.max(self.gathered.len() * 3 / 2);
+        while let Some(winner) = self.order.winner() {
+            let body = &mut self.bodies[winner];
+            let (first, last) = (body.entries()[0].0, body.entries()[body.entries().len() - 1].0);
+            if self.gathered.is_empty() {
+                body.tag().clone_into(&mut self.tag);
+            } else if body.tag() != self.tag {
+                break;
+            } else if self.gathered.len() >= enough && self.gathered[0].0 < first {
+                self.gathered.sort_by_key(|entry| entry.0);
+                return Ok(self.gathered.partition_point(|entry| entry.0 < first));
             }
-        }
-        self.at_tag.peek().map(|Reverse((ino, _))| *ino)
-    }
-
-    /// Takes the next entry, if it is for the present tag and `ino`.
-    async fn take(&mut self, ino: Ino) -> Result<Option<Change>> {
-        let Some(mut next) = self.at_tag.peek_mut().filter(|next| next.0.0 == ino) else { return Ok(None) };
-        let body = &mut self.bodies[next.0.1];
-        let (_, change) = body.entries()[0];
-        body.pass(1);
-        if let Some((ino, _)) = body.entries().first() {
-            next.0.0 = *ino;
-        } else {
-            let Reverse((_, number)) = PeekMut::pop(next);
+            self.gathered.extend_from_slice(body.entries());
             body.next_list().await?;
-            self.queue(number);
+            let next = start_of(body);
+            if next.is_some_and(|(tag, ino)| ino <= last && tag == self.tag) {
+                return Err(Malformed("tag index: its lists overlap").into());
+            }
+            self.order.advance(next);
         }
-        Ok(Some(change))
+        self.gathered.sort_by_key(|entry| entry.0);
+        Ok(self.gathered.len())
     }
+}
 
-    /// Puts a body that has a new list where it belongs.
-    fn queue(&mut self, number: usize) {
-        let body = &self.bodies[number];
-        let Some(&(ino, _)) = body.entries().first() else { return };
-        if body.tag() == self.tag {
-            self.at_tag.push(Reverse((ino, number)));
-        } else {
-            let mut tag = self.spare.pop().unwrap_or_default();
-            body.tag().clone_into(&mut tag);
-            self.waiting.push(Reverse((tag, number)));
-        }
-    }
+fn start_of(body: &Lists) -> Option<(&[u8], Ino)> {
+    body.entries().first().map(|entry| (body.tag(), entry.0))
 }

@@ -12,6 +12,7 @@ mod compact;
 mod lists;
 mod matches;
 mod sources;
+mod tournament;
 mod write;
 
 pub use clause::Clause;

@@ -150,6 +150,10 @@ async fn open(volume: &Volume, part: &Part, from: &[u8], scope: &Scope) -> Resul
 
 /// How an entry's position compares with another.
 fn compare(tag: &[u8], ino: Ino, position: &[u8]) -> Ordering {
+    // An empty slice points nowhere, and `memcmp` takes a hundred nanoseconds to find that out.
+    if position.is_empty() {
+        return Ordering::Greater;
+    }
     let (front, back) = position.split_at(tag.len().min(position.len()));
     tag.cmp(front).then_with(|| ino.0.to_be_bytes()[..].cmp(back))
 }

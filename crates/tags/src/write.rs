@@ -37,7 +37,7 @@ pub async fn write_chunk(
 ) -> Result<Written> {
     let mut segment = SegmentWriter::new(writer, settings);
     for (tag, ino, change) in entries {
-        segment.push(tag.borrow().as_bytes(), (*ino, *change)).await?;
+        segment.extend(tag.borrow().as_bytes(), &[(*ino, *change)]).await?;
     }
     Ok(segment.finish().await?.expect("a chunk has entries"))
 }
@@ -73,15 +73,19 @@ impl<'a> SegmentWriter<'a> {
         }
     }
 
-    pub async fn push(&mut self, tag: &[u8], entry: Posting) -> Result<()> {
-        if self.list.len() == self.list_entries || self.tag != tag {
-            self.write_list().await?;
-            tag.clone_into(&mut self.tag);
+    pub async fn extend(&mut self, tag: &[u8], mut entries: &[Posting]) -> Result<()> {
+        while let Some(first) = entries.first() {
+            if self.list.len() == self.list_entries || self.tag != tag {
+                self.write_list().await?;
+                tag.clone_into(&mut self.tag);
+            }
+            let (now, later) = entries.split_at(entries.len().min(self.list_entries - self.list.len()));
+            if self.list.last().is_some_and(|last| last.0 >= first.0) || !now.is_sorted_by(|a, b| a.0 < b.0) {
+                return Err(OUT_OF_ORDER.into());
+            }
+            self.list.extend_from_slice(now);
+            entries = later;
         }
-        if self.list.last().is_some_and(|last| last.0 >= entry.0) {
-            return Err(OUT_OF_ORDER.into());
-        }
-        self.list.push(entry);
         Ok(())
     }
 
