@@ -8,12 +8,14 @@ mod daemon;
 mod local;
 mod mkfs;
 mod mount;
+mod query;
 mod reach;
 mod search;
 mod server;
 mod status;
 mod store;
 mod tag;
+mod tags;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -52,11 +54,13 @@ enum Command {
     Restart(local::Restart),
     /// Stop them all and unmount, keeping the data
     Down(local::Down),
-    /// Print the files that have all the given tags
+    /// Print the files that have the given tags, or match a query
     Search(search::Search),
     /// Set, remove or list the tags of files
     #[command(subcommand)]
     Tag(tag::Tagging),
+    /// List the keys of all tags, or one key's values, with counts
+    Tags(tags::Tags),
     /// Show the leader, the members, the backlog and the index's tiers
     Status(status::Status),
     /// Check a volume that is not in use, changing nothing
@@ -87,6 +91,7 @@ impl Command {
             Command::Down(down) => down.run(),
             Command::Search(search) => search.run(),
             Command::Tag(tag) => tag.run(),
+            Command::Tags(tags) => tags.run(),
             Command::Status(status) => status.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
@@ -138,6 +143,10 @@ fn main() -> ExitCode {
     // Whoever was reading our output has seen enough.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
+    }
+    if error.is::<query::Picture>() {
+        eprintln!("shoal: {error}");
+        return Exit::USAGE.into();
     }
     let message = format!("{error:#}");
     eprintln!("shoal: {}", message.lines().map(str::trim).collect::<Vec<_>>().join(" "));

@@ -1,29 +1,34 @@
 //! `shoal search`: prints hits as they come, in fixed memory.
 
-use std::ffi::OsString;
-use std::io::{self, BufWriter, Write};
-use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use clap::builder::{OsStringValueParser, TypedValueParser};
 use serde_json::json;
-use shoal_format::Tag;
+use shoal_format::{Ino, Tag};
 use shoal_node::Hit;
 
 use crate::Exit;
+use crate::query::{Reading, Wanted};
 
 #[derive(Args)]
-#[command(
-    after_help = "Exits with 0 if the answer is complete, even if empty; with 75 if it was refused or cut \
-    short, and should be asked for again; with 2 for bad usage; and otherwise with 1."
-)]
+#[command(after_help = "A query joins conditions with and, or, not and parentheses:
+  key=value   key='any bytes'   key=prefix*   key!=value   has key
+  key<10   key>=-0.5   key=54.1..55.3   key=2024-03-01..2024-06   key>2024-03-01T12:00Z
+An argument that is both a query and a tag, such as k=a*, is the tag if some file has exactly that.
+
+Exits with 0 if the answer is complete, even if empty; with 75 if it was refused or cut \
+    short, and should be asked for again; with 2 for bad usage; and otherwise with 1.")]
 pub struct Search {
     /// Where the volume is mounted. Paths are printed relative to its root
     mount: PathBuf,
-    #[arg(required = true, value_name = "KEY=VALUE", value_parser = OsStringValueParser::new().try_map(tag))]
-    tags: Vec<Tag>,
+    #[command(flatten)]
+    wanted: Wanted,
+    /// Only files below this directory: as paths are printed, or else as the shell would find it
+    #[arg(long, value_name = "DIR")]
+    under: Option<PathBuf>,
     /// End each hit with NUL instead of a newline
     #[arg(short = '0', long, conflicts_with = "json")]
     null: bool,
@@ -41,22 +46,24 @@ pub struct Search {
     limit: Option<u64>,
 }
 
-fn tag(text: OsString) -> Result<Tag> {
-    Ok(Tag::parse(text.as_bytes())?)
+pub fn failure(mount: &Path, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::WouldBlock => {
+            Exit::with(Exit::RETRY, "the search was refused or cut short; try again")
+        }
+        _ => anyhow!("can't search {}: {error}", mount.display()),
+    }
 }
 
 impl Search {
     pub fn run(self) -> Result<()> {
-        let failed = |error: io::Error| match error.kind() {
-            io::ErrorKind::WouldBlock => {
-                Exit::with(Exit::RETRY, "the search was refused or cut short; try again")
-            }
-            _ => anyhow!("can't search {}: {error}", self.mount.display()),
-        };
+        let failed = |error| failure(&self.mount, error);
+        let Reading { filter, doubts } = self.wanted.read(|tag| self.some_file_has(tag).map_err(failed))?;
+        let under = self.under.as_deref().map(|dir| self.inode_of(dir)).transpose()?;
         let paths = !self.inodes && !self.count;
         let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
         let mut count = 0;
-        for batch in shoal_fuse::search(&self.mount, &self.tags, paths, self.limit).map_err(failed)? {
+        for batch in shoal_fuse::query(&self.mount, filter, under, paths, self.limit).map_err(failed)? {
             let hits = batch.map_err(failed)?;
             count += hits.len();
             if !self.count {
@@ -69,7 +76,27 @@ impl Search {
             (true, false) => writeln!(out, "{count}")?,
             (false, _) => {}
         }
+        if count == 0 && io::stderr().is_terminal() {
+            doubts.iter().for_each(|doubt| eprintln!("shoal: {doubt}"));
+        }
         Ok(out.flush()?)
+    }
+
+    fn some_file_has(&self, tag: &Tag) -> io::Result<bool> {
+        let mut batches = shoal_fuse::search(&self.mount, std::slice::from_ref(tag), false, Some(1))?;
+        batches.try_fold(false, |found, hits| Ok(found | !hits?.is_empty()))
+    }
+
+    fn inode_of(&self, dir: &Path) -> Result<Ino> {
+        let mount =
+            self.mount.metadata().with_context(|| format!("can't search {}", self.mount.display()))?;
+        let places = [self.mount.join(dir), dir.to_owned()];
+        let found = places
+            .iter()
+            .flat_map(|place| place.metadata())
+            .find(|it| it.is_dir() && it.dev() == mount.dev());
+        let why = || format!("{} is not a directory of {}", dir.display(), self.mount.display());
+        found.map(|dir| Ino(dir.ino())).ok_or_else(|| Exit::with(Exit::USAGE, why()))
     }
 
     fn write(&self, out: &mut impl Write, hit: &Hit) -> io::Result<()> {

@@ -55,7 +55,7 @@ pub const MAX_XATTR_NAMES: usize = 64 << 10;
 /// The largest tag value.
 pub const MAX_TAG_VALUE: usize = 1024;
 
-/// The most tags in one search. Each costs the server a look at every chunk.
+/// The most conditions in one search. Each costs the server a look at every chunk.
 pub const MAX_QUERY_TAGS: usize = 64;
 
 /// Inode numbers are handed out, and locks widened, in aligned groups of this many.

@@ -91,6 +91,12 @@ settings! {
     kernel_cache_time: Duration = ms(1000),
     /// A search gives up, with the retry error, after this many restarts in a row without a result.
     search_restarts: u64 = 16,
+    /// What one search may hold of the files that its ranges and prefixes match. With more of them than
+    /// fit, at one bit to a few bytes each, it reads that part of the index more than once.
+    search_window_bytes: u64 = 16 * MIB,
+    /// Beside exact tags, a range or prefix is tried on the inodes of this many files before the index is
+    /// read for it. That takes about as long as reading a million values would.
+    search_tried_files: u64 = 8 * KIB,
 
     /// The server's cache of pages.
     server_cache_bytes: u64 = 1024 * MIB,

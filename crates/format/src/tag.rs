@@ -1,17 +1,27 @@
 //! A tag, `key=value`, in the form in which the index sorts it.
 //!
-//! The bytes are the key, 0, the value with each 0 written as 0 255, then 0 0. So tags sort by key
-//! and then value, and none is a prefix of another: whatever is appended to a tag sorts with it.
+//! ```text
+//! tag:   the key, 0, a rank if the value is a number, the value with each 0 written as 0 255, 0 0
+//! rank:  0 1, the top four bytes of the nearest `f64`, made to sort as numbers do
+//! ```
+//!
+//! So tags sort by key. A key's numbers lie together, in order as far as their first six digits, and
+//! its other values sort as bytes. No tag is a prefix of another: whatever is appended to one sorts with it.
 
 use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::filter::number;
 use crate::limits::{MAX_NAME, MAX_TAG_VALUE};
 
 /// The extended attributes whose names start with this are tags.
 pub const XATTR_PREFIX: &[u8] = b"user.tag.";
+
+/// What a rank starts with.
+pub(crate) const RANKED: [u8; 2] = [0, 1];
+const RANK_BYTES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadTag {
@@ -40,6 +50,9 @@ impl Tag {
         bytes.clear();
         bytes.extend_from_slice(key);
         bytes.push(0);
+        if let Some(number) = number::nearest(value) {
+            bytes.extend_from_slice(&rank(number));
+        }
         for part in value.split_inclusive(|&byte| byte == 0) {
             bytes.extend_from_slice(part);
             bytes.extend(part.ends_with(&[0]).then_some(255));
@@ -50,9 +63,16 @@ impl Tag {
 
     /// Whether these are the bytes of some tag.
     pub fn vet(bytes: &[u8]) -> Result<(), BadTag> {
-        let mut parts = bytes.strip_suffix(&[0, 0]).ok_or(BadTag::Key)?.split(|&byte| byte == 0);
-        let (Some(key), Some(first)) = (parts.next(), parts.next()) else { return Err(BadTag::Key) };
-        let len = parts.try_fold(first.len(), |len, part| part.starts_with(&[255]).then(|| len + part.len()));
+        let (key, value) = split(bytes);
+        let rank = number::nearest(value).map(rank);
+        let between =
+            bytes.strip_suffix(&[0, 0]).and_then(|rest| rest.get(key.len() + 1..rest.len() - value.len()));
+        if between.is_none_or(|between| !between.iter().eq(rank.iter().flatten())) {
+            return Err(BadTag::Key);
+        }
+        let mut parts = value.split(|&byte| byte == 0);
+        let first = parts.next().map_or(0, <[u8]>::len);
+        let len = parts.try_fold(first, |len, part| part.starts_with(&[255]).then(|| len + part.len()));
         vet_parts(key, len.ok_or(BadTag::Key)?)
     }
 
@@ -77,7 +97,7 @@ impl Tag {
     }
 
     pub fn value(&self) -> Vec<u8> {
-        split(&self.0).1
+        unescape(split(&self.0).1)
     }
 }
 
@@ -91,15 +111,29 @@ fn vet_parts(key: &[u8], value_len: usize) -> Result<(), BadTag> {
     if value_len > MAX_TAG_VALUE { Err(BadTag::ValueTooLong) } else { Ok(()) }
 }
 
-fn split(bytes: &[u8]) -> (&[u8], Vec<u8>) {
-    let mut parts = bytes[..bytes.len().saturating_sub(2)].split(|&byte| byte == 0);
-    let key = parts.next().unwrap_or_default();
+/// Never falls as the number rises.
+pub(crate) fn rank(number: f64) -> [u8; RANK_BYTES] {
+    // Adding zero makes -0 into 0.
+    let top = ((number + 0.0).to_bits() >> 32) as u32;
+    let [a, b, c, d] = if top >> 31 == 1 { !top } else { top | 1 << 31 }.to_be_bytes();
+    [RANKED[0], RANKED[1], a, b, c, d]
+}
+
+/// The key in a tag's bytes, and the value with its zeros still escaped.
+pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
+    let mut parts = bytes[..bytes.len().saturating_sub(2)].splitn(2, |&byte| byte == 0);
+    let (key, value) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    (key, if value.starts_with(&RANKED) { value.get(RANK_BYTES..).unwrap_or_default() } else { value })
+}
+
+pub fn unescape(escaped: &[u8]) -> Vec<u8> {
+    let mut parts = escaped.split(|&byte| byte == 0);
     let mut value = parts.next().unwrap_or_default().to_vec();
     for part in parts {
         value.push(0);
         value.extend(part.iter().skip(1));
     }
-    (key, value)
+    value
 }
 
 impl TryFrom<Bytes> for Tag {
@@ -149,7 +183,8 @@ mod tests {
 
     use super::*;
 
-    const PARTS: &[&[u8]] = &[&[0], &[0, 0], &[0, 255], &[255], b"b", &[b'c'; MAX_TAG_VALUE - 1]];
+    const PARTS: &[&[u8]] =
+        &[&[0], &[0, 0], &[0, 255], &[255], b"b", b"2", &[0, 1, 192, 0, 0, 0], &[b'c'; MAX_TAG_VALUE - 1]];
 
     proptest! {
         #[test]
@@ -161,7 +196,7 @@ mod tests {
             let frame: &[u8] = if framed { &[0] } else { &[] };
             let bytes = [&key, frame, &rest.concat(), frame, frame].concat();
             let (key, value) = split(&bytes);
-            let is_spelt = Tag::new(key, &value).is_ok_and(|tag| tag.0 == bytes);
+            let is_spelt = Tag::new(key, &unescape(value)).is_ok_and(|tag| tag.0 == bytes);
             assert_eq!(Tag::vet(&bytes).is_ok(), is_spelt);
         }
     }

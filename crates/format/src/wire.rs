@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{MainTree, Part};
+use crate::catalog::{MainTree, Part, Position};
 use crate::file_lock::{FileLock, LockCall};
 use crate::key::range;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef};
@@ -150,7 +150,9 @@ impl ToNode {
                     view.main.is_sound() && are_sound(runs) && are_in_order(leaves)
                 }
                 Reply::Found(all) => all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0)),
-                Reply::Snapshot(all) => all.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0)),
+                Reply::Snapshot { sources, .. } => {
+                    sources.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0))
+                }
                 _ => true,
             },
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::NewOwner(_) => true,
@@ -181,8 +183,8 @@ pub enum Call {
     Space(SpaceCall),
     /// Answered by a [`Grant`] with `fresh` set.
     Inodes { count: u64 },
-    /// Where these tags' entries are, as of the latest commit. [`Reply::Snapshot`] or [`Reply::Busy`].
-    Snapshot { tags: Vec<Tag> },
+    /// Where these entries of the index are, as of the latest commit. [`Reply::Snapshot`] or [`Reply::Busy`].
+    Snapshot(Vec<Sought>),
     /// The runs that touch these ranges, in the given view or else the latest. [`Reply::Located`],
     /// or [`Reply::Busy`] if that view is too old.
     Locate { ranges: Vec<KeyRange>, view: Option<View> },
@@ -228,8 +230,12 @@ pub enum Reply {
     },
     Space(ExtentSet),
     Full,
-    /// One for each tag asked for.
-    Snapshot(Vec<Sources>),
+    Snapshot {
+        /// One for each that was sought.
+        sources: Vec<Sources>,
+        /// No file has this inode number yet, or a later one.
+        end: Ino,
+    },
     Located {
         view: View,
         runs: Vec<RunRef>,
@@ -291,10 +297,17 @@ pub struct View {
     pub upto: CommitNo,
 }
 
-/// All the index entries of one tag.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Sought {
+    Tag(Tag),
+    /// Whole tags, as many as lie there. The node reads the chunks for these itself.
+    Stretch(Range<Position>),
+}
+
+/// All the index entries that were [`Sought`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sources {
-    /// For each body that may hold some, the parts that may, in order.
+    /// For each body that may hold some, the parts that may, in order. The oldest body is first.
     pub bodies: Vec<Vec<Part>>,
     /// Those that the server found in chunks, summed and in inode order.
     pub recent: Vec<(Ino, Change)>,

@@ -10,28 +10,35 @@ use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use fuser::Request;
+use futures::channel::mpsc;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_env::{Lane, frame_onto};
+use shoal_env::{Lane, Task, frame_onto};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
-use shoal_format::{Ino, Tag, codec};
-use shoal_node::{Caller, Error, Hit, Node, Query, Search};
+use shoal_format::{Filter, Ino, Tag, codec};
+use shoal_node::{Caller, Count, Error, Hit, Node, Query, Search};
 
 /// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
 const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
-const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
+/// A tag's bytes, each spelled as an escape, are less than two keys long.
+const MAX_ASK: usize = MAX_QUERY_TAGS * 2 * MAX_KEY;
+/// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
+const PATIENCE: Duration = Duration::from_millis(250);
 /// The conversations that one user other than root may have unfinished. Further ones are told to retry.
 const SEATS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {
-    Search { tags: Vec<Tag>, paths: bool, limit: Option<u64> },
+    Search { filter: Filter, under: Option<Ino>, paths: bool, limit: Option<u64> },
+    Counts { key: Option<Vec<u8>> },
     Status,
 }
 
@@ -39,6 +46,9 @@ enum Ask {
 enum Told {
     /// Each inode number is the difference from the one before.
     Hits(Vec<(u64, Bytes)>),
+    Counts(Vec<Count>),
+    /// Nothing yet.
+    Working,
     Complete,
     Status(Box<Status>),
     Failed {
@@ -52,9 +62,23 @@ enum Told {
 pub struct Conversation {
     asked: Vec<u8>,
     search: Option<Search>,
+    slow: Option<Slow>,
     unsent: Bytes,
     /// Held for as long as any of those is.
     seat: Option<Seat>,
+}
+
+/// Work that may take long between answers. It goes on between `ioctl`s, until it is one answer ahead.
+struct Slow {
+    answers: mpsc::Receiver<Result<Told, Error>>,
+    _task: Task<()>,
+}
+
+impl Slow {
+    fn start(node: &Node, work: impl Stream<Item = Result<Told, Error>> + Send + 'static) -> Self {
+        let (sender, answers) = mpsc::channel(0);
+        Self { answers, _task: node.env().start(Lane::Bulk, work.map(Ok).forward(sender).map(drop)) }
+    }
 }
 
 /// How many conversations each user has unfinished.
@@ -127,7 +151,9 @@ impl Conversation {
             self.seat = Some(seats.take(uid)?);
         }
         let answer = self.exchange(node, command, packet, caller).await;
-        if answer.is_err() || self.asked.is_empty() && self.search.is_none() && self.unsent.is_empty() {
+        if answer.is_err()
+            || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
+        {
             *self = Self::default();
         }
         answer
@@ -148,22 +174,36 @@ impl Conversation {
         let told = if !self.asked.is_empty() {
             match codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)? {
                 Ask::Status => Some(node.status().await.map(|status| Told::Status(Box::new(status)))),
-                Ask::Search { tags, .. } if tags.len() > MAX_QUERY_TAGS => {
-                    Some(Err(Error::Invalid("a search has too many tags")))
+                Ask::Search { filter, under, paths, limit } => {
+                    let query = Query { filter, under, paths, limit, caller: caller() };
+                    if query.is_steady() {
+                        self.search = Some(node.search(query));
+                    } else {
+                        let hits = stream::try_unfold(node.search(query), async |mut search| {
+                            Ok(search.next().await?.map(|hits| (Told::hits(hits), search)))
+                        });
+                        self.slow = Some(Slow::start(node, hits));
+                    }
+                    Some(self.next(node).await)
                 }
-                Ask::Search { tags, paths, limit } => {
-                    self.search = Some(node.search(Query { tags, paths, limit, caller: caller() }));
-                    Some(self.next_hits().await)
+                Ask::Counts { key } => {
+                    let counts =
+                        stream::try_unfold(node.counts(key.as_deref(), caller()), async |mut counts| {
+                            Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
+                        });
+                    self.slow = Some(Slow::start(node, counts));
+                    Some(self.next(node).await)
                 }
             }
         } else if self.unsent.is_empty() {
-            Some(self.next_hits().await)
+            Some(self.next(node).await)
         } else {
             None
         };
         if let Some(told) = told {
             let told = told
                 .unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
+            self.slow.take_if(|_| matches!(told, Told::Complete | Told::Failed { .. }));
             let has_hits = matches!(told, Told::Hits(_));
             let is_over = self.search.take_if(|search| !has_hits || search.is_complete()).is_some();
             let all = [told].into_iter().chain((has_hits && is_over).then_some(Told::Complete));
@@ -172,14 +212,21 @@ impl Conversation {
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
     }
 
-    async fn next_hits(&mut self) -> Result<Told, Error> {
+    async fn next(&mut self, node: &Node) -> Result<Told, Error> {
+        if let Some(slow) = &mut self.slow {
+            let answer = node.env().timeout(PATIENCE, slow.answers.next()).await;
+            return answer.map_or(Ok(Told::Working), |answer| answer.unwrap_or(Ok(Told::Complete)));
+        }
         let search = self.search.as_mut().ok_or(Error::Invalid("nothing was asked"))?;
+        Ok(search.next().await?.map_or(Told::Complete, Told::hits))
+    }
+}
+
+impl Told {
+    fn hits(hits: Vec<Hit>) -> Self {
         let mut previous = 0;
         let relative = |hit: Hit| (hit.ino.0 - std::mem::replace(&mut previous, hit.ino.0), hit.path.into());
-        Ok(search
-            .next()
-            .await?
-            .map_or(Told::Complete, |hits| Told::Hits(hits.into_iter().map(relative).collect())))
+        Self::Hits(hits.into_iter().map(relative).collect())
     }
 }
 
@@ -219,6 +266,16 @@ impl Client {
         if failed { Err(io::Error::last_os_error()) } else { Ok(packet) }
     }
 
+    /// All that it is told, up to the end or the first failure.
+    fn into_answers(self) -> impl Iterator<Item = io::Result<Told>> {
+        let mut client = Some(self);
+        std::iter::from_fn(move || {
+            let told = client.as_mut()?.told();
+            client.take_if(|_| matches!(told, Ok(Told::Complete) | Err(_)));
+            Some(told).filter(|told| !matches!(told, Ok(Told::Complete)))
+        })
+    }
+
     fn told(&mut self) -> io::Result<Told> {
         let (mut len, mut encoded) = ([0; 4], Vec::new());
         self.read_exact(&mut len)?;
@@ -249,21 +306,38 @@ pub fn search(
     paths: bool,
     limit: Option<u64>,
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
-    let mut client = Some(Client::ask(mount, &Ask::Search { tags: tags.to_vec(), paths, limit })?);
-    Ok(std::iter::from_fn(move || match client.as_mut()?.told() {
-        Ok(Told::Hits(hits)) => {
-            let mut ino = 0u64;
-            let absolute = |(gap, path): (u64, Bytes)| {
-                ino = ino.wrapping_add(gap);
-                Hit { ino: Ino(ino), path: path.into() }
-            };
-            Some(Ok(hits.into_iter().map(absolute).collect()))
-        }
-        ended => {
-            client = None;
-            ended.err().map(Err)
-        }
+    query(mount, Filter::tags(tags.iter().cloned()), None, paths, limit)
+}
+
+/// The same for any filter, perhaps only below a directory. A slow search gives an empty batch now and then.
+pub fn query(
+    mount: &Path,
+    filter: Filter,
+    under: Option<Ino>,
+    paths: bool,
+    limit: Option<u64>,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {
+        let why = format!("a search needs a tag, and has too many tags with more than {MAX_QUERY_TAGS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+    }
+    Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit })?.into_answers().map(|told| {
+        let (Told::Hits(hits), mut ino) = (told?, 0u64) else { return Ok(Vec::new()) };
+        let absolute = |(gap, path): (u64, Bytes)| {
+            ino = ino.wrapping_add(gap);
+            Hit { ino: Ino(ino), path: path.into() }
+        };
+        Ok(hits.into_iter().map(absolute).collect())
     }))
+}
+
+/// The values of `key`, or else all keys, each with how many files have it. In batches, some of them empty.
+pub fn counts(
+    mount: &Path,
+    key: Option<&[u8]>,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Count>>> + use<>> {
+    let answers = Client::ask(mount, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
+    Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
 }
 
 /// The leader's account of the cluster that `mount` belongs to.

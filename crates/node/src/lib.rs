@@ -37,9 +37,10 @@ use shoal_format::{Ino, Settings};
 pub use crate::error::{Error, Result};
 pub use crate::fs::{Attr, Caller, Existing, New, Owner, Rename, SetAttr, SetTime, Usage, Whence};
 pub use crate::locks::{Cached, OuterCache, Revocation};
-pub use crate::search::{Hit, Query, Search};
+pub use crate::search::{Count, Counts, Hit, Query, Search};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
+pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
 

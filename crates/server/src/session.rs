@@ -303,8 +303,8 @@ impl Session<'_> {
                 notices::announce_owner(leader, self.who, ino).await;
                 Ok(Reply::Done)
             }
-            Call::Snapshot { tags } if tags.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            Call::Snapshot { tags } => Ok(snapshot::take(leader, &tags).await),
+            Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
+            Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
             Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),
             // Refused only if it was done already.
             Call::Swept(who) => {

@@ -2,9 +2,9 @@
 
 use futures::future::join_all;
 use shoal_env::Mark;
+use shoal_format::KeyRange;
 use shoal_format::catalog::Part;
-use shoal_format::wire::{Reply, Sources, View};
-use shoal_format::{KeyRange, Tag};
+use shoal_format::wire::{Reply, Sought, Sources, View};
 use shoal_tags::{entries_of, parts_for};
 use shoal_tree::cached_leaves;
 
@@ -18,26 +18,33 @@ const MAX_LEAVES: usize = 16;
 /// The ranges that we locate before other tasks get a turn.
 const TURN: usize = 128;
 
-/// Where the entries of `tags` are, as of every commit that was acknowledged before the call.
-pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
+/// Where the entries that are sought are, as of every commit that was acknowledged before the call.
+pub async fn take(leader: &Leader, sought: &[Sought]) -> Reply {
     let mut found: Vec<(Sources, Vec<Part>)> = Vec::new();
-    {
+    let end = {
         let published = leader.published.read();
         if backlog::refuses_searches(&published, &leader.settings) {
             leader.env.mark(Mark::SearchRefused);
             return Reply::Busy;
         }
-        for tag in tags {
+        for sought in sought {
             let (mut sources, mut chunks) = (Sources::default(), Vec::new());
             for file in &published.state.catalog.files {
-                let bodies = file.bodies().map(|body| parts_for(body, tag)).filter(|parts| !parts.is_empty());
-                if file.tier == 0 { chunks.extend(bodies.flatten()) } else { sources.bodies.extend(bodies) }
+                let bodies =
+                    file.bodies().map(|body| parts_for(body, sought)).filter(|parts| !parts.is_empty());
+                if file.tier == 0 && matches!(sought, Sought::Tag(_)) {
+                    chunks.extend(bodies.flatten())
+                } else {
+                    sources.bodies.extend(bodies)
+                }
             }
             found.push((sources, chunks));
         }
-    }
+        published.state.accounts.next_ino
+    };
     // Hundreds of chunks wait at any time. Read once here, they serve every search.
-    let with_recent = tags.iter().zip(found).map(|(tag, (mut sources, mut chunks))| async move {
+    let with_recent = sought.iter().zip(found).map(|(sought, (mut sources, mut chunks))| async move {
+        let Sought::Tag(tag) = sought else { return sources };
         leader.sketches.sift(&leader.prompt_volume, &mut chunks, tag, &leader.settings).await;
         match entries_of(&leader.prompt_volume, &chunks, tag, MAX_RECENT).await {
             Ok(Some(recent)) => sources.recent = recent,
@@ -48,7 +55,7 @@ pub async fn take(leader: &Leader, tags: &[Tag]) -> Reply {
     });
     // A successor may have acknowledged commits that we know nothing of.
     let (sources, ()) = futures::join!(join_all(with_recent), leader.pulse.confirm());
-    Reply::Snapshot(sources)
+    Reply::Snapshot { sources, end }
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.

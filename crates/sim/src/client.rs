@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use shoal_env::Lane;
 use shoal_format::{Ino, Tag};
 use shoal_node::{
-    Caller, Error, Existing, FileLock, FileType, Hit, Node, OuterCache, Query, Result, Revocation, Search,
+    Error, Existing, FileLock, FileType, Hit, Node, OuterCache, Query, Result, Revocation, Search,
 };
 
 use crate::model::{Answer, Blob, Model, Moment, NodeId, Op, Verdict};
@@ -167,9 +167,7 @@ impl Client {
     }
 
     pub async fn search(&self, tag: Tag) -> Result<Vec<Hit>> {
-        self.begin_search(Query { tags: vec![tag], paths: true, limit: None, caller: Caller::ROOT })
-            .finish()
-            .await
+        self.begin_search(Query::tags([tag])).finish().await
     }
 }
 

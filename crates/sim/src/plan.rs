@@ -3,6 +3,7 @@
 //! Each seed leaves out some kinds of calls and faults altogether and has much of others. An even
 //! mix of everything would never let a directory grow, or a backlog build up undisturbed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -21,6 +22,9 @@ const MIB: u64 = 1 << 20;
 /// In seeds from this one on, merging puts all that it can into the middle level.
 pub const MIDDLE_SEEDS: u64 = 1 << 40;
 
+/// In these seeds values are also numbers and dates, and searches are any queries.
+pub const QUERY_SEEDS: Range<u64> = 1 << 39..MIDDLE_SEEDS;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -36,6 +40,7 @@ pub struct Plan {
     pub locality: f64,
     pub cancels: f64,
     pub has_kernels: bool,
+    pub has_queries: bool,
     /// The workload writes more than the volume holds.
     pub fills: bool,
     pub faults: Vec<(Fault, u32)>,
@@ -71,6 +76,11 @@ impl Plan {
             shape.settings.scatter_leaves = one_of(random, &[0, 0, 2]);
             shape.settings.middle_bytes = one_of(random, &[KIB, 384 * MIB]);
         }
+        let has_queries = QUERY_SEEDS.contains(&seed);
+        if has_queries {
+            shape.settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);
+            shape.settings.search_tried_files = one_of(random, &[0, 2, 8 * KIB]);
+        }
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);
         let mut deeds: Vec<_> = Deed::iter().map(|deed| (deed, weight(deed.usual_weight()))).collect();
@@ -79,6 +89,9 @@ impl Plan {
         faults.truncate(one_of(random, &[2, 3, 5, usize::MAX]));
         let all: u32 = deeds.iter().map(|(_, weight)| weight).sum();
         deeds.extend([(Deed::Ingest, 1 + all / 16), (Deed::Fill, if fills { 1 + all / 6 } else { 0 })]);
+        if has_queries {
+            deeds.extend([(Deed::Search, 1 + all / 4), (Deed::Tag, 1 + all / 4)]);
+        }
         Self {
             nodes: one_of(random, &[1, 2, 2, 3, 3, 4, 6]),
             workers: random.random_range(1..=3),
@@ -88,6 +101,7 @@ impl Plan {
             cancels: one_of(random, &[0.0, 0.02, 0.2]),
             has_kernels: random.random_ratio(1, 3),
             fault_gap: lease.mul_f64(one_of(random, &[0.05, 0.2, 0.2, 0.7, 2.0])),
+            has_queries,
             shape,
             deeds,
             fills,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_format::limits::{MAX_NAME, MAX_TAG_VALUE, MAX_XATTR_VALUE, SECTOR, SPAN_BYTES};
-use shoal_format::{Ino, Tag};
+use shoal_format::{Filter, Ino, Tag};
 use shoal_node::{
     Caller, Error, Existing, Family, FileLock, FileType, LockOwner, Query, Rename, Result, Whence,
 };
@@ -16,6 +16,7 @@ use strum::EnumIter;
 use crate::client::Client;
 use crate::model::{Answer, Blob, File, Op, Place};
 use crate::plan::{Plan, one_of};
+use crate::queries;
 use crate::world::Random;
 
 const MIB: usize = 1 << 20;
@@ -259,12 +260,19 @@ impl Worker {
 
     /// Searches with pauses, in which the blocks that it reads may be reused.
     async fn search(&mut self) -> Result<()> {
-        let tags = (0..self.one_of(&[1, 1, 2])).map(|_| self.key_and_value());
-        let tags = tags.map(|(key, value)| Tag::new(key.as_bytes(), &value.0).expect("it fits")).collect();
+        let (filter, under) = if self.plan.has_queries {
+            (queries::filter(&mut self.random), Some(self.dir()).filter(|_| self.chance(0.3)))
+        } else {
+            let tags = (0..self.one_of(&[1, 1, 2])).map(|_| self.key_and_value());
+            (
+                Filter::tags(tags.map(|(key, value)| Tag::new(key.as_bytes(), &value.0).expect("it fits"))),
+                None,
+            )
+        };
         let limit = self.one_of(&[None, None, None, Some(1), Some(7)]);
         let caller = Caller { uid: self.one_of(&[0, 0, 1000]), groups: Vec::new() };
         let client = self.client.clone();
-        let mut search = client.begin_search(Query { tags, paths: self.chance(0.7), limit, caller });
+        let mut search = client.begin_search(Query { filter, under, paths: self.chance(0.7), limit, caller });
         for _ in 0..20 {
             match self.or_cancel(search.step()).await {
                 Ok(true) | Err(Error::Retry) => {}
@@ -296,6 +304,7 @@ impl Worker {
         let value = match self.random.random_range(0..16) {
             0 => Blob(vec![0; MAX_TAG_VALUE].into()),
             1 => Blob::default(),
+            _ if self.plan.has_queries => self.one_of(&queries::VALUES).into(),
             _ => self.one_of(&["x", "x", "x", "xx", "y"]).into(),
         };
         (self.one_of(&["a", "a", "ab", "b"]), value)

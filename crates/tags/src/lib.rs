@@ -12,13 +12,16 @@ mod compact;
 mod lists;
 mod matches;
 mod sources;
+mod sweep;
+mod terms;
 mod tournament;
 mod write;
 
 pub use clause::Clause;
 pub use compact::{Sliced, compact_slice};
-pub use matches::Matches;
+pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};
+pub use terms::{Piece, Terms};
 pub use write::{Written, write_chunk};
 
 use shoal_format::Malformed;

@@ -13,6 +13,8 @@ use shoal_tree::Cursor;
 pub enum Scope {
     /// One tag's entries, through the cache.
     Tag(Tag),
+    /// Whichever entries are sought, through the cache.
+    Any,
     /// All entries, past the cache, reading this many leaves at once.
     All { leaves: usize },
 }
@@ -36,9 +38,9 @@ impl Lists {
         Self { volume, scope, parts, cursor: None, tag: Vec::new(), list: Vec::new(), passed: 0 }
     }
 
-    /// Entries of one tag that are in memory already.
-    pub fn of_entries(volume: &Volume, tag: Tag, list: Vec<Posting>) -> Self {
-        Self { list, ..Self::new(volume, [], Scope::Tag(tag)) }
+    /// Entries that are in memory already.
+    pub fn of_entries(volume: &Volume, list: Vec<Posting>) -> Self {
+        Self { list, ..Self::new(volume, [], Scope::Any) }
     }
 
     /// The tag of the present list.
@@ -143,7 +145,7 @@ impl Lists {
 
 async fn open(volume: &Volume, part: &Part, from: &[u8], scope: &Scope) -> Result<Cursor> {
     match scope {
-        Scope::Tag(_) => Cursor::seek(volume, part.root, from, Caching::Keep).await,
+        Scope::Tag(_) | Scope::Any => Cursor::seek(volume, part.root, from, Caching::Keep).await,
         Scope::All { leaves } => Cursor::scan(volume, part.root, from, *leaves).await,
     }
 }

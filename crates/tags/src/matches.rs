@@ -1,23 +1,43 @@
-//! The files that have all of some tags, in inode order, in fixed memory and with no locks.
+//! The files for which a filter holds, in inode order, in fixed memory and with no locks.
 //!
-//! The clauses leapfrog. All skip to the highest inode that any of them could have next, without
+//! The clauses leapfrog. All skip to the least inode that could match next, without
 //! decoding or reading what they pass, and the stretch from there to the nearest horizon is then
 //! settled at once. So a rare tag AND a huge one costs a list of the huge one for each rare file.
 //! Those lists are fetched many at a time, since the rare tag knows where it will land.
+//!
+//! `not` only ever strikes files off. Where nothing else names the candidates, every inode number is one.
 
 use std::collections::VecDeque;
 
 use futures::future::{join_all, try_join_all};
 use shoal_disk::{Error, Result, Volume};
-use shoal_format::Ino;
+use shoal_format::filter::Condition;
+use shoal_format::{Filter, Ino};
 
 use crate::clause::{Clause, Stream};
 
 /// For how many of the leading clause's files the others are read ahead.
 const LOOK_AHEAD: usize = 64;
+/// How many inode numbers are settled at once, when all are candidates.
+const STRIDE: u64 = 4096;
+
+/// How far a search goes, and what it may hold.
+#[derive(Debug, Clone, Copy)]
+pub struct Reach {
+    /// It gives only inodes above this.
+    pub after: Ino,
+    /// No file has this number or a later one. Only a filter that isn't anchored needs to know.
+    pub end: Ino,
+    /// For the windows of all its ranges and prefixes.
+    pub window_bytes: u64,
+}
 
 pub struct Matches {
+    /// Each condition is a place in `streams`.
+    filter: Filter<usize>,
     streams: Vec<Stream>,
+    /// Where the candidates end, if they are all inode numbers.
+    end: Option<Ino>,
     /// All below this is settled. `None` once everything is.
     from: Option<Ino>,
     /// Found, and not yet given.
@@ -29,13 +49,25 @@ pub struct Matches {
 }
 
 impl Matches {
-    /// The matches above `after`. With no clauses there are none.
-    pub fn new(volume: &Volume, clauses: Vec<Clause>, after: Ino) -> Self {
-        let streams = clauses.into_iter().map(|clause| Stream::new(volume, clause)).collect();
-        let from = after.0.checked_add(1).map(Ino);
-        let mut matches = Self { streams, from, ready: VecDeque::new(), warm: after, failure: None };
+    pub fn new(volume: &Volume, filter: Filter<Clause>, Reach { after, end, window_bytes }: Reach) -> Self {
+        let is_swept = |clause: &&Clause| !matches!(clause.condition, Condition::Exact(_));
+        let window_bytes =
+            window_bytes as usize / filter.conditions().into_iter().filter(is_swept).count().max(1);
+        let mut streams = Vec::new();
+        let filter = filter.map(&mut |clause| {
+            streams.push(Stream::new(volume, clause, window_bytes));
+            streams.len() - 1
+        });
+        let (end, from) = ((!filter.is_anchored()).then_some(end), after.0.checked_add(1).map(Ino));
+        let mut matches =
+            Self { filter, streams, end, from, ready: VecDeque::new(), warm: after, failure: None };
         matches.leap();
         matches
+    }
+
+    /// Keeps what an earlier attempt at the same filter had worked out at length.
+    pub fn inherit(&mut self, earlier: Self) {
+        self.streams.iter_mut().zip(earlier.streams).for_each(|(ours, theirs)| ours.inherit(theirs));
     }
 
     /// Up to `most` more, ascending, and none only at the end. It gives what it has rather than wait
@@ -55,7 +87,7 @@ impl Matches {
             }
             // Set first, since a step that is dropped half way leaves the streams in no state to go on.
             self.failure = Some(Error::Volume("a search was resumed after it was abandoned".into()));
-            self.failure = self.step().await.err();
+            self.failure = self.step(from).await.err();
         }
         match &self.failure {
             Some(error) if self.ready.is_empty() => Err(error.clone()),
@@ -72,38 +104,115 @@ impl Matches {
         self.ready.front().copied().or(self.from).map_or(Ino(u64::MAX), |next| Ino(next.0 - 1))
     }
 
-    async fn step(&mut self) -> Result<()> {
+    async fn step(&mut self, from: Ino) -> Result<()> {
         try_join_all(self.streams.iter_mut().map(Stream::fill).collect::<Vec<_>>()).await?;
-        let to = self.streams.iter().map(Stream::horizon).min().expect("with no clauses it is finished");
-        let lightest = (0..self.streams.len()).min_by_key(|&i| self.streams[i].weight(to)).expect("likewise");
-        let mut files = self.streams[lightest].files(to)?;
-        for (_, stream) in self.streams.iter().enumerate().filter(|(i, _)| *i != lightest) {
-            files = stream.among(files)?;
-        }
+        let mut to = self.streams.iter().map(Stream::horizon).min().unwrap_or(Ino(u64::MAX));
+        let files = if let Some(end) = self.end {
+            to = to.min(Ino(from.0.saturating_add(STRIDE).min(end.0) - 1));
+            self.among(&self.filter, (from.0..=to.0).map(Ino).collect())?
+        } else {
+            self.files(&self.filter, to)?
+        };
         self.ready.extend(files);
         self.from = to.0.checked_add(1).map(Ino);
         self.leap();
         Ok(())
     }
 
-    /// Moves all clauses to the least inode that none of them rules out, with no I/O.
+    /// The files up to `to` for which an anchored filter holds.
+    fn files(&self, filter: &Filter<usize>, to: Ino) -> Result<Vec<Ino>> {
+        match filter {
+            Filter::Is(stream) => self.streams[*stream].files(to),
+            Filter::All(all) => {
+                let anchors = (0..all.len()).filter(|&i| all[i].is_anchored());
+                let lightest = anchors.min_by_key(|&i| self.weight(&all[i], to)).expect("it is anchored");
+                let mut others = all.iter().enumerate().filter(|(i, _)| *i != lightest);
+                others.try_fold(self.files(&all[lightest], to)?, |files, (_, other)| self.among(other, files))
+            }
+            Filter::Any(any) => union(any.iter().map(|filter| self.files(filter, to))),
+            Filter::Not(_) => unreachable!("it is anchored"),
+        }
+    }
+
+    /// Those of `files` for which a filter holds.
+    fn among(&self, filter: &Filter<usize>, mut files: Vec<Ino>) -> Result<Vec<Ino>> {
+        match filter {
+            Filter::Is(stream) => self.streams[*stream].among(files),
+            Filter::All(all) => all.iter().try_fold(files, |files, filter| self.among(filter, files)),
+            Filter::Any(any) => union(any.iter().map(|filter| self.among(filter, files.clone()))),
+            Filter::Not(filter) => {
+                let mut struck = self.among(filter, files.clone())?.into_iter().peekable();
+                files.retain(|ino| struck.next_if_eq(ino).is_none());
+                Ok(files)
+            }
+        }
+    }
+
+    /// About how many candidates a filter has up to `to`.
+    fn weight(&self, filter: &Filter<usize>, to: Ino) -> usize {
+        match filter {
+            Filter::Is(stream) => self.streams[*stream].weight(to),
+            Filter::All(all) => all.iter().map(|filter| self.weight(filter, to)).min().unwrap_or(usize::MAX),
+            Filter::Any(any) => {
+                any.iter().map(|filter| self.weight(filter, to)).fold(0, usize::saturating_add)
+            }
+            Filter::Not(_) => usize::MAX,
+        }
+    }
+
+    /// The least inode for which a filter may hold, once all streams have skipped to `from`.
+    fn least(&self, filter: &Filter<usize>, from: Ino) -> Option<Ino> {
+        match filter {
+            Filter::Is(stream) => self.streams[*stream].least(),
+            Filter::All(all) => {
+                all.iter().try_fold(from, |least, filter| Some(least.max(self.least(filter, from)?)))
+            }
+            Filter::Any(any) => any.iter().filter_map(|filter| self.least(filter, from)).min(),
+            Filter::Not(_) => Some(from),
+        }
+    }
+
+    /// Moves all clauses to the least inode that they don't rule out, with no I/O.
     fn leap(&mut self) {
         let Some(from) = self.from else { return };
         self.streams.iter_mut().for_each(|stream| stream.skip_to(from));
-        let leasts: Option<Vec<Ino>> = self.streams.iter().map(Stream::least).collect();
-        self.from = leasts.into_iter().flatten().max();
+        self.from = self.least(&self.filter, from).filter(|least| self.end.is_none_or(|end| *least < end));
         if let Some(from) = self.from {
             self.streams.iter_mut().for_each(|stream| stream.skip_to(from));
         }
     }
 
+    /// The next few inodes that a filter's lists hold, if its next files are known to be among those.
+    fn upcoming(&self, filter: &Filter<usize>) -> Option<Vec<Ino>> {
+        match filter {
+            Filter::Is(stream) => Some(&self.streams[*stream])
+                .filter(|stream| !stream.must_read())
+                .map(|s| s.upcoming(LOOK_AHEAD)),
+            Filter::All(all) => {
+                all.iter().filter_map(|filter| self.upcoming(filter)).max_by_key(|inos| inos.last().copied())
+            }
+            Filter::Any(any) => {
+                let all: Option<Vec<_>> = any.iter().map(|filter| self.upcoming(filter)).collect();
+                let mut inos = union(all?.into_iter().map(Ok)).ok()?;
+                inos.truncate(LOOK_AHEAD);
+                Some(inos)
+            }
+            Filter::Not(_) => None,
+        }
+    }
+
     async fn read_ahead(&mut self) {
-        let ready = self.streams.iter().filter(|stream| !stream.must_read());
-        let sparsest =
-            ready.map(|stream| stream.upcoming(LOOK_AHEAD)).max_by_key(|inos| inos.last().copied());
+        let sparsest = self.upcoming(&self.filter);
         let Some(inos @ [.., last]) = sparsest.as_deref() else { return };
         self.warm = *last;
         let behind = self.streams.iter().filter(|stream| stream.must_read());
         join_all(behind.map(|stream| stream.warm(inos)).collect::<Vec<_>>()).await;
     }
+}
+
+fn union(sets: impl Iterator<Item = Result<Vec<Ino>>>) -> Result<Vec<Ino>> {
+    let mut all = sets.collect::<Result<Vec<_>>>()?.concat();
+    all.sort();
+    all.dedup();
+    Ok(all)
 }

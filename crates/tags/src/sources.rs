@@ -8,16 +8,23 @@ use futures::stream::FuturesUnordered;
 use shoal_disk::{Result, Volume};
 use shoal_format::catalog::{Body, Part, Position};
 use shoal_format::postings::Posting;
+use shoal_format::wire::Sought;
 use shoal_format::{Ino, Tag};
 
 use crate::lists::{Lists, Scope};
 use crate::net_change;
 
-/// The parts of `body` that may hold entries of `tag`, in order.
-pub fn parts_for(body: &Body, tag: &Tag) -> Vec<Part> {
-    let tag = tag.as_bytes();
-    let later = &body[body.partition_point(|segment| segment.part.last.0 < tag)..];
-    let starts_in_time = |part: &&Part| part.first.0 <= tag || part.first.0.starts_with(tag);
+/// The parts of `body` that may hold what is sought, in order.
+pub fn parts_for(body: &Body, sought: &Sought) -> Vec<Part> {
+    let start = match sought {
+        Sought::Tag(tag) => tag.as_bytes(),
+        Sought::Stretch(stretch) => &stretch.start.0,
+    };
+    let starts_in_time = |part: &&Part| match sought {
+        Sought::Tag(_) => part.first.0 <= start || part.first.0.starts_with(start),
+        Sought::Stretch(stretch) => part.first < stretch.end,
+    };
+    let later = &body[body.partition_point(|segment| segment.part.last.0 < start)..];
     later.iter().map(|segment| &segment.part).take_while(starts_in_time).cloned().collect()
 }
 

@@ -9,7 +9,7 @@ use futures::executor::block_on;
 use shoal_cluster::Config;
 use shoal_env::Threads;
 use shoal_format::{Ino, Tag};
-use shoal_node::{Caller, Error, Existing, New, Node, Query};
+use shoal_node::{Error, Existing, New, Node, Query};
 
 use super::Client;
 
@@ -152,7 +152,7 @@ impl Client for Library {
 
     fn search(&self, tags: Vec<Tag>, limit: Option<u64>, mut found: impl FnMut(Vec<u8>)) -> io::Result<()> {
         wait(async {
-            let mut search = self.0.search(Query { tags, paths: true, limit, caller: Caller::ROOT });
+            let mut search = self.0.search(Query { limit, ..Query::tags(tags) });
             while let Some(batch) = search.next().await? {
                 batch.into_iter().for_each(|hit| found(hit.path));
             }

@@ -58,3 +58,59 @@ fn a_refused_search_exits_with_75() {
         .ok("cd D/mnt/0; for name in a b; do touch $name; setfattr -n user.tag.k -v v $name; sync .; done");
     cluster.refuses("shoal search D/mnt/0 k=v", 75, "try again");
 }
+
+#[test]
+fn a_query_is_told_from_an_exact_tag() {
+    let cluster = Scratch::up("--servers 1");
+    cluster.ok("cd D/mnt/0; mkdir dir; tag() { touch $1; setfattr -n user.tag.$2 -v \"$3\" $1; }
+         tag dir/cast survey NR-7; tag dir/cast depth_m 1000; tag dir/cast lat 54.25
+         tag bad survey NR-8; tag bad depth_m 200; tag bad lat 55.3; tag bad qc bad
+         tag star k 'a*'; tag ab k ab; tag dots k 1..3; tag two k 2; tag words k 'ab or qc=bad'; tag open k '(a and'");
+    for (arguments, expected) in [
+        ("'survey=NR-* and depth_m>=200 and lat=54.1..55.3 and not qc=bad'", "dir/cast"),
+        ("'survey=NR-*' 'depth_m<999'", "bad"),
+        ("k=2 or k=ab", "ab two"),
+        ("'has lat' --under dir", "dir/cast"),
+        ("'has lat' --under D/mnt/0/dir", "dir/cast"),
+        ("'not has k' --limit 5", "bad dir/cast"),
+        // Some file has each of these as a tag.
+        ("'k=a*'", "star"),
+        ("k=1..3", "dots"),
+        ("'k=ab or qc=bad'", "words"),
+        ("'k=(a and'", "open"),
+        // None has.
+        ("k=1..4", "two"),
+        ("'k=ab '", ""),
+        ("'k=salt and pepper'", ""),
+        ("k=", ""),
+        ("--exact k=1..4", ""),
+        ("--exact 'k=ab or'", ""),
+        ("--query 'k=a*'", "ab star words"),
+        ("--query 'k=\"a*\"'", "star"),
+    ] {
+        let found = cluster.ok(&format!("shoal search D/mnt/0 {arguments} | sort | xargs"));
+        assert_eq!(found.trim(), expected, "{arguments}");
+    }
+
+    let bad = cluster.run("shoal search D/mnt/0 'k=ab and (lat>north or k=2)'");
+    let said = String::from_utf8(bad.stderr).unwrap();
+    assert_eq!(bad.status.code(), Some(2));
+    assert!(said.ends_with("\n  k=ab and (lat>north or k=2)\n                ^^^^^\n"), "{said}");
+    cluster.refuses("shoal search D/mnt/0 k=2 --under ab", 2, "not a directory");
+    cluster.refuses("shoal search D/mnt/0 k=2 --under /", 2, "not a directory");
+}
+
+#[test]
+fn keys_and_values_are_listed_with_counts() {
+    let cluster = Scratch::up("--servers 1");
+    cluster.ok(
+        "cd D/mnt/0; touch a b c d; setfattr -n user.tag.depth -v 10 a b; setfattr -n user.tag.depth -v 9 c
+         setfattr -n user.tag.note -v 0xff0a d",
+    );
+    assert_eq!(cluster.ok("shoal tags D/mnt/0"), "3\tdepth\n1\tnote\n");
+    assert_eq!(cluster.ok("shoal tags D/mnt/0 depth"), "1\t9\n2\t10\n");
+    assert_eq!(cluster.ok("shoal tags D/mnt/0 note"), "1\t\"\\xff\\x0a\"\n");
+    assert_eq!(cluster.json("shoal tags D/mnt/0 note --json")["value_bytes"], json!([255, 10]));
+    assert_eq!(cluster.ok("shoal tags D/mnt/0 none"), "");
+    cluster.refuses("shoal tags D/mnt/0 a=b", 2, "key");
+}

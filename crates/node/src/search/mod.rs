@@ -5,9 +5,11 @@
 //! goes on after the last inode that it has dealt with. Results come in inode order, so that neither
 //! repeats nor skips one.
 
+mod counts;
 mod paths;
+mod plan;
+mod snapshot;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +17,13 @@ use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Lane, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
-use shoal_format::tag::Change;
-use shoal_format::wire::{Call, Reply, Sources};
-use shoal_format::{Ino, Ptr, Tag};
-use shoal_tags::{Clause, Matches};
-use tracing::error;
+use shoal_format::{Filter, Ino, Ptr, Tag};
+use shoal_tags::{Clause, Matches, Reach};
 
+pub use self::counts::{Count, Counts};
+use self::paths::Sieve;
+use self::plan::Plan;
+use self::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
 /// The first batch is small, so that it comes soon. Later ones grow, to share more reads.
@@ -33,13 +36,32 @@ const LARGEST_BATCH: usize = 8 << 10;
 
 #[derive(Debug, Clone)]
 pub struct Query {
-    /// A file must have all of them.
-    pub tags: Vec<Tag>,
+    pub filter: Filter,
+    /// Only files that have a name somewhere below this directory are found, and by that name.
+    pub under: Option<Ino>,
     /// Paths are most of a selective search's cost.
     pub paths: bool,
     pub limit: Option<u64>,
     /// Only files whose tags it could read by path are found.
     pub caller: Caller,
+}
+
+impl Query {
+    /// For the paths of all the files that match, as root.
+    pub fn new(filter: Filter) -> Self {
+        Self { filter, under: None, paths: true, limit: None, caller: Caller::ROOT }
+    }
+
+    /// The same, for the files that have all of these tags.
+    pub fn tags(tags: impl IntoIterator<Item = Tag>) -> Self {
+        Self::new(Filter::tags(tags))
+    }
+
+    /// Whether the work for each hit is small and sure, as it is for an AND of tags. Otherwise there
+    /// may be much computing between one hit and the next.
+    pub fn is_steady(&self) -> bool {
+        self.under.is_none() && self.filter.is_anchored() && self.filter.is_exact()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -54,10 +76,10 @@ pub struct Search(Arc<Mutex<Progress>>);
 struct Progress {
     node: Node,
     query: Query,
-    /// For each tag, what this node had done to it but not committed when the search began.
-    overrides: Vec<Vec<(Ino, bool)>>,
+    plan: Plan,
+    is_steady: bool,
     matches: Option<Matches>,
-    sources: Vec<Sources>,
+    snapshots: Snapshots,
     /// Every match up to this one has been given.
     after: Ino,
     batch: usize,
@@ -69,25 +91,16 @@ struct Progress {
 impl Node {
     /// Finds every file whose tags were synced anywhere, or set here, before this call.
     pub fn search(&self, query: Query) -> Search {
-        let overrides = self.core.with(|state| {
-            let mut overrides = vec![BTreeMap::new(); query.tags.len()];
-            for (tag, ino, change) in state.items.uncommitted().flat_map(|changes| &changes.tags) {
-                for (_, overrides) in
-                    query.tags.iter().zip(&mut overrides).filter(|(sought, _)| *sought == tag)
-                {
-                    overrides.insert(*ino, *change == Change::Added);
-                }
-            }
-            overrides.into_iter().map(|overrides| overrides.into_iter().collect()).collect()
-        });
+        let plan = self.core.with(|state| Plan::new(state, &query.filter));
         let left = query.limit.unwrap_or(u64::MAX);
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
         Search(Arc::new(Mutex::new(Progress {
             node: self.clone(),
+            is_steady: query.is_steady(),
             query,
-            overrides,
+            plan,
             matches: None,
-            sources: Vec::new(),
+            snapshots: Snapshots::default(),
             after: Ino(0),
             batch,
             left,
@@ -129,30 +142,34 @@ impl Search {
     /// So they are worked out where the replies arrive. The rest are the caller's own work.
     pub fn is_awaited(&self) -> bool {
         self.0.try_lock().is_some_and(|progress| {
-            progress.after == Ino(0) || progress.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER)
+            progress.is_steady
+                && (progress.after == Ino(0)
+                    || progress.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER))
         })
     }
 }
 
 impl Progress {
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
-        if self.query.tags.is_empty() {
-            return Err(Error::Invalid("a search needs a tag"));
-        }
-        if self.query.tags.len() > MAX_QUERY_TAGS {
-            return Err(Error::Invalid("a search has too many tags"));
+        match self.query.filter.conditions().len() {
+            0 => return Err(Error::Invalid("a search needs a tag")),
+            1..=MAX_QUERY_TAGS => {}
+            _ => return Err(Error::Invalid("a search has too many tags")),
         }
         while self.left > 0 {
             let (inos, passed) = self.next_matches().await?;
             if inos.is_empty() {
                 break;
             }
-            let hits = if self.query.paths || self.query.caller.uid != 0 {
-                paths::resolve(&self.node.core, &inos, &self.query).await?
-            } else {
-                inos.into_iter().map(|ino| Hit { ino, path: Vec::new() }).collect()
-            };
+            let Query { filter, under, paths, caller, .. } = &self.query;
+            let trial = self.plan.needs_trial().then_some(filter);
+            let mut hits =
+                Sieve { caller, under: *under, trial, paths: *paths }.sift(&self.node.core, &inos).await?;
             (self.after, self.matches) = passed;
+            if self.plan.moves_on(inos.len()) {
+                self.matches.take_if(|matches| !matches.is_finished());
+            }
+            hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
             self.batch = (2 * self.batch).min(LARGEST_BATCH);
             self.left -= hits.len() as u64;
             if !hits.is_empty() {
@@ -167,13 +184,18 @@ impl Progress {
     /// where it stood, so an error or a cancellation loses nothing.
     async fn next_matches(&mut self) -> Result<(Vec<Ino>, (Ino, Option<Matches>))> {
         let core = self.node.core.clone();
-        let (mut restarts, mut suspect) = (0, None);
+        let (mut restarts, mut suspect, mut broken) = (0, None, None);
         loop {
             let mut matches = match self.matches.take() {
                 Some(matches) => matches,
                 None => self.start(suspect).await?,
             };
-            let (most, mut until) = (self.batch.min(self.left.try_into().unwrap_or(usize::MAX)), None);
+            if let Some(earlier) = broken.take() {
+                matches.inherit(earlier);
+            }
+            // Where many may be turned down, the last few hits are not sought one at a time.
+            let wanted = if self.is_steady { self.left } else { u64::MAX };
+            let (most, mut until) = (self.batch.min(wanted.try_into().unwrap_or(usize::MAX)), None);
             let is_patient = || core.env.now() < *until.get_or_insert(core.env.now() + GATHERING);
             match matches.gather(most, is_patient).await {
                 Ok(inos) => {
@@ -189,37 +211,22 @@ impl Progress {
             if restarts > core.settings.search_restarts {
                 return Err(Error::Retry);
             }
+            broken = Some(matches);
         }
     }
 
     /// Takes a snapshot. `suspect` is a block of the last one that didn't match its pointer.
     async fn start(&mut self, suspect: Option<Ptr>) -> Result<Matches> {
-        let core = &self.node.core;
-        let sources = match core.call(Call::Snapshot { tags: self.query.tags.clone() }).await? {
-            Reply::Snapshot(sources) if sources.len() == self.query.tags.len() => sources,
-            Reply::Busy => return Err(Error::Retry),
-            _ => return Err(Error::unexpected()),
-        };
-        // If everything that we were reading is still in use, nothing of it can have been reused.
-        let roots = |sources: &[Sources]| -> Vec<Ptr> {
-            sources.iter().flat_map(|tag| tag.bodies.iter().flatten()).map(|part| part.root).collect()
-        };
-        if let Some(ptr) = suspect {
-            let current = roots(&sources);
-            if roots(&self.sources).iter().all(|root| current.contains(root)) {
-                error!("the index block at {ptr:?} is damaged; asking for the index to be rebuilt");
-                core.call(Call::Damaged(ptr)).await?;
-                return Err(Mismatch(ptr).into());
-            }
-        }
-        self.sources =
-            sources.iter().map(|tag| Sources { bodies: tag.bodies.clone(), recent: Vec::new() }).collect();
-        let clauses = self.query.tags.iter().zip(sources).zip(&self.overrides);
-        let clauses = clauses.map(|((tag, sources), overrides)| Clause {
-            tag: tag.clone(),
-            sources,
-            overrides: overrides.clone(),
+        let (core, filter) = (&self.node.core, self.plan.for_the_index().clone());
+        let sought = filter.conditions().iter().map(|(condition, _)| condition.sought()).collect();
+        let (sources, end) = self.snapshots.take(core, sought, suspect).await?;
+        let mut sources = sources.into_iter();
+        let filter = filter.map(&mut |(condition, overrides)| Clause {
+            condition,
+            sources: sources.next().expect("there is one for each"),
+            overrides,
         });
-        Ok(Matches::new(&core.volume, clauses.collect(), self.after))
+        let reach = Reach { after: self.after, end, window_bytes: core.settings.search_window_bytes };
+        Ok(Matches::new(&core.volume, filter, reach))
     }
 }

@@ -3,19 +3,20 @@
 //! A batch is read a level at a time, all in one view of the volume, so each path is one that the
 //! file really had at one moment. What this node has changed but not committed is laid over it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use shoal_disk::Error::Mismatch;
 use shoal_env::Mark;
-use shoal_format::inode::Inode;
+use shoal_format::inode::{FileType, Inode};
 use shoal_format::key::range;
+use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Reply, View};
-use shoal_format::{Ino, Key, KeyRange, Kind, Malformed};
+use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Malformed, Tag};
 use shoal_tree::Layers;
 use tracing::error;
 
-use super::{Hit, Query};
+use super::Hit;
 use crate::fs::ACCESS_ACL;
 use crate::state::{Core, State};
 use crate::{Caller, Error, Result};
@@ -31,26 +32,52 @@ const TOP_DIRECTORIES: usize = 8;
 /// Only looked up, never iterated. `None` is a file that is gone.
 type Inodes = std::collections::HashMap<Ino, Option<Inode>, FixedState>;
 
+/// What only a file's inode, and those above it, can tell.
+pub struct Sieve<'a> {
+    pub caller: &'a Caller,
+    pub under: Option<Ino>,
+    /// To be tried on the tags in the inode.
+    pub trial: Option<&'a Filter>,
+    pub paths: bool,
+}
+
+impl Sieve<'_> {
+    /// The hits among `inos`, which are sorted.
+    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<Vec<Hit>> {
+        if self.paths || self.caller.uid != 0 || self.under.is_some() || self.trial.is_some() {
+            resolve(core, inos, self).await
+        } else {
+            Ok(inos.iter().map(|&ino| Hit { ino, path: Vec::new() }).collect())
+        }
+    }
+}
+
 /// The hits among `inos` that still exist, and that the caller may know of.
-pub async fn resolve(core: &Core, inos: &[Ino], query: &Query) -> Result<Vec<Hit>> {
+async fn resolve(core: &Core, inos: &[Ino], sieve: &Sieve<'_>) -> Result<Vec<Hit>> {
     let mut patching = true;
     let mut suspect = None;
     for _ in 0..=core.settings.search_restarts {
         // Taken before the view, so that whatever has left the open set by then is in the view.
         let patched = if patching { core.with(|state| uncommitted(state, inos)) } else { Ok(None) }?;
+        // Attributes that have spilled are not in the patch.
+        let has_spilled = |inodes: &Inodes| {
+            inos.iter().any(|ino| inodes.get(ino).into_iter().flatten().any(|inode| inode.spilled_names > 0))
+        };
+        let patched = patched.filter(|inodes| sieve.trial.is_none() || !has_spilled(inodes));
         if patched.is_none() {
             core.sync().await?;
         }
         let is_patched = patched.as_ref().is_some_and(|inodes| !inodes.is_empty());
         let mut batch = Batch {
             core,
-            caller: &query.caller,
+            sieve,
             view: None,
             inodes: patched.unwrap_or_default(),
             acls: BTreeMap::new(),
             dirs: Default::default(),
+            inside: Seen::default(),
         };
-        match batch.resolve(inos, query.paths).await {
+        match batch.resolve(inos).await {
             // A directory that our patch leads to is no longer in the view.
             Err(Error::Stale) if is_patched => patching = false,
             Err(Error::Stale) => return Err(Malformed("chain of directories").into()),
@@ -95,7 +122,7 @@ fn uncommitted(state: &State, inos: &[Ino]) -> Result<Option<Inodes>> {
 
 struct Batch<'a> {
     core: &'a Core,
-    caller: &'a Caller,
+    sieve: &'a Sieve<'a>,
     /// Fixed by the first read.
     view: Option<View>,
     inodes: Inodes,
@@ -103,10 +130,12 @@ struct Batch<'a> {
     acls: BTreeMap<Ino, bytes::Bytes>,
     /// Directories' paths, each ending in a slash. `None` if the caller can't get into it.
     dirs: std::collections::HashMap<Ino, Option<Vec<u8>>, FixedState>,
+    /// Those that are the sieve's directory, or below it.
+    inside: Seen,
 }
 
 impl Batch<'_> {
-    async fn resolve(&mut self, inos: &[Ino], with_paths: bool) -> Result<Vec<Hit>> {
+    async fn resolve(&mut self, inos: &[Ino]) -> Result<Vec<Hit>> {
         // Most paths start alike. Asking for the last batch's top directories along with the hits
         // saves a level's round trips for each of them.
         let mut level = self.core.with(|state| std::mem::take(&mut state.top_directories));
@@ -117,6 +146,12 @@ impl Batch<'_> {
         level.dedup();
         self.load_with_ancestors(level, dirs).await?;
 
+        let passed = match self.sieve.trial {
+            Some(filter) => Some(self.try_on(filter, inos).await?),
+            None => None,
+        };
+        let inos = passed.as_deref().unwrap_or(inos);
+
         let mut hits = Vec::with_capacity(inos.len());
         for &ino in inos {
             let Some(inode) = self.inodes[&ino].as_ref().filter(|inode| self.may(Caller::READ, ino, inode))
@@ -126,13 +161,13 @@ impl Batch<'_> {
             let (parent, has_other_names) = (inode.parent, inode.nlink > 1 && !inode.is_dir());
             self.enter(parent)?;
             let name = &self.inodes[&ino].as_ref().expect("it was there a moment ago").name;
-            let path = match &self.dirs[&parent] {
-                _ if ino == Ino::ROOT => Some(b".".to_vec()),
-                Some(dir) => Some([&dir[..], name].concat()),
+            let path = match self.path_of(parent) {
+                _ if ino == Ino::ROOT => self.sieve.under.is_none().then(|| b".".to_vec()),
+                Some(dir) => Some([dir, name].concat()),
                 None if has_other_names => self.other_path(ino).await?,
                 None => None,
             };
-            hits.extend(path.map(|path| Hit { ino, path: if with_paths { path } else { Vec::new() } }));
+            hits.extend(path.map(|path| Hit { ino, path: if self.sieve.paths { path } else { Vec::new() } }));
         }
         let depth = |path: &Vec<u8>| path.iter().filter(|byte| **byte == b'/').count();
         let mut dirs: Vec<_> =
@@ -144,9 +179,38 @@ impl Batch<'_> {
         Ok(hits)
     }
 
+    /// Those of `inos`, which are loaded, for whose tags the filter holds. Only a regular file passes with
+    /// none of the filter's keys, or `not` would find every directory.
+    async fn try_on(&mut self, filter: &Filter, inos: &[Ino]) -> Result<Vec<Ino>> {
+        let names: BTreeSet<_> =
+            filter.conditions().iter().map(|condition| [XATTR_PREFIX, condition.key()].concat()).collect();
+        let has_spilled = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(|inode| inode.spilled_names > 0);
+        let keys: Vec<_> = inos
+            .iter()
+            .filter(has_spilled)
+            .flat_map(|&ino| names.iter().map(move |name| Key::xattr(ino, name)))
+            .collect();
+        let values = self.get(keys.clone(), &Seen::default()).await?;
+        let passes = |ino: &Ino| {
+            let Some(inode) = &self.inodes[ino] else { return false };
+            let value = |name: &Vec<u8>| {
+                let spilled = || values[keys.binary_search(&Key::xattr(*ino, name)).ok()?].1.as_deref();
+                Tag::of_xattr(name, inode.xattrs.get(name).or_else(spilled)?)?.ok()
+            };
+            let tags: Vec<Tag> = names.iter().filter_map(value).collect();
+            filter.accepts(&tags) && (inode.file_type == FileType::Regular || !tags.is_empty())
+        };
+        Ok(inos.iter().copied().filter(passes).collect())
+    }
+
+    /// The path of a directory that has been entered, if hits in it count.
+    fn path_of(&self, dir: Ino) -> Option<&[u8]> {
+        self.dirs[&dir].as_deref().filter(|_| self.sieve.under.is_none() || self.inside.contains(&dir))
+    }
+
     fn may(&self, wanted: u16, ino: Ino, inode: &Inode) -> bool {
         let acl = || inode.xattrs.get(ACCESS_ACL).or(self.acls.get(&ino).map(|acl| &acl[..]));
-        self.caller.uid == 0 || self.caller.may(wanted, inode, acl())
+        self.sieve.caller.uid == 0 || self.sieve.caller.may(wanted, inode, acl())
     }
 
     /// Works out the path of `dir`, whose ancestors are loaded.
@@ -169,11 +233,14 @@ impl Batch<'_> {
             };
             let path = path.filter(|_| self.may(Caller::SEARCH, ino, inode));
             self.dirs.insert(ino, path);
+            if self.sieve.under == Some(ino) || self.inside.contains(&inode.parent) {
+                self.inside.insert(ino);
+            }
         }
         Ok(())
     }
 
-    /// A path that the caller can follow, for a file whose first name it can't.
+    /// A path that the caller can follow, for a file whose first name it can't, or isn't looking under.
     async fn other_path(&mut self, ino: Ino) -> Result<Option<Vec<u8>>> {
         let mut keys = range::kind(ino, Kind::Link);
         let layers = self.locate(vec![keys.clone()]).await?;
@@ -183,7 +250,7 @@ impl Batch<'_> {
                 let (parent, name) = link.as_link()?;
                 self.load_with_ancestors(vec![parent], Seen::default()).await?;
                 self.enter(parent)?;
-                if let Some(dir) = &self.dirs[&parent] {
+                if let Some(dir) = self.path_of(parent) {
                     return Ok(Some([dir, name].concat()));
                 }
             }
@@ -203,7 +270,7 @@ impl Batch<'_> {
                 );
             }
             let loaded = || level.iter().filter_map(|ino| Some((*ino, self.inodes[ino].as_ref()?)));
-            let spilled = loaded().filter(|(_, inode)| self.caller.uid != 0 && inode.spilled_names > 0);
+            let spilled = loaded().filter(|(_, inode)| self.sieve.caller.uid != 0 && inode.spilled_names > 0);
             let acls = spilled.map(|(ino, _)| Key::xattr(ino, ACCESS_ACL)).collect();
             let mut parents: Vec<Ino> = loaded().map(|(_, inode)| inode.parent).collect();
             parents.dedup();

@@ -11,7 +11,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::page::Page;
 use shoal_format::superblock::{LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
 use shoal_format::{DiskAddr, Ino, Key, Ptr, Settings, Tag, Term};
-use shoal_node::{Caller, Error, New, Node, Query};
+use shoal_node::{Error, New, Node, Query};
 use shoal_store::Medium;
 
 use crate::rig::{Harm, Rig, host, run, settings};
@@ -72,8 +72,7 @@ async fn copy_of(rig: &Rig, settings: Settings) -> Rig {
 
 async fn search(node: &Node, key: &[u8], value: &[u8]) -> Result<Vec<Ino>, Error> {
     let tags = vec![Tag::new(key, value).unwrap()];
-    let (mut search, mut found) =
-        (node.search(Query { tags, paths: true, limit: None, caller: Caller::ROOT }), vec![]);
+    let (mut search, mut found) = (node.search(Query::tags(tags)), vec![]);
     while let Some(hits) = search.next().await? {
         found.extend(hits.into_iter().map(|hit| hit.ino));
     }

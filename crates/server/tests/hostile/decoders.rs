@@ -9,7 +9,7 @@ use shoal_format::journal::{self, Batch, JournalPos};
 use shoal_format::page::Page;
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, Label, State, Superblock};
-use shoal_format::{Extent, Ino, Key, Malformed, Tag, Term, VolumeId};
+use shoal_format::{Extent, Filter, Ino, Key, Malformed, Tag, Term, VolumeId};
 use shoal_format::{block, codec, free, nbd, postings, reservation, wire};
 
 /// Gives how many decoders took the bytes.
@@ -45,6 +45,8 @@ pub fn decode_all(bytes: &[u8]) -> usize {
         Entry::decode(bytes).is_ok(),
         Stamp::decode(bytes).is_ok(),
         Tag::parse(bytes).inspect(|tag| assert!(both_ways::<Tag>(&codec::encode(tag)).is_some())).is_ok(),
+        both_ways::<Filter>(bytes).is_some(),
+        query(bytes),
         shoal_format::Settings::default().set(&text).is_ok(),
         nbd::decode_queries(bytes).is_some(),
         nbd::Request::decode(bytes).is_ok(),
@@ -59,6 +61,15 @@ pub fn decode_all(bytes: &[u8]) -> usize {
 fn both_ways<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let encoded = codec::encode(&codec::decode::<T>(bytes, "").ok()?);
     Some(codec::decode(&encoded, "").expect("we encoded it"))
+}
+
+fn query(text: &[u8]) -> bool {
+    let parsed = Filter::parse(text).inspect_err(|error| assert!(error.underline(text).contains('^')));
+    parsed.is_ok_and(|filter| {
+        assert!(both_ways::<Filter>(&codec::encode(&filter)).is_some());
+        filter.conditions().iter().for_each(|condition| _ = (condition.sought(), condition.accepts(text)));
+        true
+    })
 }
 
 fn page(bytes: &[u8], sought: &[u8]) -> Result<(), Malformed> {

@@ -27,7 +27,7 @@ use shoal_format::record::Record;
 use shoal_format::superblock::State;
 use shoal_format::wire::{Call, Greeting, Hello, Invitation, ToNode, ToServer};
 use shoal_format::{Ino, Settings, Tag, codec, nbd};
-use shoal_node::{Caller, New, Node, Query};
+use shoal_node::{New, Node, Query};
 
 use crate::decoders::{apply, assert_books_add_up, decode_all};
 use crate::mutate;
@@ -141,7 +141,7 @@ async fn work(node: &Node, name: &str) -> shoal_node::Result<()> {
     node.set_tag(ino, b"k", b"v").await?;
     node.sync().await?;
     let tags = vec![Tag::new(b"k", b"v")?];
-    let hits = node.search(Query { tags, paths: true, limit: None, caller: Caller::ROOT }).next().await?;
+    let hits = node.search(Query::tags(tags)).next().await?;
     for hit in hits.iter().flatten().take(2) {
         node.read(hit.ino, 0, 9000).await?;
     }

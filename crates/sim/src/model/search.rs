@@ -1,13 +1,14 @@
 //! What a search may give.
 //!
 //! It takes no locks, so it may see each file as it was at any time from the last change that it is
-//! bound to see: one that was synced, or made by its own node, before it began. It must give a file
-//! that matches in all of those versions, and may give none that matches in no version.
+//! bound to see: one that was synced, or made by its own node, before it began. Each condition
+//! may be judged by another of those versions. It must give a file that matches whichever they are,
+//! and may give none that can't.
 
 use std::collections::BTreeSet;
 
-use shoal_format::{Ino, Tag};
-use shoal_node::{Hit, Query};
+use shoal_format::{Filter, Ino, Tag};
+use shoal_node::{FileType, Hit, Query};
 
 use super::{Fate, Model, Moment, NodeId, Place, Verdict, ensure};
 
@@ -20,6 +21,7 @@ pub struct Version {
     change: usize,
     names: BTreeSet<Place>,
     tags: Vec<Tag>,
+    kind: FileType,
     mode: u16,
     uid: u32,
 }
@@ -40,6 +42,7 @@ impl Model {
             change,
             names,
             tags,
+            kind: file.kind,
             mode: file.mode,
             uid: file.uid,
         });
@@ -96,16 +99,45 @@ impl Searcher<'_> {
         uid == 0 || (version.mode >> if uid == version.uid { 6 } else { 0 }) & wanted != 0
     }
 
-    fn may_find(&self, ino: Ino, path: Option<&str>) -> bool {
-        let versions = self.versions(ino);
-        let had = |tag| versions.iter().flatten().any(|version| version.tags.contains(tag));
-        self.query.tags.iter().all(had) && self.may_reach(ino, READ, path, &mut BTreeSet::new())
+    /// Whether some choice of a version for each condition makes `filter` come out so.
+    fn may_be(outcome: bool, filter: &Filter, versions: &[Option<&Version>]) -> bool {
+        let may_be = |filter| Self::may_be(outcome, filter, versions);
+        match (filter, outcome) {
+            (Filter::Is(condition), _) => versions.iter().any(|version| {
+                let mut tags = version.iter().flat_map(|version| &version.tags);
+                tags.any(|tag| condition.accepts(tag.as_bytes())) == outcome
+            }),
+            (Filter::Not(filter), _) => Self::may_be(!outcome, filter, versions),
+            (Filter::All(filters), true) | (Filter::Any(filters), false) => filters.iter().all(may_be),
+            (Filter::All(filters), false) | (Filter::Any(filters), true) => filters.iter().any(may_be),
+        }
     }
 
-    /// Whether some versions of it and the directories above let the caller get to it, by `path` if given.
-    fn may_reach(&self, ino: Ino, wanted: u16, path: Option<&str>, tried: &mut BTreeSet<Ino>) -> bool {
+    /// Whether a search that needs no tag would consider it.
+    fn is_candidate(&self, version: &Version) -> bool {
+        let is_named = |tag: &Tag| self.query.filter.conditions().iter().any(|it| it.key() == tag.key());
+        !version.names.is_empty() && (version.kind == FileType::Regular || version.tags.iter().any(is_named))
+    }
+
+    fn may_find(&self, ino: Ino, path: Option<&str>) -> bool {
+        let versions = self.versions(ino);
+        Self::may_be(true, &self.query.filter, &versions)
+            && versions.iter().flatten().any(|version| self.is_candidate(version))
+            && self.may_reach(ino, READ, path, self.query.under, &mut BTreeSet::new())
+    }
+
+    /// Whether some versions of it and the directories above let the caller get to it, by `path` and
+    /// through `via` if those are given.
+    fn may_reach(
+        &self,
+        ino: Ino,
+        wanted: u16,
+        path: Option<&str>,
+        via: Option<Ino>,
+        tried: &mut BTreeSet<(Ino, Option<Ino>)>,
+    ) -> bool {
         if ino == Ino::ROOT {
-            return path.is_none_or(str::is_empty);
+            return path.is_none_or(str::is_empty) && via.is_none();
         }
         let (above, last) = path.map(|path| path.rsplit_once('/').unwrap_or(("", path))).unzip();
         let versions =
@@ -113,24 +145,28 @@ impl Searcher<'_> {
         let names = versions.flat_map(|version| &version.names);
         let dirs: BTreeSet<Ino> =
             names.filter(|(_, name)| last.is_none_or(|last| last == name)).map(|(dir, _)| *dir).collect();
-        dirs.into_iter()
-            .any(|dir| (path.is_some() || tried.insert(dir)) && self.may_reach(dir, ENTER, above, tried))
+        dirs.into_iter().any(|dir| {
+            let via = via.filter(|via| *via != dir);
+            (path.is_some() || tried.insert((dir, via))) && self.may_reach(dir, ENTER, above, via, tried)
+        })
     }
 
     fn must_find(&self, ino: Ino) -> bool {
-        let matches = |version: &Version| self.query.tags.iter().all(|tag| version.tags.contains(tag));
-        self.versions(ino).into_iter().all(|version| version.is_some_and(matches))
-            && (self.query.caller.uid == 0 || self.must_reach(ino, READ, &[]))
+        let (versions, Query { filter, under, caller, .. }) = (self.versions(ino), self.query);
+        !Self::may_be(false, filter, &versions)
+            && (filter.is_anchored() || versions.iter().all(|v| v.is_some_and(|v| self.is_candidate(v))))
+            && (caller.uid == 0 && under.is_none() || self.must_reach(ino, READ, *under, &[]))
     }
 
-    /// Whether the caller can get to it whichever versions it sees.
-    fn must_reach(&self, ino: Ino, wanted: u16, below: &[Ino]) -> bool {
+    /// Whether the caller can get to it, through `via` if given, whichever versions it sees.
+    fn must_reach(&self, ino: Ino, wanted: u16, via: Option<Ino>, below: &[Ino]) -> bool {
+        if ino == Ino::ROOT {
+            return via.is_none();
+        }
         let way = [below, &[ino]].concat();
-        let is_open = |version: &Version| {
-            self.permits(version, wanted)
-                && version.names.iter().any(|(dir, _)| self.must_reach(*dir, ENTER, &way))
-        };
-        ino == Ino::ROOT
-            || !below.contains(&ino) && self.versions(ino).into_iter().all(|v| v.is_some_and(is_open))
+        let leads_there = |(dir, _): &Place| self.must_reach(*dir, ENTER, via.filter(|via| via != dir), &way);
+        let is_open =
+            |version: &Version| self.permits(version, wanted) && version.names.iter().any(leads_there);
+        !below.contains(&ino) && self.versions(ino).into_iter().all(|v| v.is_some_and(is_open))
     }
 }

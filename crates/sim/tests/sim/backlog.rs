@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use shoal_env::Mark;
-use shoal_node::{Caller, Query};
+use shoal_node::Query;
 use shoal_server::Work;
 
 use super::*;
@@ -59,7 +59,7 @@ fn stalled_merging_slows_and_then_stops_writers_while_answers_stay_right() {
 #[test]
 fn stalled_compaction_stops_writers_and_refuses_searches() {
     play(0..3, limited(), async |cluster, [writer, reader]| {
-        let query = Query { tags: vec![tag("a=x")], paths: true, limit: None, caller: Caller::ROOT };
+        let query = Query::tags([tag("a=x")]);
         let mut search = reader.begin_search(query);
         stall(cluster, Work::Compacting, &writer, async |_| {
             assert_eq!(search.step().await, Err(Error::Retry))

@@ -131,12 +131,7 @@ fn a_deposed_leader_serves_no_lease_and_no_snapshot() {
         cluster.hold(shoal_server::Work::Compacting, true);
         let ino = tagged_file(&stranded, "file").await;
         stranded.sync().await.unwrap();
-        let query = shoal_node::Query {
-            tags: vec![tag("a=x")],
-            paths: false,
-            limit: None,
-            caller: shoal_node::Caller::ROOT,
-        };
+        let query = shoal_node::Query { paths: false, ..shoal_node::Query::tags([tag("a=x")]) };
         stranded.begin_search(query.clone()).finish().await.unwrap();
 
         // The leader and one node sleep, and wake with only each other to talk to.

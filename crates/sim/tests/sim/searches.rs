@@ -3,7 +3,7 @@
 use shoal_env::Mark;
 use shoal_format::Ptr;
 use shoal_format::limits::SECTOR;
-use shoal_node::{Caller, Query};
+use shoal_node::Query;
 use shoal_sim::model::Op;
 use shoal_store::Medium;
 
@@ -49,7 +49,7 @@ fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
         writer.sync().await.unwrap();
         drained(cluster).await;
 
-        let query = Query { tags: vec![tag("a=x")], paths: true, limit: None, caller: Caller::ROOT };
+        let query = Query::tags([tag("a=x")]);
         let mut search = reader.begin_search(query);
         assert!(search.step().await.unwrap());
         overwrite(cluster, &writer, index_roots(cluster).await[0], &[0xa5; SECTOR as usize]).await;

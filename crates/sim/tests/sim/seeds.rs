@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{Batch, MIDDLE_SEEDS, run};
+use shoal_sim::{Batch, MIDDLE_SEEDS, QUERY_SEEDS, run};
 
 #[test]
 fn a_seed_gives_the_same_trace_every_time_and_no_other_seed_does() {
@@ -25,4 +25,12 @@ fn seeds_with_a_middle_level_keep_every_promise() {
     let batch = Batch::run(MIDDLE_SEEDS..MIDDLE_SEEDS + 200, threads, |_, _| {});
     assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
     assert!(batch.seeds_with.get(Mark::MiddleLevel) > 100);
+}
+
+#[test]
+fn seeds_with_any_queries_keep_every_promise() {
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let batch = Batch::run(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, threads, |_, _| {});
+    assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
+    assert!(batch.seeds_with.get(Mark::SearchRestarted) > 20);
 }

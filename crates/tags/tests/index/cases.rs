@@ -6,8 +6,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_disk::Error;
 use shoal_format::catalog::Position;
 use shoal_format::tag::Change;
-use shoal_format::{Ino, Settings};
-use shoal_tags::Matches;
+use shoal_format::{Filter, Ino, Settings};
 
 use crate::subject::{Subject, drain, tag};
 
@@ -38,7 +37,7 @@ fn entries_that_do_not_alternate_are_refused() {
             for _ in 0..2 {
                 subject.commit(&[(tag.clone(), Ino(5), change)]).await;
             }
-            let matches = Matches::new(&subject.rig.volume, vec![subject.clause(&tag, 0).await], Ino(0));
+            let matches = subject.query(Filter::tags([tag]), Ino(0), 0).await;
             assert!(matches!(drain(matches, 10).await, Err(Error::Malformed(_))));
             assert!(matches!(subject.slice(0..2).await, Err(Error::Malformed(_))));
         }

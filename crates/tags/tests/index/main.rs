@@ -2,6 +2,7 @@
 
 mod cases;
 mod model;
+mod queries;
 #[path = "../../../tree/tests/trees/rig.rs"]
 mod rig;
 mod subject;

@@ -4,10 +4,11 @@ use futures::executor::block_on;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use shoal_format::filter::Condition;
 use shoal_format::ledger::TagHash;
 use shoal_format::tag::Change;
-use shoal_format::{Ino, Ledger, Settings, Tag};
-use shoal_tags::Matches;
+use shoal_format::{Filter, Ino, Ledger, Settings, Tag};
+use shoal_tags::{Matches, Reach};
 
 use crate::subject::{Subject, drain, tag};
 
@@ -31,7 +32,7 @@ async fn check_search(rng: &mut SmallRng, subject: &Subject) {
     let (mut clauses, mut sets) = (Vec::new(), Vec::new());
     for _ in 0..rng.random_range(1..4) {
         let tag = draw_tag(rng);
-        let mut clause = subject.clause(&tag, rng.random_range(0..200)).await;
+        let mut clause = subject.clause(&Condition::Exact(tag.clone()), rng.random_range(0..200)).await;
         let mut files = subject.model.get(&tag).cloned().unwrap_or_default();
         clause.overrides =
             (0..rng.random_range(0..3) * 10).map(|_| (Ino(draw_ino(rng)), rng.random())).collect();
@@ -40,13 +41,15 @@ async fn check_search(rng: &mut SmallRng, subject: &Subject) {
         for &(ino, has) in &clause.overrides {
             _ = if has { files.insert(ino) } else { files.remove(&ino) };
         }
-        clauses.push(clause);
+        clauses.push(Filter::Is(clause));
         sets.push(files);
     }
     let after = Ino(if rng.random() { 0 } else { draw_ino(rng) });
     let expected =
         sets[0].iter().filter(|&&ino| ino > after && sets.iter().all(|files| files.contains(&ino)));
-    let found = drain(Matches::new(&subject.rig.volume, clauses, after), rng.random_range(1..100)).await;
+    let reach = Reach { after, end: Ino(0), window_bytes: 0 };
+    let found =
+        drain(Matches::new(&subject.rig.volume, Filter::all(clauses), reach), rng.random_range(1..100)).await;
     assert_eq!(found.unwrap(), expected.copied().collect::<Vec<_>>());
 }
 

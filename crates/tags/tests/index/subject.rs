@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use shoal_disk::{Packing, Result};
 use shoal_format::catalog::Catalog;
+use shoal_format::filter::Condition;
 use shoal_format::record::{Chunk, Commit, Record, Slice, Turnover};
 use shoal_format::tag::Change;
-use shoal_format::wire::Sources;
-use shoal_format::{ExtentSet, Incarnation, Ino, Ledger, Settings, Tag};
-use shoal_tags::{Clause, Matches, compact_slice, entries_of, parts_for, write_chunk};
+use shoal_format::wire::{Sought, Sources};
+use shoal_format::{ExtentSet, Filter, Incarnation, Ino, Ledger, Settings, Tag};
+use shoal_tags::{Clause, Matches, Reach, compact_slice, entries_of, parts_for, write_chunk};
 
 use crate::rig::Rig;
 
@@ -25,6 +26,9 @@ pub struct Subject {
 }
 
 impl Subject {
+    /// Where the candidates of a filter with no anchor end.
+    pub const END: Ino = Ino(9000);
+
     pub async fn new(settings: Settings) -> Self {
         Self { rig: Rig::new().await, settings, catalog: Catalog::default(), model: BTreeMap::new() }
     }
@@ -99,24 +103,36 @@ impl Subject {
     }
 
     /// As from a snapshot, for which the server reads up to `limit` entries of the newest chunks itself.
-    pub async fn clause(&self, tag: &Tag, limit: usize) -> Clause {
+    pub async fn sources(&self, sought: &Sought, limit: usize) -> Sources {
         let files = &self.catalog.files;
         let older = files.len() - files.iter().rev().take_while(|file| file.tier == 0).count();
-        let chunks: Vec<_> = files.range(older..).flat_map(|file| parts_for(&file.body, tag)).collect();
-        let recent = entries_of(&self.rig.volume, &chunks, tag, limit).await.unwrap();
+        let chunks: Vec<_> = files.range(older..).flat_map(|file| parts_for(&file.body, sought)).collect();
+        let recent = match sought {
+            Sought::Tag(tag) => entries_of(&self.rig.volume, &chunks, tag, limit).await.unwrap(),
+            Sought::Stretch(_) => None,
+        };
         assert!(recent.as_ref().is_none_or(|recent| recent.len() <= limit));
         let files = files.range(..if recent.is_some() { older } else { files.len() });
-        let bodies = files.flat_map(|file| file.bodies()).map(|body| parts_for(body, tag)).collect();
-        let sources = Sources { bodies, recent: recent.unwrap_or_default() };
-        Clause { tag: tag.clone(), sources, overrides: Vec::new() }
+        let bodies = files.flat_map(|file| file.bodies()).map(|body| parts_for(body, sought)).collect();
+        Sources { bodies, recent: recent.unwrap_or_default() }
+    }
+
+    pub async fn clause(&self, condition: &Condition, limit: usize) -> Clause {
+        let sources = self.sources(&condition.sought(), limit).await;
+        Clause { condition: condition.clone(), sources, overrides: Vec::new() }
     }
 
     pub async fn search(&self, tags: &[&Tag], after: Ino) -> Matches {
+        self.query(Filter::tags(tags.iter().copied().cloned()), after, 100).await
+    }
+
+    pub async fn query(&self, filter: Filter, after: Ino, limit: usize) -> Matches {
         let mut clauses = Vec::new();
-        for tag in tags {
-            clauses.push(self.clause(tag, 100).await);
+        for condition in filter.conditions() {
+            clauses.push(self.clause(condition, limit).await);
         }
-        Matches::new(&self.rig.volume, clauses, after)
+        let reach = Reach { after, end: Self::END, window_bytes: self.settings.search_window_bytes };
+        Matches::new(&self.rig.volume, filter.map(&mut |_| clauses.remove(0)), reach)
     }
 }
 

@@ -54,6 +54,12 @@ scenarios! {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",
         a_search_shows_what_its_caller_could_read_by_path: "--nodes 2",
     }
+    queries {
+        random_queries_match_a_walk_while_the_index_is_compacted: "--nodes 3 --servers 1 --set page_bytes=256 \
+            --set list_entries=8 --set compact_fan_in=2 --set compact_delay=10ms --set compact_slice_entries=200 \
+            --set rest_time=0s --set node_cache_bytes=0 --set search_window_bytes=1KiB --set search_tried_files=4 \
+            --set commit_interval=1h --set lock_idle_time=1h",
+    }
     space {
         an_unlinked_file_lasts_until_its_last_close_or_that_nodes_death: "--nodes 3 --set absence_timeout=5s",
         a_volume_is_filled_and_emptied_ten_times: "--nodes 2 --size 128MiB",

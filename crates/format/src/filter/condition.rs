@@ -1,0 +1,151 @@
+//! One condition on one key: which tags meet it, and where in the index they lie.
+//!
+//! A file has one value for a key, so at most one of its tags meets a condition.
+
+use std::ops::{Bound, Range};
+
+use bytes::Bytes;
+
+use super::number::{self, Number};
+use super::time::{self, Moment};
+use crate::Tag;
+use crate::catalog::Position;
+use crate::tag::{self, RANKED};
+use crate::wire::Sought;
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Condition {
+    Exact(Tag),
+    /// The value starts with this tag's. If that is empty, the file only has to have the key.
+    Prefix(Tag),
+    Within(Interval),
+}
+
+/// Of numbers, or of dates. No other value is within it.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Interval {
+    pub(super) key: Bytes,
+    /// As they were written.
+    pub(super) low: Bound<Bytes>,
+    pub(super) high: Bound<Bytes>,
+    scale: Scale,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+enum Scale {
+    /// The nearest to each bound.
+    Numbers(f64, f64),
+    Dates(Range<Moment>),
+}
+
+impl Condition {
+    pub fn key(&self) -> &[u8] {
+        match self {
+            Self::Exact(tag) | Self::Prefix(tag) => tag.key(),
+            Self::Within(interval) => &interval.key,
+        }
+    }
+
+    /// Whether the tag with these bytes meets it.
+    pub fn accepts(&self, tag: &[u8]) -> bool {
+        match self {
+            Self::Exact(exact) => exact.as_bytes() == tag,
+            Self::Prefix(prefix) => {
+                let ((key, value), (wanted, start)) = (tag::split(tag), tag::split(prefix.as_bytes()));
+                key == wanted && value.starts_with(start)
+            }
+            Self::Within(interval) => {
+                let (key, value) = tag::split(tag);
+                key == interval.key && interval.contains(value)
+            }
+        }
+    }
+
+    /// In order. Every tag that meets it is in one of them, and few others are.
+    pub fn stretches(&self) -> Vec<Range<Position>> {
+        let at = |value: &[u8]| [self.key(), &[0], value].concat();
+        match self {
+            Self::Exact(tag) => vec![starting_with(tag.as_bytes().to_vec())],
+            Self::Prefix(prefix) => {
+                let start = tag::split(prefix.as_bytes()).1;
+                // Numbers don't sort by their spelling, so any of them might start so.
+                let may_be_number = !start.is_empty() && number::nearest(&[start, b"0"].concat()).is_some();
+                let numbers = may_be_number.then(|| starting_with(at(&RANKED)));
+                numbers.into_iter().chain([starting_with(at(start))]).collect()
+            }
+            Self::Within(Interval { scale: Scale::Numbers(low, high), .. }) => {
+                let [low, high] = [low, high].map(|bound| starting_with(at(&tag::rank(*bound))));
+                vec![low.start..high.end]
+            }
+            Self::Within(Interval { scale: Scale::Dates(moments), .. }) => {
+                let texts = time::texts(moments);
+                vec![Position(at(&texts.start).into())..Position(at(&texts.end).into())]
+            }
+        }
+    }
+
+    /// What to ask the server for.
+    pub fn sought(&self) -> Sought {
+        if let Self::Exact(tag) = self {
+            return Sought::Tag(tag.clone());
+        }
+        let whole = self.stretches().into_iter().reduce(|first, last| first.start..last.end);
+        Sought::Stretch(whole.expect("a condition has a stretch"))
+    }
+}
+
+impl Interval {
+    /// `None` unless the bounds are all numbers, or all dates.
+    pub(super) fn new(key: Bytes, low: Bound<Bytes>, high: Bound<Bytes>) -> Option<Self> {
+        let nearest = |bound: &Bound<Bytes>, none| match bound {
+            Bound::Included(text) | Bound::Excluded(text) => number::nearest(text),
+            Bound::Unbounded => Some(none),
+        };
+        let scale = match (nearest(&low, f64::NEG_INFINITY), nearest(&high, f64::INFINITY)) {
+            (Some(low), Some(high)) => Scale::Numbers(low, high),
+            _ => {
+                let start = match &low {
+                    Bound::Included(text) => time::period(text)?.start,
+                    Bound::Excluded(text) => time::period(text)?.end,
+                    Bound::Unbounded => Moment::MIN,
+                };
+                let end = match &high {
+                    Bound::Included(text) => time::period(text)?.end,
+                    Bound::Excluded(text) => time::period(text)?.start,
+                    Bound::Unbounded => Moment::MAX,
+                };
+                Scale::Dates(start..end)
+            }
+        };
+        Some(Self { key, low, high, scale })
+    }
+
+    fn contains(&self, value: &[u8]) -> bool {
+        match &self.scale {
+            Scale::Dates(moments) => time::moment(value).is_some_and(|moment| moments.contains(&moment)),
+            Scale::Numbers(low, high) => Number::parse(value).is_some_and(|number| {
+                let is_inside = |bound: &Bound<Bytes>, nearest, side| match bound {
+                    Bound::Included(text) => number.compare(Number { nearest, text }).reverse() != side,
+                    Bound::Excluded(text) => number.compare(Number { nearest, text }) == side,
+                    Bound::Unbounded => true,
+                };
+                is_inside(&self.low, *low, std::cmp::Ordering::Greater)
+                    && is_inside(&self.high, *high, std::cmp::Ordering::Less)
+            }),
+        }
+    }
+}
+
+/// Where all the values of a key lie; or, with none, all the index.
+pub fn stretch_of_key(key: Option<&[u8]>) -> Range<Position> {
+    starting_with(key.map_or(Vec::new(), |key| [key, &[0]].concat()))
+}
+
+fn starting_with(start: Vec<u8>) -> Range<Position> {
+    let end = match start.iter().rposition(|&byte| byte < u8::MAX) {
+        Some(last) => [&start[..last], &[start[last] + 1]].concat(),
+        // Longer than any key.
+        None => vec![u8::MAX; crate::limits::MAX_NAME],
+    };
+    Position(start.into())..Position(end.into())
+}

@@ -1,0 +1,142 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use super::*;
+use crate::codec;
+
+/// Whether `k` with this value meets the query, and then also lies where the index is read for it.
+fn finds(query: &str, value: &[u8]) -> bool {
+    let (filter, tag) = (Filter::parse(query).unwrap(), Tag::new(b"k", value).unwrap());
+    assert_eq!((tag.key(), &tag.value()[..]), (&b"k"[..], value));
+    for condition in filter.conditions().into_iter().filter(|condition| condition.accepts(tag.as_bytes())) {
+        let holds = |ino| {
+            let position = crate::catalog::Position::of(&tag, crate::Ino(ino));
+            condition.stretches().iter().any(|stretch| stretch.contains(&position))
+        };
+        assert!(holds(0) && holds(u64::MAX), "{tag} is outside the stretches of {condition}");
+    }
+    filter.accepts(&[tag])
+}
+
+#[test]
+fn which_values_each_condition_finds() {
+    for (query, found, others) in [
+        ("k=5", "5", "5.0|05|55"),
+        ("k=5..5", "5|5.0|05|+5|0.5e1|50E-1|5.", "5.01|5 | 5|5m|five|"),
+        ("k<10", "9|-100|9.999|.5|1e-400|-1e400", "10|100|nan|-inf|2024-01-01"),
+        ("k=-1.5..0", "-1.5|-0|0.0|-.001", "-1.51|1e-400|-15"),
+        ("k>0", "1e-400|1e400", "0|-0|-1e-400"),
+        ("k>1700000000000000001", "1700000000000000002", "1700000000000000001|1700000000000000000"),
+        ("k<-1700000000000000001", "-1700000000000000002", "-1700000000000000001|-1700000000000000000"),
+        ("k=..3", "3|-3", "4"),
+        ("k=3..1", "", "1|2|3"),
+        ("k=12*", "12|123|12.5|12e3|12a|12\0", "1|012|-12|13"),
+        ("k=-*", "-|-1|-x", "1"),
+        ("k='a b'*", "a b|a b c", "a|ab"),
+        (r"k='\x00'*", "\0|\0\x01abcd", "1|"),
+        ("has k", "|1|x|\0", ""),
+        ("has(kk)", "", "1|x"),
+        ("k != x", "y|1", "x"),
+        ("j != x", "", "x|y"),
+        (
+            "k=2024-03-01..2024-03-02",
+            "2024-03-01|2024-03-02T23:59:59.9|2024-03-02 12:00",
+            "2024-03-03|20240301|2024-03-01x",
+        ),
+        (
+            "k=2024-02..2024-02",
+            "2024-02-29|2024-01-31T23:00-02:00|2024-03-01T01:00+02",
+            "2024-03-01|2024-02-30|2024-02",
+        ),
+        ("k>2024-03-01", "2024-03-02|9999-12-31", "2024-03-01T23:00Z|2025"),
+        ("k<2024-03-01T12:00+01:00", "0000-01-01|2024-03-01|2024-03-01T10:59:59Z", "2024-03-01T11:00|1"),
+        ("k=a or k=b and k=c", "a", "b|c"),
+        ("NOT (k=a OR k=b) AND k=*", "c", "a|b"),
+        ("not not k=and or not=1 or has=1", "and", "not"),
+    ] {
+        for (values, expected) in
+            [(found, true), (others, false)].into_iter().filter(|(all, _)| !all.is_empty())
+        {
+            values
+                .split('|')
+                .for_each(|value| assert_eq!(finds(query, value.as_bytes()), expected, "{query}: {value}"));
+        }
+    }
+}
+
+#[test]
+fn a_mistake_is_pointed_out() {
+    for (query, carets, reason) in [
+        ("", "^", "expected a condition"),
+        ("a=1 and", "       ^", "expected a condition"),
+        ("a=1 and depth", "        ^^^^^", "key=value"),
+        ("a=1 b=2", "    ^^^", "`and` or `or`"),
+        ("a=1 and (b=2 or c=3", "        ^", "never closed"),
+        ("a=1)", "   ^", "closes nothing"),
+        ("é='x", "  ^", "never closed"),
+        ("a= and b=2", "   ^^^", "expected a value"),
+        ("a==1", "  ^", "one `=`"),
+        ("a=x*y", "  ^^^", "only end"),
+        ("a>=deep", "   ^^^^", "numbers"),
+        ("a=1..2024-01-01", "  ^^^^^^^^^^^^^", "numbers"),
+        ("a<2023-02-29", "  ^^^^^^^^^^", "dates"),
+        (r"a='\n'", "   ^", "escapes"),
+        ("''=1", "^^", "key"),
+    ] {
+        let error = Filter::parse(query).unwrap_err();
+        assert_eq!(error.underline(query.as_bytes()), format!("{query}\n{carets}"));
+        assert!(error.why.contains(reason), "{query}: {error}");
+    }
+    assert!(Filter::parse("(".repeat(1 << 20)).unwrap_err().why.contains("deeply"));
+    assert!(Filter::parse("a=1 or ".repeat(64) + "a=1").unwrap_err().why.contains("at most"));
+}
+
+fn piece() -> impl Strategy<Value = Vec<u8>> {
+    let words =
+        "k|k=|k>|k<=|k!=|k=1| and | or |not |has |(|)|*|..|.|'|\"|\\|\\x|1|-|e9|2024-02|-29|T10:00|Z| |and";
+    prop_oneof![20 => select(words.split('|').map(Vec::from).collect::<Vec<_>>()), 1 => vec(any::<u8>(), 1)]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn any_text_is_refused_at_some_place_or_reads_back_the_same(pieces in vec(piece(), 0..8)) {
+        let text = [b"k=".to_vec(), pieces.concat()].concat();
+        for text in [&text[..], &text[2..]] {
+            match Filter::parse(text) {
+                Ok(filter) => {
+                    let again = codec::decode::<Filter>(&codec::encode(&filter), "").unwrap();
+                    assert_eq!(again.to_string(), filter.to_string());
+                    assert_eq!(again.conditions(), filter.conditions());
+                }
+                Err(error) => assert!(error.underline(text).contains('^')),
+            }
+        }
+    }
+
+    #[test]
+    fn any_exact_tag_can_be_spelled(key in vec(piece(), 1..3), value in vec(piece(), 0..4)) {
+        if let Ok(tag) = Tag::new(&key.concat(), &value.concat()) {
+            let filter = Filter::tags([tag]);
+            assert_eq!(Filter::parse(filter.to_string()), Ok(filter));
+        }
+    }
+
+    #[test]
+    fn numbers_compare_exactly_however_they_are_spelled(
+        base in any::<i64>(), shift in 0..64u32, steps in [-2..3i128, -2..3], places in [0..25usize, 0..25],
+    ) {
+        let [a, b] = steps.map(|step| i128::from(base >> shift) + step);
+        let spell = |number: i128, places: usize| {
+            let digits = format!("{:0>25}", number.unsigned_abs());
+            let (whole, fraction) = digits.split_at(25 - places);
+            format!("{}{whole}.{fraction}e{places}", if number < 0 { "-" } else { "" })
+        };
+        let (value, bound) = (spell(a, places[0]), spell(b, places[1]));
+        for (sign, expected) in [("<", a < b), ("<=", a <= b), (">", a > b), (">=", a >= b)] {
+            assert_eq!(finds(&format!("k{sign}{bound}"), value.as_bytes()), expected);
+        }
+    }
+}

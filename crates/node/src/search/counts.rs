@@ -1,0 +1,158 @@
+//! Lists the keys, or one key's values, with how many files have each.
+//!
+//! It walks the index in the index's own order, and like a search goes on from where it was if a block
+//! has been reused. For root it only adds entries up. Anyone else is told only of files that a search
+//! would give them, which takes each file's inode.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use shoal_disk::Error::Mismatch;
+use shoal_env::Mark;
+use shoal_format::catalog::Position;
+use shoal_format::filter::stretch_of_key;
+use shoal_format::wire::Sought;
+use shoal_format::{Ino, Ptr, postings, tag};
+use shoal_tags::Terms;
+
+use super::LARGEST_BATCH;
+use super::paths::Sieve;
+use super::snapshot::Snapshots;
+use crate::{Caller, Error, Node, Result};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// A key, or a value.
+    pub name: Vec<u8>,
+    pub files: u64,
+}
+
+pub struct Counts {
+    node: Node,
+    caller: Caller,
+    by_value: bool,
+    /// What has yet to be counted. `None` once all has.
+    rest: Option<Range<Position>>,
+    is_synced: bool,
+    terms: Option<Terms>,
+    snapshots: Snapshots,
+    /// The last, which may yet grow.
+    open: Option<Count>,
+}
+
+/// Some of the walk, which isn't counted until its files have been sifted.
+#[derive(Default)]
+struct Batch {
+    counts: Vec<Count>,
+    /// Each with its place in `counts`.
+    unsifted: Vec<(Ino, usize)>,
+    /// The position of its last entry.
+    through: Vec<u8>,
+}
+
+impl Node {
+    /// The values of `key`, or with none the keys, as of no earlier than this call.
+    pub fn counts(&self, key: Option<&[u8]>, caller: Caller) -> Counts {
+        let (node, by_value, rest) = (self.clone(), key.is_some(), Some(stretch_of_key(key)));
+        let (is_synced, terms, snapshots, open) = Default::default();
+        Counts { node, caller, by_value, rest, is_synced, terms, snapshots, open }
+    }
+}
+
+impl Counts {
+    /// The next few, or `None` once there are no more. After [`Error::Retry`] it can be called again.
+    pub async fn next(&mut self) -> Result<Option<Vec<Count>>> {
+        let core = self.node.core.clone();
+        if !self.is_synced && core.with(|state| state.items.uncommitted().any(|set| !set.tags.is_empty())) {
+            core.sync().await?;
+        }
+        self.is_synced = true;
+        let (mut restarts, mut suspect) = (0, None);
+        while let Some(rest) = self.rest.clone() {
+            let mut batch = Batch { counts: self.open.iter().cloned().collect(), ..Batch::default() };
+            let walked = self.walk(&mut batch, rest.clone(), suspect.take()).await?;
+            let inos =
+                |batch: &Batch| batch.unsifted.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
+            batch.unsifted.sort_unstable();
+            if !batch.unsifted.is_empty() {
+                let sieve = Sieve { caller: &self.caller, under: None, trial: None, paths: false };
+                let inos: Vec<Ino> = inos(&batch);
+                let hits = sieve.sift(&core, &inos).await?;
+                let is_seen =
+                    |(ino, _): &&(Ino, usize)| hits.binary_search_by_key(ino, |hit| hit.ino).is_ok();
+                batch.unsifted.iter().filter(is_seen).for_each(|(_, place)| batch.counts[*place].files += 1);
+            }
+
+            if !batch.through.is_empty() {
+                batch.through.push(0);
+                (self.rest, restarts) = (Some(Position(batch.through.into())..rest.end), 0);
+            }
+            match walked {
+                Walked::Some(terms) => self.terms = Some(terms),
+                Walked::All => self.rest = None,
+                Walked::Until(ptr) => {
+                    core.env.mark(Mark::SearchRestarted);
+                    (suspect, restarts) = (Some(ptr), restarts + 1);
+                }
+            }
+            self.open = batch.counts.pop_if(|_| self.rest.is_some());
+            batch.counts.retain(|count| count.files > 0);
+            if !batch.counts.is_empty() {
+                return Ok(Some(batch.counts));
+            } else if restarts > core.settings.search_restarts {
+                return Err(Error::Retry);
+            }
+            shoal_env::yield_now().await;
+        }
+        Ok(None)
+    }
+
+    async fn walk(
+        &mut self,
+        batch: &mut Batch,
+        rest: Range<Position>,
+        suspect: Option<Ptr>,
+    ) -> Result<Walked> {
+        let core = &self.node.core;
+        let terms = match self.terms.take() {
+            Some(terms) => Ok(terms),
+            None => {
+                let (mut sources, _) =
+                    self.snapshots.take(core, vec![Sought::Stretch(rest.clone())], suspect).await?;
+                Terms::open(&core.volume, sources.swap_remove(0).bodies, rest).await
+            }
+        };
+        match async { self.gather(batch, terms?).await }.await {
+            Err(Mismatch(ptr)) => Ok(Walked::Until(ptr)),
+            walked => Ok(walked?),
+        }
+    }
+
+    async fn gather(&self, batch: &mut Batch, mut terms: Terms) -> shoal_disk::Result<Walked> {
+        let mut entries = 0;
+        while entries < LARGEST_BATCH {
+            let Some(mut piece) = terms.next().await? else { return Ok(Walked::All) };
+            let (key, value) = tag::split(piece.tag);
+            let name = if self.by_value { Cow::Owned(tag::unescape(value)) } else { key.into() };
+            if batch.counts.last().is_none_or(|last| last.name != *name) {
+                batch.counts.push(Count { name: name.into_owned(), files: 0 });
+            }
+            let place = batch.counts.len() - 1;
+            match self.caller.uid {
+                0 => batch.counts[place].files += piece.count(),
+                _ => batch.unsifted.extend(piece.files()?.into_iter().map(|ino| (ino, place))),
+            }
+            postings::encode_key(piece.tag, piece.through, &mut batch.through);
+            entries += piece.entries();
+        }
+        Ok(Walked::Some(terms))
+    }
+}
+
+enum Walked {
+    Some(Terms),
+    All,
+    /// This block didn't match its pointer.
+    Until(Ptr),
+}
