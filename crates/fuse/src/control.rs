@@ -28,8 +28,7 @@ use shoal_node::{Caller, Count, Error, Hit, Node, Query, Search};
 const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
-/// A tag's bytes, each spelled as an escape, are less than two keys long.
-const MAX_ASK: usize = MAX_QUERY_TAGS * 2 * MAX_KEY;
+const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
 /// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// The conversations that one user other than root may have unfinished. Further ones are told to retry.
@@ -248,7 +247,11 @@ struct Client {
 impl Client {
     fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
         let client = Self { dir: File::open(mount)?, unread: Bytes::new() };
-        for piece in codec::encode(ask).chunks(PACKET - 2) {
+        let ask = codec::encode(ask);
+        if ask.len() > MAX_ASK {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
+        }
+        for piece in ask.chunks(PACKET - 2) {
             client.ioctl(SEND, wrap(piece)).map_err(|error| match error.raw_os_error() {
                 Some(libc::ENOTTY | libc::ENOSYS | libc::EINVAL) => {
                     io::Error::new(io::ErrorKind::Unsupported, "not a directory of a Shoal mount")
