@@ -16,6 +16,7 @@ pub mod fill;
 pub mod ingest;
 mod interrupt;
 mod monitor;
+pub mod search;
 mod site;
 
 use anyhow::Result;
@@ -38,6 +39,11 @@ pub enum Bench {
     /// One node's part of `fill`, which starts it
     #[command(hide = true)]
     FillWorker,
+    /// Time each kind of search on a volume that `fill` has made, then see how many a second are served
+    Search(Box<search::Args>),
+    /// One node's part of `search`, which starts it
+    #[command(hide = true)]
+    SearchWorker,
     /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
     Data(Box<data::Args>),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
@@ -58,6 +64,8 @@ impl Bench {
             Bench::CeilingMount => ceiling::serve(),
             Bench::Fill(args) => fill::run(*args),
             Bench::FillWorker => fill::worker::run(),
+            Bench::Search(args) => search::run(*args),
+            Bench::SearchWorker => search::crowd::serve(),
             Bench::Data(args) => data::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),

@@ -22,6 +22,10 @@ impl Library {
         Ok(Self(block_on(Node::join(&env, devices, name, config.settings))?))
     }
 
+    pub fn node(&self) -> &Node {
+        &self.0
+    }
+
     /// The directory that holds the last name of `path`, and that name.
     async fn parent<'a>(&self, mut dir: Ino, path: &'a [u8]) -> Result<(Ino, &'a [u8]), Error> {
         let mut names = path.split(|&byte| byte == b'/');

@@ -64,15 +64,25 @@ pub struct Args {
     site: SiteArgs,
 }
 
+pub(crate) const SEED: u64 = 1;
+
+pub(crate) fn shape() -> Shape {
+    Shape { payload: Payload::Bytes(0), change_percent: 0, ..Shape::default() }
+}
+
+/// The file beside a fill that says how many nodes write it.
+pub(crate) fn plan_path(run: &str) -> String {
+    format!("run-{run}.nodes")
+}
+
 /// Fails on a wrong answer.
 pub fn run(mut args: Args) -> Result<()> {
     interrupt::catch()?;
     let is_library =
         args.site.mounts.is_empty() && *args.site.via.get_or_insert(Via::Library) == Via::Library;
     ensure!(is_library, "a fill is made by library nodes; give --dir or --config");
-    let shape = Shape { payload: Payload::Bytes(0), change_percent: 0, ..Shape::default() };
     let job =
-        Job::new(args.run.clone(), 1, args.first_node, args.site.node_count(), args.total_nodes, shape)?;
+        Job::new(args.run.clone(), SEED, args.first_node, args.site.node_count(), args.total_nodes, shape())?;
     let site = Site::open(&args.site)?;
     let Route::Library(config) = &site.routes[0] else { unreachable!("that was checked") };
 

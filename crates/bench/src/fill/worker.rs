@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use shoal_format::Ino;
 
 use crate::client::{Client, Library};
 use crate::crew::{hear, say, start_own_session};
@@ -62,7 +63,7 @@ fn work(Orders { job, node, config, files, window }: Orders) -> Result<()> {
     let (client, workload) = (Library::join(&config, &format!("fill-{node}"))?, Workload::new(job.clone()));
     check_plan(&client, &job, node)?;
     let places = Places::open(&workload, &client, node)?;
-    let found = |writer| Ok((writer, written(&client, &workload, &places, writer)?.into()));
+    let found = |writer| Ok((writer, written(&client, &workload, &places.top, writer)?.into()));
     let writers: Vec<(u32, AtomicU64)> = job.writers_of(node).map(found).collect::<Result<_>>()?;
     let save = || {
         let covered = writers.iter().map(|(writer, done)| (*writer, done.load(Relaxed))).collect();
@@ -96,7 +97,7 @@ fn work(Orders { job, node, config, files, window }: Orders) -> Result<()> {
 
 /// A file's station depends on how many writers there are, so that is kept in a file beside the fill.
 fn check_plan(client: &Library, job: &Job, node: u32) -> Result<()> {
-    let (path, plan) = (format!("{}.nodes", job.top_directory()), job.nodes.to_string());
+    let (path, plan) = (super::plan_path(&job.run), job.nodes.to_string());
     loop {
         match client.read(client.root(), path.as_bytes()) {
             Err(error) if error.kind() == ErrorKind::NotFound && node == 0 => {
@@ -116,8 +117,8 @@ fn check_plan(client: &Library, job: &Job, node: u32) -> Result<()> {
 }
 
 /// How many files a writer has on the volume.
-fn written(client: &Library, workload: &Workload, places: &Places<Library>, writer: u32) -> Result<u64> {
-    let has = |files: u64| match client.read(&places.top, &workload.path(FileId::new(writer, files - 1))) {
+pub fn written(client: &Library, workload: &Workload, top: &Ino, writer: u32) -> Result<u64> {
+    let has = |files: u64| match client.read(top, &workload.path(FileId::new(writer, files - 1))) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         found => found.map(|_| true),
     };

@@ -22,3 +22,19 @@ fn a_fill_that_is_killed_is_resumed_from_two_machines_and_ends_with_exactly_its_
     let check = scratch.json("shoal check --dir D --json");
     assert_eq!((check["files"].as_u64(), check["tags"].as_u64()), (Some(files + 1), Some(files / 3 * 10)));
 }
+
+#[test]
+fn every_kind_of_search_is_timed_on_a_fill_and_a_missing_file_is_noticed() {
+    let scratch = Scratch::up("--nodes 1 --servers 1");
+    let search = "shoal bench search --config D/shoal.toml --nodes 2 --secs 1 --json";
+    scratch.refuses(search, 1, "no fill");
+    scratch.ok("shoal bench fill --config D/shoal.toml --nodes 2 --files 20000");
+    let lines = scratch.ok(search);
+    let lines: Vec<serde_json::Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    let of = |name: &str| lines.iter().find(|line| line["name"] == name).unwrap();
+    assert_eq!(of("stream-unique-inodes")["hits_per_search"], 6668);
+    assert!(of("crowd")["hits_per_search"].as_u64() > Some(50));
+
+    scratch.ok("cd D/mnt/0; shoal search . instrument=probe-00 | xargs setfattr -x user.tag.station; sync .");
+    scratch.refuses(&format!("{search} --only crowd"), 1, "files, not");
+}
