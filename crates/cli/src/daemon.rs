@@ -11,8 +11,10 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use nix::sys::signal::{SigSet, Signal};
 use shoal_cluster::PidFile;
-use shoal_env::{Env, Listener};
+use shoal_env::{Env, Listener, Task};
 use shoal_format::Term;
+
+use crate::metrics::{self, Page};
 
 /// How often a process that was told to wait tries an unreachable store.
 const RETRY_TIME: Duration = Duration::from_millis(100);
@@ -22,6 +24,21 @@ pub struct Flags {
     /// Keep this file locked while running, and note in it the pid and whether the process is ready
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
+    /// Serve Prometheus metrics here, to anybody who can connect
+    #[arg(long, value_name = "HOST:PORT", env = "SHOAL_METRICS")]
+    metrics: Option<String>,
+}
+
+impl Flags {
+    /// If they were asked for, until the task is dropped.
+    pub fn serve_metrics(
+        &self,
+        env: &Env,
+        role: &'static str,
+        fill: impl Fn(&mut Page) + Send + Sync + 'static,
+    ) -> Option<Task<()>> {
+        self.metrics.clone().map(|address| metrics::serve(env, address, role, fill))
+    }
 }
 
 pub struct Daemon {

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use shoal_cluster::{Cluster, Plan};
+use shoal_cluster::{Cluster, Plan, Watch};
 
-use crate::{print, print_json, reach};
+use crate::{logging, print, print_json, reach};
 
 #[derive(Args)]
 pub struct Up {
@@ -29,6 +29,12 @@ pub struct Up {
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
     no_tls: bool,
+    /// Serve no metrics. Otherwise anybody on this machine can read them
+    #[arg(long)]
+    no_metrics: bool,
+    /// Log one JSON object a line, as SHOAL_LOG_FORMAT=json does
+    #[arg(long)]
+    json_logs: bool,
     /// For tests: a store that is killed loses what it hadn't flushed
     #[arg(long)]
     power_loss: bool,
@@ -39,7 +45,8 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let Up { dir, nodes, servers, stores, size, no_tls, power_loss, settings } = self;
+        let Up { dir, nodes, servers, stores, size, no_tls, no_metrics, json_logs, power_loss, settings } =
+            self;
         let plan = Plan {
             nodes,
             servers,
@@ -48,6 +55,7 @@ impl Up {
             tls: !no_tls,
             power_loss,
             settings,
+            watch: Watch { no_metrics, json_logs: json_logs || logging::wants_json() },
             ..Plan::default()
         };
         let cluster = Cluster::up(&dir, &plan)?;

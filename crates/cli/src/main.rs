@@ -6,6 +6,8 @@
 mod check;
 mod daemon;
 mod local;
+mod logging;
+mod metrics;
 mod mkfs;
 mod mount;
 mod query;
@@ -16,15 +18,15 @@ mod status;
 mod store;
 mod tag;
 mod tags;
+mod top;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 /// Built without transparent huge pages, which would multiply the memory of an idle node.
 #[global_allocator]
@@ -35,7 +37,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(
     name = "shoal",
     version,
-    after_help = "Set SHOAL_LOG to error, warn, info or debug to choose what is logged."
+    after_help = "Set SHOAL_LOG to error, warn, info or debug to choose what is logged,
+and SHOAL_LOG_FORMAT to json for an object on each line."
 )]
 struct Cli {
     #[command(subcommand)]
@@ -61,8 +64,10 @@ enum Command {
     Tag(tag::Tagging),
     /// List the keys of all tags, or one key's values, with counts
     Tags(tags::Tags),
-    /// Show the leader, the members, the backlog and the index's tiers
+    /// Show the leader, the members, the backlog, the index's tiers and who waits for whom
     Status(status::Status),
+    /// Watch all that live, with rates
+    Top(top::Top),
     /// Check a volume that is not in use, changing nothing
     Check(check::Check),
     /// Make a cluster's keys, or format its stores as one volume
@@ -93,6 +98,7 @@ impl Command {
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
             Command::Status(status) => status.run(),
+            Command::Top(top) => top.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::Store(store) => store.run(),
@@ -134,7 +140,7 @@ fn keep_freed_memory_a_while() {
 fn main() -> ExitCode {
     keep_freed_memory_a_while();
     let Err(error) = parse().and_then(|command| {
-        start_logging(&command);
+        logging::start(matches!(command, Command::Store(_) | Command::Server(_) | Command::Mount(_)));
         raise_file_limit();
         command.run()
     }) else {
@@ -149,7 +155,7 @@ fn main() -> ExitCode {
         return Exit::USAGE.into();
     }
     let message = format!("{error:#}");
-    eprintln!("shoal: {}", message.lines().map(str::trim).collect::<Vec<_>>().join(" "));
+    logging::last_words(&message.lines().map(str::trim).collect::<Vec<_>>().join(" "));
     error.downcast_ref::<Exit>().map_or(Exit::FAILED, |exit| exit.code).into()
 }
 
@@ -162,15 +168,6 @@ fn parse() -> Result<Command> {
         let complaint = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
         Exit::with(Exit::USAGE, format!("{complaint}; see --help"))
     })
-}
-
-fn start_logging(command: &Command) {
-    let is_daemon = matches!(command, Command::Store(_) | Command::Server(_) | Command::Mount(_));
-    let default = if is_daemon { "info,fuser=error" } else { "error,shoal_cluster=warn" };
-    let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| default.into());
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(is_daemon);
-    logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
 }
 
 /// A store or server has a connection or two for every node.

@@ -16,6 +16,7 @@ use shoal_env::Threads;
 use shoal_node::Node;
 
 use crate::daemon::{self, Daemon, reach_stores};
+use crate::metrics;
 use crate::reach::Reach;
 
 #[derive(Args)]
@@ -71,6 +72,8 @@ impl Mount {
                     bail!("can't mount on {at}: {error}");
                 }
             };
+            let metered = node.clone();
+            let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));
             tracing::info!("{name} is mounted at {at}");
             daemon.set_ready();
 

@@ -11,9 +11,9 @@ use nix::sys::signal::{SigSet, Signal};
 use shoal_env::Threads;
 use shoal_server::Work;
 
-use crate::Exit;
 use crate::daemon::{self, Daemon, listen, reach_stores};
 use crate::reach::Reach;
+use crate::{Exit, metrics};
 
 #[derive(Args)]
 pub struct Server {
@@ -54,6 +54,9 @@ impl Server {
             daemon.set_ready();
 
             let server = shoal_server::Server::new(&env, devices, config.settings);
+            let metered = server.clone();
+            let _metrics =
+                self.daemon.serve_metrics(&env, "server", move |page| metrics::server(page, &metered));
             let steered = server.clone();
             std::thread::Builder::new().name("holds".into()).spawn(move || {
                 while let Ok(signal) = toggles.wait() {

@@ -12,6 +12,7 @@ use shoal_env::{RealHost, Threads};
 use shoal_store::{Files, Forgetful, Medium};
 
 use crate::daemon::{self, Daemon, listen};
+use crate::metrics;
 use crate::reach::Trust;
 
 #[derive(Args)]
@@ -52,6 +53,9 @@ impl Store {
                 if self.power_loss { Arc::new(Forgetful::new(files, env.random())) } else { Arc::new(files) };
             let store = shoal_store::Store::new(&env, medium).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
+            let (metered, dir) = (store.clone(), self.disk.clone());
+            let _metrics =
+                self.daemon.serve_metrics(&env, "store", move |page| metrics::store(page, &metered, &dir));
             tracing::info!("serving {} at {}", self.disk.display(), listener.address());
             daemon.set_ready();
             daemon.unless_stopped(store.serve(listener)).await.map_or(Ok(()), |failure| Err(failure.into()))

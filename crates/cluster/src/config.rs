@@ -11,12 +11,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::executor::block_on;
 use nix::unistd::{getegid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_disk::Device;
+use shoal_disk::{Access, Device};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::Settings;
 use shoal_format::status::Status;
@@ -67,6 +67,7 @@ impl Config {
     /// Makes a volume on the stores, whose root directory belongs to whoever calls.
     pub fn mkfs(&self) -> Result<()> {
         let (env, devices) = self.connect(Threads::NODE)?;
+        let _formatting = crate::Bar::spinner("Formatting");
         let owner = (geteuid().as_raw(), getegid().as_raw());
         block_on(shoal_server::mkfs_for(&env, &devices, &self.settings, owner))?;
         Ok(())
@@ -95,8 +96,18 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
             env.sleep(settings.heartbeat / 4).await;
         }
     };
-    let answer = env.timeout(4 * settings.leader_timeout, asking).await;
-    answer.unwrap_or_else(|_| bail!("can't reach a leader: {why}; check that a `shoal server` is running"))
+    if let Ok(answer) = env.timeout(4 * settings.leader_timeout, asking).await {
+        return answer;
+    }
+    for device in devices {
+        let opened = env.timeout(settings.leader_timeout, device.open(Access::Observer)).await;
+        ensure!(
+            opened.is_ok(),
+            "the store at {} doesn't answer; nothing can be done without it",
+            device.name()
+        );
+    }
+    bail!("can't reach a leader: {why}; check that a `shoal server` is running")
 }
 
 /// With errors of one line.

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 
 use crate::manifest::{Name, Role};
-use crate::{Cluster, in_parallel, mounts, open_lock, wait_until};
+use crate::{Bar, Cluster, in_parallel, mounts, open_lock, wait_until};
 
 /// Those that were asked to stop are killed once none of them has for this long. It allows for a failover.
 const GRACE: Duration = Duration::from_secs(15);
@@ -67,7 +67,8 @@ impl Cluster {
             seen.signal(Signal::SIGTERM);
             seen.signal(Signal::SIGCONT);
         }
-        let mut alive = names.clone();
+        let Some(Name { role, .. }) = names.first() else { return Ok(()) };
+        let (mut alive, stopping) = (names.clone(), Bar::of(format!("Stopping {role}s"), names.len()));
         while !alive.is_empty() {
             let before = alive.len();
             let grace = if self.can_serve() { GRACE } else { HOPELESS_GRACE };
@@ -78,7 +79,9 @@ impl Cluster {
             if !headway {
                 break;
             }
+            stopping.advance(before - alive.len());
         }
+        drop(stopping);
         for &name in &alive {
             self.sight(name).signal(Signal::SIGKILL);
         }

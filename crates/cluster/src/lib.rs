@@ -7,17 +7,19 @@
 //! cluster.toml   which processes there are    store/N        a disk
 //! shoal.toml     how to reach the volume      mnt/N          a node's mount
 //! keys/          for TLS                      log/NAME.log   what a process printed
-//!                                             run/NAME.pid   whether it lives, is ready, and leads
+//! prometheus/    how to watch it              run/NAME.pid   whether it lives, is ready, and leads
 //! ```
 //!
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
 //! learn the state of a process without asking it, and they never look inside a mount.
 
+mod bar;
 mod config;
 mod down;
 mod manifest;
 mod mounts;
 mod pid_file;
+mod prometheus;
 mod start;
 mod up;
 
@@ -37,9 +39,10 @@ use shoal_check::{Limits, Progress, Report};
 use shoal_env::{RealHost, Threads};
 use shoal_format::status::Status;
 
+pub use bar::Bar;
 pub use config::{Config, status};
-pub use manifest::Role;
 use manifest::{Manifest, Name};
+pub use manifest::{Role, Watch};
 pub use mounts::ensure_fuse;
 pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
@@ -68,6 +71,8 @@ pub struct Process {
     pub mount: Option<PathBuf>,
     /// Where a store or server listens.
     pub address: Option<String>,
+    /// Where it serves `/metrics`.
+    pub metrics: Option<String>,
     /// See [`Plan::own_groups`].
     #[serde(skip)]
     pub group: Option<u32>,
@@ -101,6 +106,7 @@ impl Cluster {
             leader: seen.is_alive() && seen.record.leading && Some(seen.record.term) == term,
             mount: (name.role == Role::Node).then(|| self.mount(name.index)),
             address: self.manifest.address(name),
+            metrics: self.manifest.metrics_address(name),
             group: self.manifest.group(name),
         };
         sightings.into_iter().map(describe).collect()

@@ -51,6 +51,13 @@ pub struct Name {
     pub index: usize,
 }
 
+impl Name {
+    /// One of its own, which stays the same when the cluster grows.
+    fn number(self) -> u32 {
+        (self.role as usize * MAX_PER_ROLE + self.index) as u32
+    }
+}
+
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{}", self.role, self.index)
@@ -66,6 +73,9 @@ pub struct Manifest {
     pub stores: usize,
     pub servers: usize,
     pub nodes: usize,
+    /// For the processes that are started from now on.
+    #[serde(default)]
+    pub watch: Watch,
     pub options: Options,
     pub site: Site,
 }
@@ -81,11 +91,21 @@ pub struct Options {
     pub settings: Vec<String>,
 }
 
+/// What the processes do for an operator. They need not agree on it.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Watch {
+    pub no_metrics: bool,
+    pub json_logs: bool,
+}
+
 /// Where a cluster listens.
 ///
 /// A dead process must get its port back, and meanwhile nothing holds it. Ports of 127.0.0.1 would
 /// go to outgoing connections and other clusters. So each cluster draws a loopback address of its
 /// own, and ports below the ephemeral range: two clash with odds of one in a billion.
+///
+/// For metrics, all its processes have one port, each at an address of its own after the cluster's.
+/// A thousand ports in a row would often include one that some program has taken on every address.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     host: Ipv4Addr,
@@ -99,12 +119,12 @@ impl Site {
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
         let inode = dir.metadata()?.ino();
         let draw = || Site {
-            host: Ipv4Addr::from_bits(rand::random_range(0x7f01_0001..0x7fff_ffff)),
+            host: Ipv4Addr::from_bits(rand::random_range(0x7f01_0001..0x7ffe_ffff)),
             first_port: rand::random_range(11_000..32_000),
             inode,
         };
         let is_free = |site: &Site| {
-            let mut ports = (site.first_port..).take(2 * MAX_PER_ROLE);
+            let mut ports = (site.first_port..).take(2 * MAX_PER_ROLE + 1);
             ports.all(|port| TcpListener::bind((site.host, port)).is_ok())
         };
         let old = old.filter(|site| site.inode == inode);
@@ -156,9 +176,14 @@ impl Manifest {
         Some(format!("{}:{}", self.site.host, usize::from(self.site.first_port) + offset))
     }
 
+    pub fn metrics_address(&self, name: Name) -> Option<String> {
+        let host = Ipv4Addr::from_bits(self.site.host.to_bits() + name.number());
+        let port = usize::from(self.site.first_port) + 2 * MAX_PER_ROLE;
+        (!self.watch.no_metrics && host.is_loopback()).then(|| format!("{host}:{port}"))
+    }
+
     pub fn group(&self, name: Name) -> Option<u32> {
-        let offset = name.role as usize * MAX_PER_ROLE + name.index;
-        self.options.own_groups.then_some(FIRST_GROUP + offset as u32)
+        self.options.own_groups.then_some(FIRST_GROUP + name.number())
     }
 
     pub fn config(&self, dir: &Path) -> Result<Config> {
@@ -185,10 +210,14 @@ const UNFINISHED: &str = "new";
 
 /// Atomically and durably.
 fn replace(path: &Path, contents: &impl Serialize) -> Result<()> {
+    replace_text(path, &toml::to_string(contents)?)
+}
+
+pub fn replace_text(path: &Path, text: &str) -> Result<()> {
     let write = || -> Result<()> {
         let new = path.with_extension(UNFINISHED);
         let mut file = crate::files().write(true).create(true).truncate(true).open(&new)?;
-        write!(file, "# Written by `shoal up`.\n{}", toml::to_string(contents)?)?;
+        write!(file, "# Written by `shoal up`.\n{text}")?;
         file.sync_all()?;
         fs::rename(new, path)?;
         Ok(File::open(path.parent().unwrap_or(path))?.sync_all()?)

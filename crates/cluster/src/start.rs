@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::manifest::{Name, Role};
 use crate::pid_file::{self, Life};
-use crate::{Cluster, mounts, open_lock, wait_until};
+use crate::{Bar, Cluster, mounts, open_lock, wait_until};
 
 /// Nothing should take this long. It only keeps a command from waiting for ever.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -43,6 +43,7 @@ impl Cluster {
         drop(lock);
 
         let started = started?;
+        let _waiting = Bar::spinner(format!("Waiting for {name}"));
         if !current.await_ready(name, OUTAGE_PATIENCE)? {
             tracing::warn!("{name} is started, but waits for a store or a server that is down or paused");
         } else if started && name.role != Role::Node && current.can_serve() {
@@ -105,7 +106,7 @@ impl Cluster {
         if !seen.is_alive() {
             let text = fs::read(&log).unwrap_or_default();
             let text = String::from_utf8_lossy(&text);
-            match text.lines().next_back().and_then(|line| line.strip_prefix("shoal: ")) {
+            match text.lines().next_back().and_then(last_words) {
                 Some(why) => bail!("{name} didn't start: {why}"),
                 None => bail!("{name} died as it started; see {}", log.display()),
             }
@@ -136,6 +137,9 @@ impl Cluster {
             }
         };
         command.args(self.manifest.address(name).map(|address| format!("--listen={address}")));
+        command.env_remove("SHOAL_METRICS");
+        command.args(self.manifest.metrics_address(name).map(|address| format!("--metrics={address}")));
+        command.env("SHOAL_LOG_FORMAT", if self.manifest.watch.json_logs { "json" } else { "text" });
         command.arg("--config").arg(self.config_path()).arg("--pid-file").arg(self.pid_file(name));
 
         let log = self.log(name);
@@ -163,5 +167,13 @@ impl Cluster {
         // SAFETY: `detach` makes system calls and nothing else, so it takes no lock that the fork copied.
         unsafe { command.pre_exec(detach) };
         Ok(command)
+    }
+}
+
+/// Why a process exited, if this line of its log says so.
+fn last_words(line: &str) -> Option<String> {
+    match serde_json::from_str::<serde_json::Value>(line) {
+        Ok(entry) => entry["message"].as_str().filter(|_| entry["event"] == "exit").map(str::to_owned),
+        Err(_) => line.strip_prefix("shoal: ").map(str::to_owned),
     }
 }

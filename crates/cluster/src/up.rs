@@ -12,9 +12,9 @@ use shoal_env::{Keys, Threads};
 use shoal_format::limits::SECTOR;
 use shoal_format::{DiskAddr, Settings};
 
-use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site};
+use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
-use crate::{Cluster, Life, in_parallel, open_lock, wait_until};
+use crate::{Bar, Cluster, Life, in_parallel, open_lock, wait_until};
 
 /// The smallest disk that can be formatted.
 const MIN_DISK_SIZE: u64 = 64 << 20;
@@ -36,6 +36,7 @@ pub struct Plan {
     pub own_groups: bool,
     /// Each `name=value`.
     pub settings: Vec<String>,
+    pub watch: Watch,
 }
 
 impl Default for Plan {
@@ -50,6 +51,7 @@ impl Default for Plan {
             power_loss: false,
             own_groups: false,
             settings: Vec::new(),
+            watch: Watch::default(),
         }
     }
 }
@@ -111,7 +113,7 @@ impl Cluster {
             // The processes run in `/`.
             let program = plan.program.canonicalize().unwrap_or_else(|_| plan.program.clone());
             let (servers, nodes, options) = (plan.servers, plan.nodes, plan.options());
-            Manifest { formatted, program, stores, servers, nodes, options, site }
+            Manifest { formatted, program, stores, servers, nodes, watch: plan.watch, options, site }
         };
         let Some(old) = Manifest::load(dir)? else {
             let shown = dir.display();
@@ -153,6 +155,7 @@ impl Cluster {
     fn launch(&mut self, plan: &Plan) -> Result<()> {
         self.manifest.save(&self.dir)?;
         self.manifest.save_config(&self.config_path())?;
+        self.save_prometheus()?;
         for part in ["log", "mnt", "run", "store"] {
             crate::dirs().recursive(true).create(self.dir.join(part))?;
         }
@@ -181,8 +184,11 @@ impl Cluster {
 
     fn start_all(&self, role: Role, size: Option<u64>) -> Result<()> {
         let names: Vec<_> = self.manifest.named(role).collect();
-        in_parallel(&names, |&name| self.start(name, size).map(drop))?;
-        names.into_iter().try_for_each(|name| self.expect_ready(name))
+        let starting = Bar::of(format!("Starting {role}s"), names.len());
+        in_parallel(&names, |&name| self.start(name, size).map(|_| starting.advance(1)))?;
+        drop(starting);
+        let readying = Bar::of(format!("Waiting for {role}s"), names.len());
+        names.into_iter().try_for_each(|name| self.expect_ready(name).map(|()| readying.advance(1)))
     }
 
     fn expect_ready(&self, name: Name) -> Result<()> {
@@ -192,6 +198,7 @@ impl Cluster {
     }
 
     fn await_leader(&self) -> Result<()> {
+        let _waiting = Bar::spinner("Waiting for a leader");
         let leads = || self.ps().iter().any(|process| process.leader);
         wait_until(PATIENCE, || leads() || !self.can_serve());
         if !leads() {

@@ -12,7 +12,9 @@ mod lobby;
 mod marks;
 mod real;
 mod signal;
+mod spell;
 mod time;
+mod timings;
 mod wire;
 
 use std::future::Future;
@@ -34,7 +36,9 @@ pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use signal::Signal;
+pub use spell::{Spell, Turn};
 pub use time::Instant;
+pub use timings::Timings;
 pub use wire::Wire;
 
 /// A reliable, ordered connection.

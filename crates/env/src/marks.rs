@@ -51,6 +51,7 @@ pub enum Mark {
     CompactionResumed,
     IndexPurged,
     HardLimit,
+    SnapshotAsked,
     SearchRefused,
     VolumeFull,
     DoubleFreeRefused,
@@ -60,6 +61,8 @@ pub enum Mark {
     BytesReused,
 
     // In a node.
+    /// The process didn't run for half a lease or more.
+    StoodStill,
     Rejoined,
     ChangesLost,
     LockSplit,

@@ -1,20 +1,27 @@
-//! What the leader tells an operator.
+//! What the leader tells an operator. Any user of a mount may ask, so it holds no file's name and no tag.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Standing;
-use crate::{CommitNo, Incarnation, Term};
+use crate::reservation::Traffic;
+use crate::{CommitNo, Incarnation, Ino, Term};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
     /// The address at which the leader serves.
     pub leader: String,
     pub term: Term,
+    /// For how long it has led. Two reports of one term give rates.
+    pub led_s: f64,
     /// No lock is granted until every member has declared its own, or has been fenced.
     pub recovering: bool,
     pub members: Vec<MemberStatus>,
+    /// The last few nodes that this leader has fenced, the latest first.
+    pub fences: Vec<Fence>,
+    /// In this term.
+    pub committed: Committed,
     pub last_commit: CommitNo,
     pub merged_through: CommitNo,
     pub backlog: Backlog,
@@ -24,8 +31,12 @@ pub struct Status {
     pub tags: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// By store, or `None` for one that doesn't answer.
+    pub traffic: Vec<Option<Traffic>>,
     pub locked_ranges: u64,
     pub lock_waiters: u64,
+    /// The longest few, the longest first.
+    pub waits: Vec<Wait>,
     /// How often each notable thing has happened in this process.
     pub marks: BTreeMap<String, u64>,
 }
@@ -38,6 +49,54 @@ pub struct MemberStatus {
     pub connected: bool,
     pub silent_s: f64,
     pub commits: u64,
+    /// In this term.
+    pub committed: Committed,
+}
+
+/// What some commits held.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Committed {
+    pub commits: u64,
+    /// Those made, less those deleted.
+    pub inodes: i64,
+    /// Tags set or removed.
+    pub tag_entries: u64,
+    pub item_bytes: u64,
+    pub data_bytes: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fence {
+    pub name: String,
+    pub incarnation: Incarnation,
+    pub why: String,
+    pub ago_s: f64,
+}
+
+/// A request for a lock that hasn't been granted yet.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Wait {
+    pub waiter: String,
+    pub wants: Wanted,
+    pub ino: Ino,
+    /// A few of those in its way. With none, it waits its turn in the queue, or for recovery to end.
+    pub holders: Vec<String>,
+    pub holder_count: u64,
+    pub waited_s: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wanted {
+    /// A file, or a directory's attributes.
+    Read,
+    Write,
+    /// Names in a directory.
+    Names,
+    /// That nobody has a deleted file open. No program waits for this.
+    LastClose,
+    /// A program's `flock` or `fcntl` lock.
+    FileLock,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -47,8 +106,44 @@ pub struct Backlog {
     pub chunks: u64,
     /// The age of the oldest unmerged run.
     pub merge_lag_s: f64,
+    /// The age of the oldest chunk.
+    pub compact_lag_s: f64,
     /// From 0, where writers run free, to 1, where they are stopped.
     pub pressure: f64,
+    /// All that can cause pressure.
+    pub limits: Vec<Limit>,
+    pub refuses_searches: bool,
+}
+
+/// One measure of the backlog. Writers are slowed above `soft`, and most of all at `hard`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Limit {
+    /// The setting that gives `soft`.
+    pub setting: String,
+    pub waiting: u64,
+    pub soft: u64,
+    pub hard: u64,
+    /// At `hard`. Only the count of a tier's files, which goes by `compact_fan_in`, doesn't.
+    pub stops_writers: bool,
+    /// The work that drains it: `merging` or `compaction`.
+    pub work: String,
+    /// An operator has stopped that work.
+    pub held: bool,
+}
+
+impl Limit {
+    /// Above 1, it slows writers.
+    pub fn fullness(&self) -> f64 {
+        self.waiting as f64 / self.soft as f64
+    }
+}
+
+impl Backlog {
+    /// The limit to blame for any pressure.
+    pub fn fullest(&self) -> Option<&Limit> {
+        let suspects = self.limits.iter().filter(|limit| limit.stops_writers || self.pressure < 1.0);
+        suspects.max_by(|a, b| a.fullness().total_cmp(&b.fullness()))
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

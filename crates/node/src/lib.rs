@@ -16,6 +16,7 @@ mod items;
 mod link;
 mod locks;
 mod look;
+mod meters;
 mod orphans;
 mod pacing;
 mod search;
@@ -37,6 +38,7 @@ use shoal_format::{Ino, Settings};
 pub use crate::error::{Error, Result};
 pub use crate::fs::{Attr, Caller, Existing, New, Owner, Rename, SetAttr, SetTime, Usage, Whence};
 pub use crate::locks::{Cached, OuterCache, Revocation};
+pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::search::{Count, Counts, Hit, Query, Search};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
@@ -91,7 +93,10 @@ impl Node {
         if self.core.with(|state| state.leaving) {
             return Err(Error::Left);
         }
-        self.core.sync().await
+        let began = self.core.env.now();
+        self.core.sync().await?;
+        self.core.with(|state| state.meters.syncs.add(state.env.now() - began));
+        Ok(())
     }
 
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
@@ -145,7 +150,8 @@ impl Node {
         let Core { env, settings, volume, .. } = &*self.core;
         let until = env.now() + 2 * (settings.leader_timeout + settings.lease);
         loop {
-            match ask_status(env, volume).await {
+            let asked = env.timeout(until - env.now(), ask_status(env, volume)).await;
+            match asked.unwrap_or_else(|_| Err(Error::NoLeader("it or a store is silent".into()))) {
                 Err(Error::NoLeader(_)) if env.now() < until => env.sleep(settings.heartbeat / 4).await,
                 answer => return answer,
             }

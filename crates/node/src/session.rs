@@ -159,7 +159,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
             opened => opened?,
         },
     };
-    info!(incarnation = %who, %term, "connected to the leader");
+    info!(event = "connected", incarnation = who.0, term = term.0, "connected to the leader");
     core.with(|state| {
         core.env.witness(shoal_env::Milestone::Became(who));
         state.life = Some(Life { who, slot, volume, lease, max_commit });
@@ -207,7 +207,8 @@ fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
         } else if !state.declare_file_locks().is_empty() {
             return Err(Error::LocksLost);
         } else {
-            warn!("this node was fenced, and has lost nothing; joining again");
+            state.note_stall();
+            warn!(event = "node_rejoining", "this node was fenced, and has lost nothing; joining again");
             core.env.mark(Mark::Rejoined);
             state.forget_life();
         }
@@ -220,7 +221,9 @@ pub async fn keep_house(core: Arc<Core>) {
     let Core { env, settings, signals, volume, .. } = &*core;
     let beating = async {
         loop {
+            core.with(|state| state.troubles.asleep_since = Some(env.now()));
             env.sleep(settings.heartbeat).await;
+            core.with(|state| state.look_for_troubles());
             // A node that can reach the server but not a disk can't commit, and so can't give up its
             // locks. It must not keep them for ever by renewing its lease.
             if core

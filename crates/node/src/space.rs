@@ -254,6 +254,7 @@ impl Core {
             }
             self.env.sleep(self.settings.heartbeat).await;
         }
+        self.with(|state| state.meters.out_of_space += 1);
         Err(Error::NoSpace)
     }
 

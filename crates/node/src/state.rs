@@ -20,6 +20,7 @@ use crate::fs::{Overtaken, ReadAhead, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Locks, Promises};
+use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
 use crate::space::Purse;
@@ -100,6 +101,8 @@ pub struct State {
     pub orphans: Orphans,
     /// Where the last search's paths began. Only a guess at what the next will need.
     pub top_directories: Vec<Ino>,
+    pub meters: Meters,
+    pub troubles: Troubles,
 }
 
 impl Core {
@@ -138,6 +141,8 @@ impl Core {
                 overtaken: Overtaken::default(),
                 orphans: Orphans::default(),
                 top_directories: Vec::new(),
+                meters: Meters::default(),
+                troubles: Troubles::default(),
             }),
             env: env.clone(),
             name: name.to_owned(),
@@ -232,7 +237,8 @@ impl State {
             return;
         }
         if let Ending::Failed(error) = &ending {
-            error!("{error}");
+            self.note_stall();
+            error!(event = "node_failed", "{error}");
         }
         (self.ending, self.lease_until) = (Some(ending), Instant::default());
         self.revoke_all();

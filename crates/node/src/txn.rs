@@ -17,7 +17,7 @@ use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::tag::Change;
-use shoal_format::wire::Reply;
+use shoal_format::wire::{News, Reply};
 use shoal_format::{Extent, Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
 use smallvec::SmallVec;
@@ -26,6 +26,7 @@ use crate::fill::Fill;
 use crate::items::{self, Unknown, Value};
 use crate::link::Answer;
 use crate::locks::{OpId, Pins};
+use crate::meters::Cause;
 use crate::space::Shortfall;
 use crate::state::{Core, State};
 use crate::{Error, Result};
@@ -60,6 +61,17 @@ impl<E: Into<Error>> From<E> for Stop {
 impl Miss {
     pub fn stop<T>(self) -> Step<T> {
         Err(Stop::Missed(Box::new(self)))
+    }
+
+    fn cause(&self, state: &State) -> Cause {
+        match self {
+            Miss::Lease => Cause::Lease,
+            Miss::Locks(_) => Cause::Lock,
+            Miss::Items(..) | Miss::Sector(_) => Cause::Read,
+            Miss::Space(_) | Miss::Inodes => Cause::Space,
+            Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
+            Miss::Room | Miss::Pace(_) => Cause::Backlog,
+        }
     }
 }
 
@@ -104,6 +116,8 @@ struct Op<'a> {
     looked_at: Option<Key>,
     /// How often it has waited for each inode's locks.
     waited: BTreeMap<Ino, u32>,
+    /// What it is waiting for, and since when.
+    waiting: Option<(Cause, Instant)>,
 }
 
 impl Drop for Op<'_> {
@@ -135,6 +149,7 @@ impl Core {
             damaged: None,
             looked_at: None,
             waited: BTreeMap::new(),
+            waiting: None,
         };
         loop {
             let (wait, outbox) = {
@@ -176,6 +191,7 @@ impl Op<'_> {
                 used.push(pin.clone());
             }
         }
+        self.waiting = Some((miss.cause(state), state.env.now()));
         let wait = match miss {
             Miss::Locks(mut wanted) => {
                 let rank = rank_of(&wanted[0].0);
@@ -247,6 +263,9 @@ impl Op<'_> {
 impl<'a> Txn<'a> {
     fn new(state: &'a mut State, op: &'a Op<'a>) -> Self {
         let now = state.env.now();
+        if let Some((cause, since)) = op.waiting {
+            state.meters.waited[cause as usize] += now - since;
+        }
         let (used, writes, tags, sectors, freed, sequels) = Default::default();
         Self { state, now, op, used, writes, tags, sectors, freed, inodes: 0, reshapes: false, sequels }
     }
@@ -268,6 +287,7 @@ impl<'a> Txn<'a> {
             self.apply(effect)?;
         }
         self.sequels.drain(..).for_each(|(sequel, ino)| sequel(self.state, ino));
+        self.state.meters.operations += 1;
         Ok(output)
     }
 
@@ -279,6 +299,10 @@ impl<'a> Txn<'a> {
         state.check_log_space(sum, greatest, effect)?;
 
         // From here on, nothing can fail.
+        state.meters.inodes_made += self.inodes.max(0) as u64;
+        state.meters.inodes_deleted += (-self.inodes).max(0) as u64;
+        state.meters.tag_entries += self.tags.len() as u64;
+        state.meters.data_bytes += self.sectors.len() as u64 * SECTOR;
         let was_empty = state.items.open.is_empty();
         let mut grown: u64 = self.writes.drain(..).map(|(key, value)| state.items.set(key, value)).sum();
         let open = &mut state.items.open;

@@ -69,20 +69,27 @@ pub fn pressure(published: &Published, settings: &Settings, now: Instant) -> u16
     waiting.max(of_tiers(&published.state.catalog, settings))
 }
 
-/// From the tier that is furthest behind: it has more sorted files than one compaction takes. A file that
-/// is being made counts for as much as is done, and its inputs for as much as is left, so nothing jumps.
+/// From the tier that is furthest behind: it has more sorted files than one compaction takes.
 ///
 /// It never stops writers, since a tier may be waiting for the space that deleting would free.
 fn of_tiers(catalog: &Catalog, settings: &Settings) -> u16 {
-    const WHOLE: u64 = 1000;
+    let (size, most) = (fullest_tier(catalog, settings), compacting::most_inputs(settings));
+    between(Load { count: 0, size }, Load { count: 1, size: most * WHOLE }, settings).min(News::STOP / 8 * 7)
+}
+
+/// One file, to [`fullest_tier`].
+pub const WHOLE: u64 = 1000;
+
+/// A file that is being made counts for as much as is done, and its inputs for as much as is left, so
+/// nothing jumps.
+pub fn fullest_tier(catalog: &Catalog, settings: &Settings) -> u64 {
     let (most, mut waiting) = (compacting::most_inputs(settings), [0; TIERS.end as usize + 1]);
     for file in catalog.files.iter().take_while(|file| file.tier > 0).filter(|file| file.tier <= TIERS.end) {
         let left = (WHOLE as f64 * file.unmoved.count as f64 / file.ledger.count as f64) as u64;
         waiting[usize::from(file.tier)] += WHOLE - left.min(WHOLE);
         waiting[usize::from(file.tier) - 1] += left.min(WHOLE) * most.min(file.inputs.len() as u64);
     }
-    let size = waiting[1..].iter().copied().max().unwrap_or(0);
-    between(Load { count: 0, size }, Load { count: 1, size: most * WHOLE }, settings).min(News::STOP / 8 * 7)
+    waiting[1..].iter().copied().max().unwrap_or(0)
 }
 
 /// The part of it that merging relieves, unsmoothed.

@@ -17,6 +17,7 @@ use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
+use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
 use crate::notices::Notices;
@@ -46,6 +47,7 @@ pub struct Leader {
     pub treasury: Treasury,
     pub reindexer: Reindexer,
     pub sketches: Sketches,
+    pub diary: Diary,
     /// A member has been closed.
     pub closed: Signal,
     /// A sorted file has been finished.
@@ -94,7 +96,14 @@ impl Leader {
         volume.flush().await?;
 
         let (members, took) = (state.accounts.members.len(), env.now() - took_lead);
-        info!(%term, last_commit = %state.accounts.last_commit, members, ?took, "leading");
+        info!(
+            event = "leading",
+            term = term.0,
+            last_commit = state.accounts.last_commit.0,
+            members,
+            ?took,
+            "leading"
+        );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
@@ -114,6 +123,7 @@ impl Leader {
             treasury,
             reindexer: Reindexer::default(),
             sketches: Sketches::default(),
+            diary: Diary::new(env.now()),
             closed: Signal::default(),
             compacted: Signal::default(),
             journal_volume,
@@ -130,6 +140,7 @@ impl Elect {
     pub async fn lead(self, listener: &mut dyn Listener, stop: impl Future<Output = ()>) -> Result<Ending> {
         let Elect { leader, superblock, rewrite_checkpoint, pulsing } = self;
         let env = &leader.env;
+        *leader.server.leader.lock() = Arc::downgrade(&leader);
         let mut duties = vec![
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),

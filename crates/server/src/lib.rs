@@ -9,6 +9,7 @@ mod backlog;
 mod census;
 mod checkpoint;
 mod compacting;
+mod diary;
 mod election;
 mod file_locks;
 mod journal;
@@ -29,12 +30,13 @@ mod snapshot;
 mod space;
 mod status;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::{Env, Listener, Signal};
+use shoal_format::status::Status;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
@@ -59,11 +61,20 @@ pub struct Server {
     held: Arc<[AtomicBool; 2]>,
     /// The term in which it leads, if it does.
     leading: Arc<(Mutex<Option<Term>>, Signal)>,
+    leader: Arc<Mutex<Weak<Leader>>>,
 }
 
 impl Server {
     pub fn new(env: &Env, devices: Vec<Arc<dyn Device>>, settings: Settings) -> Self {
-        Self { env: env.clone(), devices, settings, held: Arc::default(), leading: Arc::default() }
+        let (held, leading, leader) = Default::default();
+        Self { env: env.clone(), devices, settings, held, leading, leader }
+    }
+
+    /// If it believes that it leads. It asks no disk, and so has no traffic to tell of.
+    pub fn status(&self) -> Option<Status> {
+        let leader = self.leader.lock().upgrade()?;
+        let leads = *self.leading.0.lock() == Some(leader.term);
+        leads.then(|| status::report(&leader, Vec::new()))
     }
 
     /// Stops `work` after its present step, or lets it go on.
@@ -126,7 +137,7 @@ impl Server {
                 // Long enough for any other server to get there first.
                 Ok(Ending::SteppedAside) => self.settings.leader_timeout,
                 Err(Error::Fenced) => {
-                    info!("another server has taken the lead; standing by");
+                    info!(event = "deposed", "another server has taken the lead; standing by");
                     self.settings.heartbeat
                 }
                 Err(error @ Error::Unreachable { .. }) => {

@@ -16,6 +16,7 @@ use shoal_format::wire::ToNode;
 use shoal_format::{ExtentSet, Incarnation};
 use tracing::warn;
 
+use crate::diary::{Accused, Troubles};
 use crate::leader::Leader;
 use crate::roster::{Roster, Seat};
 
@@ -23,15 +24,17 @@ enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
     StepAside,
     /// These are to be fenced, for these reasons. The flag says whether most nodes are in touch.
-    Close(Vec<(Incarnation, &'static str)>, bool),
+    Close(Vec<Accused>, bool),
 }
 
 /// Runs until this leader should step aside.
 pub async fn watch(leader: Arc<Leader>) -> Result<()> {
     let Leader { env, settings, journal, .. } = &*leader;
+    let mut troubles = Troubles::new(&leader);
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
+        troubles.look(&leader);
         try_join_all(leader.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let now = env.now();
         let stepped_aside = journal.ahead(|accounts| accounts.stepped_aside).0;
@@ -45,22 +48,26 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
             let silent = roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect();
             roster.locks.work_round(silent, now);
             roster.locks.tick(now);
+            roster.file_locks.tick(now);
             assign_sweeps(&leader, roster);
             judge(&leader, roster, stepped_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
-                warn!("most nodes are silent; letting another server try before they are fenced");
+                warn!(
+                    event = "stepped_aside",
+                    "most nodes are silent; letting another server try before they are fenced"
+                );
                 env.mark(Mark::SteppedAside);
                 let _ = journal.append(Record::SteppedAside { lately: true }).await;
                 return Ok(());
             }
             Verdict::Close(silent, in_touch) => {
-                let close = async |(who, why)| {
+                let close = async |accused: Accused| {
+                    let who = accused.who;
                     // Refused only if it has just left by itself.
                     if journal.append(Record::Closed { who, has_orphans: true }).await.is_ok() {
-                        warn!(incarnation = %who, "fencing a node: {why}");
-                        env.mark(Mark::NodeFenced);
+                        leader.note_fence(accused);
                     }
                 };
                 join_all(silent.into_iter().map(close)).await;
@@ -108,7 +115,7 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
             continue;
         };
         seat.closing = true;
-        silent.push((*who, why));
+        silent.push(leader.accuse(*who, why, now - seat.last_heard));
     }
     Verdict::Close(silent, in_touch)
 }

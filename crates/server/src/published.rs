@@ -12,6 +12,7 @@ use shoal_format::superblock::State;
 use shoal_format::wire::{News, View};
 
 use crate::backlog::{self, Drain};
+use crate::diary::Tally;
 use crate::leader::Leader;
 use crate::run_index::RunIndex;
 
@@ -26,6 +27,7 @@ pub struct Published {
     pub chunk_entries: u64,
     pub merging: Drain,
     pub compacting: Drain,
+    pub tally: Tally,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
 }
@@ -37,8 +39,8 @@ impl Published {
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let run_bytes = catalog.runs.iter().map(|(_, run)| run.item_bytes).sum();
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
-        let (merging, compacting) = Default::default();
-        Self { run_index, run_bytes, chunk_entries, merging, compacting, arrivals, journal_end, state }
+        let (merging, compacting, tally) = Default::default();
+        Self { run_index, run_bytes, chunk_entries, merging, compacting, tally, arrivals, journal_end, state }
     }
 
     /// How many chunks are waiting. They are the last of the catalog's files.
@@ -66,6 +68,7 @@ impl Published {
             self.run_bytes -= merged.map(|(_, run)| run.item_bytes).sum::<u64>();
         }
         self.state.apply(record).expect("the record was judged when it was queued");
+        self.tally.count(record);
         match record {
             Record::Committed { commit, .. } => {
                 self.run_bytes += commit.run.as_ref().map_or(0, |run| run.item_bytes);

@@ -70,8 +70,8 @@ async fn greet(
         match codec::decode::<Hello>(hello, "hello").map_err(broken)? {
             Hello { volume, .. } if volume != leader.volume.id() => Greeting::WrongVolume,
             Hello { purpose: Purpose::Status, .. } => {
-                leader.pulse.confirm().await;
-                Greeting::Status(Box::new(status::report(leader)))
+                let (traffic, ()) = futures::join!(status::traffic(leader), leader.pulse.confirm());
+                Greeting::Status(Box::new(status::report(leader, traffic)))
             }
             Hello { purpose: Purpose::Join { name }, .. } => {
                 return welcome(leader, join(leader, name).await?, &Declared::default(), outbox);
@@ -102,7 +102,7 @@ async fn join(leader: &Leader, mut name: String) -> io::Result<Incarnation> {
     leader.journal.durable(ticket).await;
     let admitted = [who];
     future::try_join_all(leader.volume.disks().map(|disk| disk.admit(&admitted))).await.map_err(broken)?;
-    info!(name, incarnation = %who, "a node has joined");
+    info!(event = "node_joined", node = name, incarnation = who.0, "a node has joined");
     Ok(who)
 }
 
@@ -311,7 +311,7 @@ impl Session<'_> {
                 leader.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)
             }
             Call::Leave { has_orphans } => {
-                info!(incarnation = %self.who, "a node is leaving");
+                info!(event = "node_left", incarnation = self.who.0, "a node is leaving");
                 leader
                     .journal
                     .append(Record::Closed { who: self.who, has_orphans })

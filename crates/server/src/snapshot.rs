@@ -20,6 +20,7 @@ const TURN: usize = 128;
 
 /// Where the entries that are sought are, as of every commit that was acknowledged before the call.
 pub async fn take(leader: &Leader, sought: &[Sought]) -> Reply {
+    leader.env.mark(Mark::SnapshotAsked);
     let mut found: Vec<(Sources, Vec<Part>)> = Vec::new();
     let end = {
         let published = leader.published.read();

@@ -103,7 +103,9 @@ impl Data {
         let data = self.clone();
         self.flushes.join(&self.shared.env, move || {
             let owed = data.owed.swap(0, SeqCst);
+            let began = data.shared.env.now();
             let flushed = data.shared.must(|medium| medium.flush());
+            data.shared.flushes.lock().add(data.shared.env.now() - began);
             data.room.add_permits(owed);
             flushed.map(|flushes| data.gate.flushed(flushes))
         })

@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shoal_disk::{Device, Traffic};
-use shoal_env::{Env, Lane, Listener, Signal, Stream};
+use shoal_env::{Env, Lane, Listener, Signal, Stream, Timings};
 
 use crate::connection::Connection;
 use crate::data::Data;
@@ -48,6 +48,7 @@ struct Shared {
     failure: OnceLock<io::Error>,
     failed: Signal,
     traffic: Mutex<Traffic>,
+    flushes: Mutex<Timings>,
 }
 
 /// Why a request isn't carried out.
@@ -93,6 +94,7 @@ impl Store {
             failure: OnceLock::new(),
             failed: Signal::default(),
             traffic: Mutex::default(),
+            flushes: Mutex::default(),
         });
         let gate = Arc::new(Gate::new(&shared, state));
         Ok(Self { data: Arc::new(Data::new(&shared, &gate)), gate, shared })
@@ -114,6 +116,15 @@ impl Store {
             }
             never = serving => match never {},
         }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        *self.shared.traffic.lock()
+    }
+
+    /// Of the medium. One serves all the clients that are waiting.
+    pub fn flushes(&self) -> Timings {
+        self.shared.flushes.lock().clone()
     }
 
     /// The store with no socket between: the same client, over a pipe within the process.

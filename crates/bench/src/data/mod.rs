@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use serde::Serialize;
+use shoal_cluster::Bar;
 use shoal_format::limits::SECTOR;
 
 use crate::client::{Library, Mounted, Route};
@@ -107,13 +108,16 @@ fn warm(dir: &Path, bytes: u64, noise: &Noise) -> Result<()> {
 fn time(subject: &mut impl Subject, work: Work, dir: &Path, nodes: usize) -> Result<[Duration; 2]> {
     let noise = Noise::new();
     subject.prepare(work)?;
-    warm(dir, work.total_bytes() * 5 / 4, &noise)?;
-    let together = |step: &(dyn Fn(FileId) -> Result<()> + Sync)| {
+    Bar::during("Warming the disk", || warm(dir, work.total_bytes() * 5 / 4, &noise))?;
+    let together = |verb, step: &(dyn Fn(FileId) -> Result<()> + Sync)| {
+        let progress = Bar::of(format!("{verb} {}", work.name), work.clients * work.files as usize);
         let began = Instant::now();
         let client = |writer| {
             (0..work.files).try_for_each(|number| {
                 let file = FileId { work, writer, number };
-                interrupt::check().and_then(|()| step(file)).with_context(|| format!("at {file:?}"))
+                interrupt::check().and_then(|()| step(file)).with_context(|| format!("at {file:?}"))?;
+                progress.advance(1);
+                anyhow::Ok(())
             })
         };
         thread::scope(|scope| {
@@ -124,8 +128,10 @@ fn time(subject: &mut impl Subject, work: Work, dir: &Path, nodes: usize) -> Res
         anyhow::Ok(began.elapsed())
     };
     Ok([
-        together(&|file| subject.write(file, &noise, work.syncs_each || file.number + 1 == work.files))?,
-        together(&|file| subject.check((file.writer + 1) % nodes, file, &noise))?,
+        together("Writing", &|file| {
+            subject.write(file, &noise, work.syncs_each || file.number + 1 == work.files)
+        })?,
+        together("Reading", &|file| subject.check((file.writer + 1) % nodes, file, &noise))?,
     ])
 }
 
@@ -158,7 +164,7 @@ pub fn run(args: &Args) -> Result<()> {
     }?;
     site.close()?;
     println!("{}", if args.json { serde_json::to_string(&report)? } else { report.to_string() });
-    let problems = shoal_cluster::check(dir)?.problems;
+    let problems = Bar::during("Checking the volume", || shoal_cluster::check(dir))?.problems;
     ensure!(problems.is_empty(), "the check found {} problems; {}", problems.len(), problems[0]);
     Ok(())
 }

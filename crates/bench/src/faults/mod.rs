@@ -25,7 +25,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use shoal_cluster::{Cluster, Plan};
+use shoal_cluster::{Bar, Cluster, Plan};
 
 use crate::clock::Clock;
 use crate::crew::Crew;
@@ -54,9 +54,12 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 pub fn judge(args: &JudgeArgs) -> Result<()> {
+    let judging = Bar::spinner("Checking the record");
     let ops = record::load(&args.records, args.first.map_or(NEVER, |first| first.as_micros() as Time))?;
     ensure!(!ops.is_empty(), "the record is empty");
-    Report::of_record(&ops, args.skew.as_micros() as Time, NEVER).deliver(args.json)
+    let report = Report::of_record(&ops, args.skew.as_micros() as Time, NEVER);
+    drop(judging);
+    report.deliver(args.json)
 }
 
 fn run_here(args: &Args, dir: &Path) -> Result<Report> {
@@ -91,7 +94,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     interrupt::check()?;
     site.close()?;
 
-    say(args, "Checking the record and the volume.");
+    let _checking = Bar::spinner("Checking the record and the volume");
     let (records, dir) = ([job.record.clone()], dir.to_owned());
     let mut report = interrupt::unless_interrupted(move || {
         let report = Report::of_record(&record::load(&records, NEVER)?, 0, progress.end.unwrap_or(NEVER));
@@ -123,7 +126,9 @@ fn torment(
 ) -> Result<()> {
     workers.await_syncs(0)?;
     let end = job.clock.now() + Duration::from_secs(args.secs);
+    let tormenting = Bar::of("Dealing faults", args.secs as usize);
     while progress.end.is_none() {
+        tormenting.reach((args.secs - end.saturating_sub(job.clock.now()).as_secs()) as usize);
         nemesis.episode()?;
         interrupt::check()?;
         let (healed, is_last) = (job.now(), job.clock.now() >= end);
@@ -133,15 +138,15 @@ fn torment(
             let (recovery, faults) = (job.now() - healed, nemesis.injected().values().sum::<u64>());
             progress.max_recovery = progress.max_recovery.max(recovery);
             let (time, recovery) = (seconds(healed), seconds(recovery));
-            say(
-                args,
-                &format!("{time:6.0} s: {faults} faults so far; every node had synced {recovery:.1} s later"),
-            );
+            let line =
+                format!("{time:6.0} s: {faults} faults so far; every node had synced {recovery:.1} s later");
+            tormenting.above(|| say(args, &line));
         }
         progress.end = is_last.then(|| job.now());
     }
     workers.step()?;
-    say(args, "Killing everything, and reading it all back.");
+    drop(tormenting);
+    let _reading = Bar::spinner("Killing everything, and reading it all back");
     nemesis.black_out()?;
     workers.step()
 }
@@ -158,11 +163,13 @@ fn run_clients(args: &Args) -> Result<()> {
     }
     clock.sleep_until(Duration::ZERO);
     let mut workers = Workers::start(&job, args.first_node, mounts)?;
+    let working = Bar::of("Working", args.secs as usize);
     while clock.now().as_secs() < args.secs {
+        working.reach(clock.now().as_secs() as usize);
         workers.listen()?;
     }
-    workers.step()?;
-    workers.step()?;
+    drop(working);
+    Bar::during("Reading it all back", || workers.step().and_then(|()| workers.step()))?;
     say(args, "Done. Give the records of all machines to `shoal bench judge`.");
     Ok(())
 }

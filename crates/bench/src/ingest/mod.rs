@@ -24,7 +24,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use shoal_cluster::Cluster;
+use shoal_cluster::{Bar, Cluster};
 
 use crate::clock::Clock;
 use crate::crew::Crew;
@@ -82,26 +82,25 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
     args.tell(&format!("Writing to {}.\n{}", job.top_directory(), tally::HEADING));
     let blow = Blow::aim(args, &job, &board, &site, &crew)?;
     let (mut tally, watched) = timed_run(args, &site, &mut crew, &judge, gauge, blow)?;
-    if !args.no_audit {
-        args.tell("Reading a sample back through other nodes.");
-    }
     crew.tell_all(&!args.no_audit)?;
-    await_step(&crew, site.routes.len(), |heard| {
+    let auditing = Bar::of("Reading a sample back through other nodes", site.routes.len());
+    await_step(&crew, site.routes.len(), |heard, done| {
+        auditing.reach(done);
         if let Some((worker, event)) = heard {
             tally.count(&event);
             judge.submit(worker, event);
         }
         Ok(())
     })?;
-    drop(crew);
+    drop((crew, auditing));
     let crashes = site.cluster().map(Cluster::crashes).unwrap_or_default();
     site.close()?;
 
-    let (oracle, verdicts) = judge.finish();
+    let (oracle, verdicts) = Bar::during("Judging the last answers", || judge.finish());
     let mut report = Report::new(args, &job, tally, verdicts, watched, earlier_runs);
     report.crashes = crashes;
     if let Some((dir, archive)) = args.site.dir.clone().zip(archive) {
-        args.tell("Checking the volume.");
+        let _checking = Bar::spinner("Checking the volume");
         let check = interrupt::unless_interrupted(move || shoal_cluster::check(&dir))?;
         let (found, end) = (Totals::of(&check), board.view(Stage::Synced));
         let added = archive.added(&oracle, &end, &board.view(Stage::Begun), found);
@@ -116,6 +115,7 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
 /// Starts a worker for each node, and waits until all are ready.
 fn prepare(args: &Args, job: &Job, site: &Site, board: &Board, earlier: &[Finished]) -> Result<Crew<Event>> {
     let searchable = site.watch().is_some() && !job.shape.no_tags;
+    let preparing = Bar::of("Preparing the writers", site.routes.len());
     let mut crew = Crew::start("ingest-worker", site.routes.len())?;
     for (worker, (node, route)) in job.local_nodes.clone().zip(&site.routes).enumerate() {
         let orders = Orders {
@@ -134,10 +134,13 @@ fn prepare(args: &Args, job: &Job, site: &Site, board: &Board, earlier: &[Finish
         crew.tell(worker, &orders)?;
         if worker == 0 {
             // It makes the directories that the others open.
-            await_step(&crew, 1, |_| Ok(()))?;
+            await_step(&crew, 1, |_, _| Ok(()))?;
         }
     }
-    await_step(&crew, site.routes.len() - 1, |_| Ok(()))?;
+    await_step(&crew, site.routes.len() - 1, |_, done| {
+        preparing.reach(1 + done);
+        Ok(())
+    })?;
     Ok(crew)
 }
 
@@ -160,7 +163,8 @@ fn timed_run(
     tally.struck_at = std::thread::scope(|scope| {
         let (running, over) = mpsc::channel();
         let dealing = blow.map(|blow| scope.spawn(move || blow.deal(clock, over)));
-        await_step(crew, site.routes.len(), |heard| {
+        let writing = Bar::of("Writing", args.secs as usize);
+        await_step(crew, site.routes.len(), |heard, _| {
             if let Some((worker, event)) = heard {
                 tally.count(&event);
                 tally.credit(worker, &event);
@@ -171,7 +175,8 @@ fn timed_run(
                     (monitor.sample(), gauge.iter().flat_map(|gauge| gauge.timings.try_iter()));
                 tally.note_backlog(hold.is_on(), timings.flatten());
                 hold.steer(tally.seconds_closed() + 1, sample.backlog.as_ref(), site)?;
-                args.tell(&tally.close_second(sample, judge.wrong_answers()));
+                writing.above(|| args.tell(&tally.close_second(sample, judge.wrong_answers())));
+                writing.advance(1);
             }
             Ok(())
         })?;
@@ -183,11 +188,11 @@ fn timed_run(
 }
 
 /// Waits until so many workers have finished a step. `hear` gets all else that they say, and
-/// `None` whenever they are quiet for a moment.
+/// `None` whenever they are quiet for a moment, with how many have finished.
 fn await_step(
     crew: &Crew<Event>,
     workers: usize,
-    mut hear: impl FnMut(Option<(usize, Event)>) -> Result<()>,
+    mut hear: impl FnMut(Option<(usize, Event)>, usize) -> Result<()>,
 ) -> Result<()> {
     let (mut done, mut last_word) = (0, Instant::now());
     while done + usize::from(crew.dismissed().is_some()) < workers {
@@ -197,7 +202,7 @@ fn await_step(
                 "{} nodes have been stuck for {PATIENCE:?}",
                 workers - done
             );
-            hear(None)?;
+            hear(None, done)?;
             continue;
         };
         last_word = Instant::now();
@@ -209,7 +214,7 @@ fn await_step(
         match event.with_context(|| format!("the worker of node {worker} died"))? {
             Event::StepDone => done += 1,
             Event::Failed(why) => bail!("on node {worker}: {why}"),
-            event => hear(Some((worker, event)))?,
+            event => hear(Some((worker, event)), done)?,
         }
     }
     Ok(())

@@ -15,3 +15,4 @@ mod search;
 mod suites;
 mod tag;
 mod uninvited;
+mod watch;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
-use shoal_env::{Lane, Mark};
+use shoal_env::{Instant, Lane, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
@@ -86,6 +86,8 @@ struct Progress {
     left: u64,
     /// For a caller that may have stopped waiting.
     found: Option<Vec<Hit>>,
+    /// Until it has been timed.
+    began: Option<Instant>,
 }
 
 impl Node {
@@ -105,6 +107,7 @@ impl Node {
             batch,
             left,
             found: None,
+            began: Some(self.env().now()),
         })))
     }
 }
@@ -117,7 +120,9 @@ impl Search {
         let finding = async move {
             let progress = &mut *shared.lock().await;
             if progress.found.is_none() {
-                progress.found = progress.find().await?;
+                let found = progress.find().await;
+                progress.node.core.with(|state| state.count_search(&mut progress.began, &found));
+                progress.found = found?;
             }
             Ok::<_, Error>(())
         };

@@ -14,11 +14,13 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockSet};
+use shoal_format::status::Wanted;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 
-use crate::locks::Holder;
+use crate::locks::{Holder, Waiting};
 
 #[derive(Default)]
 pub struct FileLocks {
@@ -37,6 +39,8 @@ struct Request {
     id: u64,
     call: LockCall,
     ticket: u64,
+    /// The first tick that found it unanswered.
+    since: Option<Instant>,
     /// It has been looked at before.
     is_queued: bool,
     /// The nodes that were asked to catch up for its sake, and whether each has.
@@ -105,7 +109,8 @@ impl FileLocks {
         self.last_ticket += 1;
         // A node's own closes reach it in order with its calls.
         let doubted = [(from, true)].into();
-        let request = Request { from, id, call, ticket: self.last_ticket, is_queued: false, doubted };
+        let ticket = self.last_ticket;
+        let request = Request { from, id, call, ticket, since: None, is_queued: false, doubted };
         self.queues.entry(ino).or_default().push(request);
         self.advance(ino);
     }
@@ -132,6 +137,29 @@ impl FileLocks {
     pub fn awaited(&self) -> BTreeSet<Holder> {
         let requests = self.queues.values().flatten();
         requests.flat_map(|request| self.in_the_way(request)).map(|(holder, _)| holder).collect()
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.queues.values_mut().flatten().for_each(|request| _ = request.since.get_or_insert(now));
+    }
+
+    pub fn waiter_count(&self) -> usize {
+        self.queues.values().map(Vec::len).sum()
+    }
+
+    /// Of those that a tick has seen.
+    pub fn longest_waits(&self, most: usize) -> Vec<Waiting> {
+        let requests = self.queues.values().flatten();
+        let mut all: Vec<_> = requests.filter_map(|request| Some((request.since?, request))).collect();
+        all.sort_by_key(|(since, _)| *since);
+        let describe = |(since, request): (Instant, &Request)| Waiting {
+            waiter: request.from,
+            wants: Wanted::FileLock,
+            ino: request.call.subject().0.ino,
+            holders: self.in_the_way(request).map(|(holder, _)| holder).collect(),
+            since,
+        };
+        all.into_iter().take(most).map(describe).collect()
     }
 
     fn in_the_way(&self, request: &Request) -> impl Iterator<Item = (Holder, FileLock)> {

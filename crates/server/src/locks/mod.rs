@@ -13,6 +13,7 @@
 mod holds;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,6 +26,7 @@ use tracing::trace;
 
 pub use self::holds::Holder;
 use self::holds::Holds;
+pub use self::waits::Waiting;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
@@ -46,6 +48,7 @@ struct Waiter {
     holder: Holder,
     id: u64,
     needs: Vec<Need>,
+    since: Instant,
     /// The holds that were recalled for it: whose, of which grant, and for which need.
     recalled: BTreeSet<(Holder, u64, usize)>,
 }
@@ -179,7 +182,7 @@ impl Locks {
             changed.push(range::body(ino));
         }
         let newcomer = queue.len();
-        queue.push(Waiter { holder, id, needs, recalled: BTreeSet::new() });
+        queue.push(Waiter { holder, id, needs, since: now, recalled: BTreeSet::new() });
         self.advance(ino, &changed, Some(newcomer));
     }
 
@@ -190,7 +193,8 @@ impl Locks {
             && !self.recovering
             && !self.waiters.contains_key(&need.range.start.ino);
         if is_free {
-            self.grant(Waiter { holder, id, needs: vec![need], recalled: BTreeSet::new() }, &[]);
+            let (since, recalled) = Default::default();
+            self.grant(Waiter { holder, id, needs: vec![need], since, recalled }, &[]);
         }
         is_free
     }

@@ -1,0 +1,135 @@
+//! `shoal status`: what the leader knows. `top` shares the way of asking, and the [`words`].
+
+pub mod words;
+
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::executor::block_on;
+use shoal_cluster::Cluster;
+use shoal_env::Threads;
+use shoal_format::status;
+
+pub use self::words::State;
+use self::words::{bytes, count, time};
+use crate::reach::Reach;
+use crate::{print, print_json};
+
+/// With more members than this, those in good health are only counted.
+const MEMBERS: usize = 20;
+const WAITS: usize = 8;
+
+/// Which cluster to ask.
+#[derive(Args)]
+pub struct Target {
+    /// Ask through this mount
+    #[arg(conflicts_with = "dir", conflicts_with_all = Reach::FLAGS)]
+    mount: Option<PathBuf>,
+    /// Ask the cluster in this directory, as given to `up`
+    #[arg(long, conflicts_with_all = Reach::FLAGS)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+/// Each call waits out a failover, but not an outage.
+pub type Asker = Box<dyn Fn() -> Result<status::Status> + Send>;
+
+impl Target {
+    pub fn asker(self) -> Result<Asker> {
+        let config = match (self.mount, self.dir) {
+            (Some(mount), _) => {
+                let failed = format!("can't ask {}", mount.display());
+                return Ok(Box::new(move || shoal_fuse::status(&mount).context(failed.clone())));
+            }
+            (_, Some(dir)) => Cluster::open(&dir)?.access().clone(),
+            _ => self.reach.config()?,
+        };
+        let (env, devices) = config.connect(Threads::NODE)?;
+        Ok(Box::new(move || block_on(shoal_cluster::status(&env, &devices, &config.settings))))
+    }
+}
+
+#[derive(Args)]
+pub struct Status {
+    /// List every member and every wait, however many there are
+    #[arg(long)]
+    all: bool,
+    /// Print everything as one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Status {
+    pub fn run(self) -> Result<()> {
+        let status = self.target.asker()?()?;
+        if self.json { print_json(&status) } else { print(&describe(&status, self.all)?) }
+    }
+}
+
+fn describe(status: &status::Status, all: bool) -> Result<String> {
+    let status::Status { backlog, last_commit, merged_through, .. } = status;
+    let mut text = String::new();
+    writeln!(text, "Leader   {}", words::leader(status))?;
+    writeln!(text, "Members  {}", words::members(status))?;
+    writeln!(text, "Volume   {}", words::volume(status))?;
+    writeln!(text, "Commits  {last_commit}, merged through {merged_through}")?;
+    writeln!(text, "Writers  {}", words::writers(backlog))?;
+    writeln!(
+        text,
+        "Locks    {} ranges held, {} requests waiting",
+        status.locked_ranges, status.lock_waiters
+    )?;
+    for trouble in words::troubles(status) {
+        writeln!(text, "Trouble  {trouble}")?;
+    }
+
+    writeln!(text, "\n{:16} {:>10} {:>10} {:>10}  DRAINED BY", "BACKLOG", "WAITING", "SLOWS AT", "STOPS AT")?;
+    for limit in &backlog.limits {
+        let [waiting, soft, hard] = [limit.waiting, limit.soft, limit.hard].map(words::unit_of(limit));
+        let hard = if limit.stops_writers { &hard } else { "never" };
+        let work = words::work(limit, backlog);
+        writeln!(text, "{:16} {waiting:>10} {soft:>10} {hard:>10}  {work}", limit.setting)?;
+    }
+
+    writeln!(text, "\n{:16} {:>10} {:>10} {:>10}", "INDEX TIER", "FILES", "ENTRIES", "SIZE")?;
+    for (number, tier) in status.tiers.iter().enumerate() {
+        let (entries, size) = (count(tier.entries as f64), bytes(tier.bytes));
+        let note = if tier.compacting { "  compacting" } else { "" };
+        writeln!(text, "{number:<16} {:>10} {entries:>10} {size:>10}{note}", tier.files)?;
+    }
+
+    let is_listed = |member: &&status::MemberStatus| {
+        all || status.members.len() <= MEMBERS || State::of(member) != State::Live
+    };
+    let listed: Vec<_> = status.members.iter().filter(is_listed).collect();
+    let width = listed.iter().map(|member| member.name.len()).fold(16, usize::max);
+    if !listed.is_empty() {
+        writeln!(text, "\n{:width$} {:>10} {:>10}  STATE", "MEMBER", "NUMBER", "COMMITS")?;
+    }
+    for member in &listed {
+        let (name, state) = (words::name(&member.name), words::state(member));
+        writeln!(text, "{name:width$} {:>10} {:>10}  {state}", member.incarnation, member.commits)?;
+    }
+    if listed.len() < status.members.len() {
+        writeln!(text, "\n--all lists the {} live members too.", status.members.len() - listed.len())?;
+    }
+
+    if !status.waits.is_empty() {
+        writeln!(text, "\nWAITING")?;
+    }
+    for wait in status.waits.iter().take(if all { usize::MAX } else { WAITS }) {
+        writeln!(text, "{:>8}  {}", time(wait.waited_s), words::wait(wait))?;
+    }
+    if !status.fences.is_empty() {
+        writeln!(text, "\nLATELY")?;
+    }
+    for fence in &status.fences {
+        writeln!(text, "{:>8} {}", time(fence.ago_s), words::fence(fence))?;
+    }
+    Ok(text)
+}

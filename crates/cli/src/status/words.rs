@@ -1,0 +1,160 @@
+//! How `status` and `top` put things.
+
+use bytesize::ByteSize;
+use shoal_format::accounts::Standing;
+use shoal_format::status::{Backlog, Fence, Limit, MemberStatus, Status, Wait, Wanted};
+use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
+
+/// Several heartbeats at the usual settings. A paused node stays connected, so that tells nothing.
+const SILENCE_S: f64 = 1.5;
+
+/// The worst last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumIter, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum State {
+    Live,
+    /// It has left or was fenced, and what it held is being handed on.
+    Gone,
+    Silent,
+}
+
+impl State {
+    pub fn of(member: &MemberStatus) -> Self {
+        match member.standing {
+            Standing::Open if member.connected && member.silent_s < SILENCE_S => State::Live,
+            Standing::Open => State::Silent,
+            Standing::Closed | Standing::Fenced => State::Gone,
+        }
+    }
+}
+
+pub fn state(member: &MemberStatus) -> String {
+    match State::of(member) {
+        State::Silent if member.connected => format!("silent for {}", time(member.silent_s)),
+        State::Silent => format!("disconnected, {}", time(member.silent_s)),
+        state => <&str>::from(state).into(),
+    }
+}
+
+/// A name is its node's own choice, and must not steer the terminal.
+pub fn name(name: &str) -> String {
+    name.replace(char::is_control, "?")
+}
+
+/// To three figures, from a thousand on.
+pub fn count(number: f64) -> String {
+    let units = [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")];
+    match units.into_iter().find(|(unit, _)| number.abs() >= 0.9995 * unit) {
+        Some((unit, suffix)) => {
+            let scaled = number / unit;
+            let decimals = [9.995, 99.95].iter().filter(|bound| scaled.abs() < **bound).count();
+            format!("{scaled:.decimals$}{suffix}")
+        }
+        None => (number.round() as i64).to_string(),
+    }
+}
+
+pub fn bytes(bytes: u64) -> String {
+    ByteSize(bytes).to_string()
+}
+
+pub fn time(seconds: f64) -> String {
+    match seconds {
+        ..0.9995 => format!("{:.0} ms", seconds * 1e3),
+        ..100.0 => format!("{seconds:.1} s"),
+        ..6000.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.0} days", seconds / 86_400.0),
+    }
+}
+
+pub fn unit_of(limit: &Limit) -> fn(u64) -> String {
+    if limit.setting.ends_with("bytes") { bytes } else { |number| count(number as f64) }
+}
+
+pub fn leader(status: &Status) -> String {
+    format!("{}, term {}, for {}", name(&status.leader), status.term, time(status.led_s))
+}
+
+pub fn members(status: &Status) -> String {
+    let counted = State::iter().filter_map(|state| {
+        let count = status.members.iter().filter(|member| State::of(member) == state).count();
+        (count > 0 || state == State::Live).then(|| format!("{count} {}", <&str>::from(state)))
+    });
+    counted.collect::<Vec<_>>().join(", ")
+}
+
+pub fn volume(status: &Status) -> String {
+    let [inodes, tags] = [status.inodes, status.tags].map(|number| count(number as f64));
+    let [used, total] = [status.total_bytes.saturating_sub(status.free_bytes), status.total_bytes].map(bytes);
+    format!("{inodes} inodes, {tags} tags; {used} used of {total}, {:.0}% free", 100.0 * free_share(status))
+}
+
+fn free_share(status: &Status) -> f64 {
+    status.free_bytes as f64 / status.total_bytes.max(1) as f64
+}
+
+pub fn writers(backlog: &Backlog) -> String {
+    let Some(limit) = backlog.fullest().filter(|_| backlog.pressure > 0.0) else { return "run free".into() };
+    let how = match backlog.pressure {
+        1.0.. => "stopped".into(),
+        pressure => format!("slowed ({:.0}% of the way to a stop)", 100.0 * pressure),
+    };
+    format!("{how} by {}: {} is {}", limit.setting, limit.work, if limit.held { "held" } else { "behind" })
+}
+
+pub fn work(limit: &Limit, backlog: &Backlog) -> String {
+    let lag = if limit.work == "merging" { backlog.merge_lag_s } else { backlog.compact_lag_s };
+    format!("{}, {} behind{}", limit.work, time(lag), if limit.held { ", held" } else { "" })
+}
+
+/// What an operator should know at once, pacing and members aside.
+pub fn troubles(status: &Status) -> Vec<String> {
+    let mut all = Vec::new();
+    if status.recovering {
+        all.push("no lock is granted until every member has come back, or is fenced".into());
+    }
+    let silent = status.traffic.iter().enumerate().filter(|(_, traffic)| traffic.is_none());
+    all.extend(silent.map(|(disk, _)| format!("the store of disk {disk} is slow or down")));
+    if status.backlog.refuses_searches {
+        all.push("searches are refused until compaction catches up".into());
+    }
+    if free_share(status) < 0.1 {
+        all.push(format!("the volume has only {} left", bytes(status.free_bytes)));
+    }
+    let damage = ["run_lost", "index_frozen", "free_tree_rebuilt", "double_free_refused", "unbalanced"];
+    let met = damage.into_iter().filter(|mark| status.marks.contains_key(*mark));
+    all.extend(met.map(|mark| format!("the leader has met damage ({mark}); see its log")));
+    all
+}
+
+pub fn wait(wait: &Wait) -> String {
+    let wants = match wait.wants {
+        Wanted::Read => "to read",
+        Wanted::Write => "to change",
+        Wanted::Names => "for names in",
+        Wanted::LastClose => "to free",
+        Wanted::FileLock => "for a file lock on",
+    };
+    let holders = wait.holders.iter().map(|holder| name(holder)).collect::<Vec<_>>().join(", ");
+    let by = if wait.wants == Wanted::LastClose { "open on" } else { "held by" };
+    let whom = match wait.holder_count.saturating_sub(wait.holders.len() as u64) {
+        _ if wait.holders.is_empty() => "in a queue".into(),
+        0 => format!("{by} {holders}"),
+        more => format!("{by} {holders} and {more} more"),
+    };
+    format!("{} waits {wants} inode {}, {whom}", name(&wait.waiter), wait.ino)
+}
+
+pub fn fence(fence: &Fence) -> String {
+    format!("ago, fenced {}: {}", name(&fence.name), fence.why)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn counts_have_three_figures_even_where_they_round_up() {
+        let counts = [-0.2, 999.0, 999.6, 9996.0, -12_345.0, 999_600.0, 3e9].map(super::count);
+        assert_eq!(counts, ["0", "999", "1.00k", "10.0k", "-12.3k", "1.00M", "3.00G"]);
+    }
+}

@@ -1,0 +1,106 @@
+//! What an operator sees: `status`, `top`, the logs, progress bars and metrics.
+
+mod logs;
+mod metrics;
+mod terminal;
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::harness::{Scratch, eventually};
+
+/// A few commits stop the writers, once merging is held. Otherwise it keeps up.
+const SHORT_BACKLOG: &str = "--set backlog_runs=4 --set merge_delay=50ms";
+
+impl Scratch {
+    fn status(&self) -> Value {
+        self.json("shoal status --dir D --json")
+    }
+
+    /// Holds merging, and has node 0 commit in the background until that has stopped it.
+    fn stop_writers(&self) {
+        self.signal(&[self.leader()], Signal::SIGUSR1);
+        self.ok(
+            "(for i in $(seq 40); do touch D/mnt/0/$i; sync D/mnt/0/$i; done; touch done) &> /dev/null &",
+        );
+        eventually(|| (self.status()["backlog"]["pressure"] == 1.0).then_some(()));
+    }
+
+    fn free_writers(&self) {
+        self.signal(&[self.leader()], Signal::SIGUSR1);
+        eventually(|| self.path("done").exists().then_some(()));
+    }
+
+    /// Pauses node 1 while it holds a lock that node 0 then needs. It has nothing to lose.
+    fn fence_a_node(&self) {
+        self.ok("echo old > D/mnt/1/wanted; sync D/mnt/1/wanted");
+        self.signal(&["node-1"], Signal::SIGSTOP);
+        self.ok("echo new > D/mnt/0/wanted");
+        self.signal(&["node-1"], Signal::SIGCONT);
+    }
+}
+
+#[test]
+fn status_says_who_waits_for_whose_lock() {
+    // A long lease, so that the paused node is waited for and never fenced.
+    let cluster = Scratch::up("--nodes 3 --servers 1 --set lease=10min --set absence_timeout=10min");
+    let [locked, changed] = ["locked", "changed"].map(|name| {
+        cluster.ok(&format!("touch D/mnt/0/{name}; stat -c %i D/mnt/0/{name}")).trim().to_owned()
+    });
+    let says = |line: &str| eventually(|| cluster.ok("shoal status D/mnt/1").contains(line).then_some(()));
+    cluster.ok(
+        "flock D/mnt/0/locked sh -c 'touch held; until [ -e let-go ]; do sleep 0.1; done' &> /dev/null &
+        until [ -e held ]; do sleep 0.05; done
+        flock D/mnt/1/locked touch taken &> /dev/null &",
+    );
+    says(&format!("node-1 waits for a file lock on inode {locked}, held by node-0"));
+
+    cluster.ok("echo mine > D/mnt/2/changed");
+    cluster.signal(&["node-2"], Signal::SIGSTOP);
+    cluster.ok("(cat D/mnt/0/changed > got; touch read) &> /dev/null &");
+    says(&format!("node-0 waits to read inode {changed}, held by node-2"));
+    says("2 live, 1 silent");
+    let status = cluster.status();
+    assert_eq!((&status["waits"][0]["wants"], &status["lock_waiters"]), (&"file_lock".into(), &2.into()));
+
+    cluster.signal(&["node-2"], Signal::SIGCONT);
+    cluster.ok("touch let-go; until [ -e taken -a -e read ]; do sleep 0.05; done");
+    says("0 requests waiting");
+}
+
+#[test]
+fn the_rates_add_up_to_what_was_written() {
+    let cluster = Scratch::up("--nodes 2 --servers 1");
+    let lines = cluster.ok("shoal top --dir D --json --every 50ms > lines &
+        until [ -s lines ]; do sleep 0.05; done
+        touch D/mnt/1/{1..50}; head -c 1M /dev/urandom > D/mnt/1/1; setfattr -n user.tag.k -v v D/mnt/1/{1..7}
+        sync D/mnt/1; shoal search D/mnt/0 k=v > /dev/null
+        seen=$(wc -l < lines)
+        until [ $(wc -l < lines) -ge $((seen + 5)) ]; do sleep 0.05; done
+        kill $!; head -n $((seen + 5)) lines");
+    let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let total = |rate: &str| {
+        let led_s = |line: &Value| line["status"]["led_s"].as_f64().unwrap();
+        let amount = |pair: &[Value]| {
+            Some(pair[1]["rates"].pointer(rate)?.as_f64()? * (led_s(&pair[1]) - led_s(&pair[0])))
+        };
+        lines.windows(2).filter_map(amount).sum::<f64>().round() as u64
+    };
+    assert_eq!(["/files", "/tag_changes", "/data_bytes", "/searches"].map(total), [50, 7, 1 << 20, 1]);
+    assert!(total("/disk_written_bytes") > 1 << 20);
+    for member in lines[0]["status"]["members"].as_array().unwrap() {
+        let files = total(&format!("/by_member/{}/files", member["incarnation"]));
+        assert_eq!(files, if member["name"] == "node-1" { 50 } else { 0 });
+    }
+    assert_eq!(cluster.ok("shoal top D/mnt/0 --json --every 1ms --count 3").lines().count(), 3);
+    cluster.refuses("shoal top --dir D", 2, "--json");
+}
+
+#[test]
+fn status_tells_a_silent_store_from_a_silent_leader() {
+    let cluster = Scratch::up("--nodes 0 --servers 1");
+    for (paused, blame) in [("server-0", "can't reach a leader"), ("store-0", "the store at")] {
+        cluster.signal(&[paused], Signal::SIGSTOP);
+        cluster.refuses("shoal status --config D/shoal.toml --set leader_timeout=500ms", 1, blame);
+    }
+}

@@ -1,0 +1,48 @@
+//! Shows how long work is getting on. Unless standard error is a terminal it writes nothing and starts no
+//! thread, and once it is dropped it leaves nothing on the screen.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+pub struct Bar(ProgressBar);
+
+impl Bar {
+    pub fn of(doing: impl ToString, steps: usize) -> Self {
+        let template = "{spinner} {msg} {bar:30} {human_pos}/{human_len} {elapsed}";
+        Self::start(ProgressBar::new(steps as u64), doing.to_string(), template)
+    }
+
+    /// For work that has no steps to count.
+    pub fn spinner(doing: impl ToString) -> Self {
+        Self::start(ProgressBar::no_length(), doing.to_string(), "{spinner} {msg} {elapsed}")
+    }
+
+    pub fn during<T>(doing: &str, work: impl FnOnce() -> T) -> T {
+        let _spinning = Self::spinner(doing);
+        work()
+    }
+
+    fn start(bar: ProgressBar, doing: String, template: &str) -> Self {
+        let style = ProgressStyle::with_template(template).expect("the templates are sound");
+        let bar = bar.with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear);
+        if !bar.is_hidden() {
+            bar.tick();
+            bar.enable_steady_tick(Duration::from_millis(100));
+        }
+        Self(bar)
+    }
+
+    pub fn advance(&self, steps: usize) {
+        self.0.inc(steps as u64);
+    }
+
+    pub fn reach(&self, step: usize) {
+        self.0.set_position(step as u64);
+    }
+
+    /// Keeps the bar out of the way of what `print` prints.
+    pub fn above(&self, print: impl FnOnce()) {
+        self.0.suspend(print);
+    }
+}
