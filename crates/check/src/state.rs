@@ -16,7 +16,10 @@ pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
         found!(problems, BadCopy, "{copy} is damaged; its twin is good");
     }
 
-    let (booked, usable) = (&accounts.extent, volume.labels().map(|label| label.usable()).collect());
+    // A disk that was being added isn't booked yet.
+    let booked = &accounts.extent;
+    let in_service = volume.labels().filter(|label| label.is_founder() || booked.overlaps(label.usable()));
+    let usable = in_service.map(|label| label.usable()).collect();
     demand!(problems, *booked == usable, Accounts, "the accounts cover {booked:?}, but the disks {usable:?}");
     let grants: ExtentSet = accounts.members.values().flat_map(|member| member.grant.iter()).collect();
     demand!(

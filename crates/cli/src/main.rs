@@ -3,6 +3,7 @@
 //! A command that fails says why in one line. It exits with 2 for bad usage, 75 if it is worth
 //! running again, and otherwise 1; but `check` keeps 1 for damage.
 
+mod change;
 mod check;
 mod daemon;
 mod local;
@@ -72,6 +73,10 @@ enum Command {
     Check(check::Check),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
+    /// Give a running volume one more disk
+    AddDisk(change::AddDisk),
+    /// Fence a node that is stuck or lost, and hand on its locks
+    Evict(change::Evict),
     /// Serve one disk
     Store(store::Store),
     /// Run a server, which stands by until it can lead
@@ -101,6 +106,8 @@ impl Command {
             Command::Top(top) => top.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
+            Command::AddDisk(add) => add.run(),
+            Command::Evict(evict) => evict.run(),
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),

@@ -1,5 +1,6 @@
 //! The shared disk: what Shoal asks of one, the back ends that give it, and blocks on top.
 
+mod added;
 mod error;
 mod nbd;
 pub mod recover;
@@ -26,6 +27,16 @@ pub trait Device: Send + Sync {
 
     /// Tries once, and gives [`Error::Unreachable`] promptly if the disk isn't there.
     async fn open(&self, access: Access) -> Result<Arc<dyn Disk>>;
+
+    /// Waits out a disk that is unreachable, as calls on an open one do.
+    async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        self.open(access).await
+    }
+
+    /// The device at another address, if there is a way to one.
+    fn neighbour(&self, _address: &str) -> Option<Arc<dyn Device>> {
+        None
+    }
 }
 
 /// One disk, open for one [`Access`].

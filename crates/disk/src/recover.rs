@@ -8,7 +8,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_format::journal::{Batch, JournalPos};
 use shoal_format::limits::SECTOR;
-use shoal_format::superblock::{self, LABEL_OFFSETS, SUPERBLOCK_OFFSETS, State, Superblock};
+use shoal_format::superblock::{
+    self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, State, Superblock,
+};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
 
 use crate::{Caching, Error, Result, Volume};
@@ -25,12 +27,16 @@ pub struct Recovered {
     pub journal_end: JournalPos,
     /// Copies that are damaged in a way that no crash explains, each made good by its twin.
     pub bad_copies: Vec<String>,
-    /// The writes that would make the copies of the labels, the superblock and the journal alike again.
+    /// The writes that would make the copies of the labels, signposts, superblock and journal alike again.
     pub repairs: Vec<(DiskAddr, Bytes)>,
 }
 
+/// Opens all the volume's disks on the way.
 pub async fn recover(volume: &Volume) -> Result<Recovered> {
     let (mut bad_copies, mut repairs) = (Vec::new(), Vec::new());
+    while let Some(signpost) = volume.signpost().await? {
+        volume.reach(signpost.label.index).await?;
+    }
     for label in volume.labels() {
         for addr in LABEL_OFFSETS.map(|offset| DiskAddr::new(label.index, offset)) {
             if superblock::unseal(&volume.read_raw(addr, SECTOR as usize).await?) != Ok(*label) {
@@ -76,12 +82,37 @@ pub async fn recover(volume: &Volume) -> Result<Recovered> {
     if later.any(|pos| copies.iter().any(|copy| copy.batch_at(JournalPos(pos)).is_some())) {
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
+    check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
     Ok(Recovered { superblock, state, journal_end: pos, bad_copies, repairs })
 }
 
 fn damaged(what: String) -> Error {
     Error::Volume(format!("{what}; the volume can't be opened without losing data, so restore its disks"))
+}
+
+async fn check_signposts(
+    volume: &Volume,
+    state: &State,
+    bad_copies: &mut Vec<String>,
+    repairs: &mut Vec<(DiskAddr, Bytes)>,
+) -> Result<()> {
+    let extent = &state.accounts.extent;
+    if extent.iter().any(|space| !volume.is_open_at(space.start)) {
+        return Err(damaged("both copies of the signpost to an added disk are damaged".into()));
+    }
+    for label in volume.labels().filter(|label| !label.is_founder()) {
+        let addrs = SIGNPOST_OFFSETS.map(|offset| DiskAddr::new(label.index - 1, offset));
+        let copies = try_join_all(addrs.map(|addr| volume.read_raw(addr, SECTOR as usize))).await?;
+        let is_good = |copy| superblock::unseal::<Signpost>(copy).is_ok_and(|post| post.label == *label);
+        if let Some(bad) = copies.iter().position(|copy| !is_good(copy)) {
+            // Until the disk's space is booked, a crash may have come between the two.
+            let is_booked = extent.overlaps(label.usable());
+            bad_copies.extend(is_booked.then(|| format!("the signpost at {}", addrs[bad])));
+            repairs.push((addrs[bad], copies[1 - bad].clone()));
+        }
+    }
+    Ok(())
 }
 
 async fn read_superblock(

@@ -5,19 +5,24 @@
 //! A sector that the disk can't read is given as zeros. Everything is checksummed, so that makes it
 //! one more kind of damage, and leaves its neighbours in the same request unharmed.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
+use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use shoal_format::limits::SECTOR;
-use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, block};
+use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Signpost, Unreadable};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
 
+use crate::added::{Named, read_signpost};
 use crate::{Access, Device, Disk, Error, Result};
+
+const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
 
 /// Whether a block that is read or written is worth keeping in memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,9 +46,14 @@ impl Weighter<Ptr, Bytes> for BySize {
 pub struct Volume(Arc<Inner>);
 
 struct Inner {
-    disks: Vec<Member>,
-    cache: Arc<Cache<Ptr, Bytes, BySize, FixedState>>,
+    founders: Vec<Member>,
+    /// Without it, no disk can be added to these.
+    origin: Option<(Arc<Named>, Access)>,
+    cache: Arc<BlockCache>,
 }
+
+type BlockCache = Cache<Ptr, Bytes, BySize, FixedState>;
+type Opened = (Arc<dyn Disk>, Label);
 
 struct Member {
     disk: Arc<dyn Disk>,
@@ -51,53 +61,65 @@ struct Member {
     /// Counts of writes, so that a flush can leave out a disk with none since the last.
     started: AtomicU64,
     flushed: AtomicU64,
+    /// The disk that was added after this one.
+    next: OnceLock<Box<Member>>,
+    /// Whoever waits for that drives this, so a caller that is polled no more holds up nobody.
+    opening: Mutex<Option<Shared<BoxFuture<'static, Result<Opened>>>>>,
 }
 
 impl Volume {
-    /// Opens the disks, given in any order, and checks that they are all of one volume's.
+    /// Opens the founders, given in any order, and checks that they are all of one volume's. Disks that
+    /// were added may be given too, but are opened only when they are first needed.
     pub async fn open(devices: &[Arc<dyn Device>], access: Access, cache_bytes: u64) -> Result<Self> {
-        let opened = devices.iter().map(|device| async move {
-            let disk = device.open(access).await?;
-            let unreadable = |why| Error::Unreadable { disk: device.name().to_owned(), why };
-            let label = read_label(&*disk).await?.map_err(unreadable)?;
-            Ok::<_, Error>((disk, label))
-        });
-        let mut disks = try_join_all(opened).await?;
+        let mut disks = try_join_all(devices.iter().map(|device| open_labelled(device, access))).await?;
+        let labels = disks.iter().map(|(_, label)| *label);
+        let mut named: Vec<_> = labels.zip(devices.iter().cloned()).collect();
+        named.sort_by_key(|(label, _)| label.index);
         disks.sort_by_key(|(_, label)| label.index);
-        let (_, first) = disks.first().ok_or_else(|| Error::Volume("no disk was named".into()))?;
-        let belongs = |(i, (disk, label)): (usize, &(Arc<dyn Disk>, Label))| {
-            label.volume == first.volume
-                && label.index == i
-                && label.disks == disks.len()
+        let (first, _) = *named.first().ok_or_else(|| Error::Volume("no disk was named".into()))?;
+        let belongs = |(i, (disk, label)): (usize, &Opened)| {
+            (label.volume, label.disks) == (first.volume, first.disks)
+                && (label.index == i || i >= first.disks && !label.is_founder())
                 && label.size <= disk.size()
         };
-        if !disks.iter().enumerate().all(belongs) {
+        if disks.len() < first.disks || !disks.iter().enumerate().all(belongs) {
             let count = first.disks;
             return Err(Error::Volume(format!(
                 "these are not the {count} disks of one volume; name each of them once"
             )));
         }
-        Ok(Self::new(disks, cache_bytes))
+        disks.truncate(first.disks);
+        Ok(Self::assemble(disks, Some((Arc::new(Named(named)), access)), new_cache(cache_bytes)))
+    }
+
+    /// The same disks for another access.
+    pub async fn reopen(&self, access: Access, cache_bytes: u64) -> Result<Self> {
+        self.open_again(access, new_cache(cache_bytes)).await
     }
 
     /// The same disks and cache by connections of their own, for requests that must not queue behind ours.
-    pub async fn open_beside(&self, devices: &[Arc<dyn Device>], access: Access) -> Result<Self> {
-        let Inner { disks, .. } =
-            Arc::into_inner(Self::open(devices, access, 0).await?.0).expect("it is new");
-        Ok(Self(Arc::new(Inner { disks, cache: self.0.cache.clone() })))
+    pub async fn open_beside(&self, access: Access) -> Result<Self> {
+        self.open_again(access, self.0.cache.clone()).await
+    }
+
+    async fn open_again(&self, access: Access, cache: Arc<BlockCache>) -> Result<Self> {
+        let (named, _) = self.origin()?;
+        let disks = try_join_all(named.founders().map(|device| device.open(access))).await?;
+        let founders = disks.into_iter().zip(self.labels().copied()).collect();
+        Ok(Self::assemble(founders, Some((named.clone(), access)), cache))
     }
 
     /// From disks in order, whose labels need not be written yet.
     pub fn new(disks: Vec<(Arc<dyn Disk>, Label)>, cache_bytes: u64) -> Self {
-        let mut options = OptionsBuilder::new();
-        options
-            .estimated_items_capacity((cache_bytes / (16 << 10)).max(1) as usize)
-            .weight_capacity(cache_bytes);
-        options.shards((cache_bytes >> 24).clamp(1, 64) as usize);
-        let options = options.build().expect("both capacities are set");
-        let cache = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
-        let member = |(disk, label)| Member { disk, label, started: 0.into(), flushed: 0.into() };
-        Self(Arc::new(Inner { disks: disks.into_iter().map(member).collect(), cache: Arc::new(cache) }))
+        Self::assemble(disks, None, new_cache(cache_bytes))
+    }
+
+    fn assemble(founders: Vec<Opened>, origin: Option<(Arc<Named>, Access)>, cache: Arc<BlockCache>) -> Self {
+        Self(Arc::new(Inner { founders: founders.into_iter().map(Member::new).collect(), origin, cache }))
+    }
+
+    fn origin(&self) -> Result<&(Arc<Named>, Access)> {
+        self.0.origin.as_ref().ok_or(OUTSIDE.into())
     }
 
     pub fn id(&self) -> VolumeId {
@@ -106,26 +128,68 @@ impl Volume {
 
     /// The first disk's.
     pub fn label(&self) -> &Label {
-        &self.0.disks[0].label
+        &self.0.founders[0].label
     }
 
+    fn members(&self) -> impl Iterator<Item = &Member> {
+        let first_added = self.0.founders.last().and_then(Member::next);
+        self.0.founders.iter().chain(std::iter::successors(first_added, |member| member.next()))
+    }
+
+    fn last(&self) -> &Member {
+        self.members().last().expect("a volume has a disk")
+    }
+
+    /// Of the disks that are open.
     pub fn labels(&self) -> impl Iterator<Item = &Label> {
-        self.0.disks.iter().map(|member| &member.label)
+        self.members().map(|member| &member.label)
     }
 
+    /// Those that are open.
     pub fn disks(&self) -> impl Iterator<Item = &Arc<dyn Disk>> {
-        self.0.disks.iter().map(|member| &member.disk)
+        self.members().map(|member| &member.disk)
     }
 
     /// The disk that decides who leads.
     pub fn arbiter(&self) -> &Arc<dyn Disk> {
-        &self.0.disks[0].disk
+        &self.0.founders[0].disk
     }
 
-    fn holder(&self, addr: DiskAddr, len: u64) -> Result<&Member> {
-        let member =
-            self.0.disks.get(addr.disk()).filter(|m| addr.offset().saturating_add(len) <= m.label.size);
-        member.ok_or(shoal_format::Malformed("pointer: it leads outside the volume").into())
+    /// The one on the last disk that is open.
+    pub async fn signpost(&self) -> Result<Option<Signpost>> {
+        let Member { disk, label, .. } = self.last();
+        read_signpost(&**disk, label).await
+    }
+
+    /// A handle of the caller's own on the disk that `signpost` leads to.
+    pub async fn open_added(&self, signpost: &Signpost, access: Access) -> Result<Arc<dyn Disk>> {
+        self.origin()?.0.open(signpost, access).await
+    }
+
+    /// Whether I/O at `addr` is sent as soon as it is polled.
+    pub fn is_open_at(&self, addr: DiskAddr) -> bool {
+        self.members().nth(addr.disk()).is_some()
+    }
+
+    /// Opens the disks up to this one, which must be durably part of the volume.
+    pub async fn reach(&self, index: usize) -> Result<&Arc<dyn Disk>> {
+        Ok(&self.member(index).await?.disk)
+    }
+
+    async fn member(&self, index: usize) -> Result<&Member> {
+        loop {
+            // Before we look, or a disk that is opened in between would send us after one more.
+            let last = self.last();
+            match self.members().nth(index) {
+                Some(member) => return Ok(member),
+                None => Box::pin(last.open_next(self.origin()?)).await?,
+            }
+        }
+    }
+
+    async fn holder(&self, addr: DiskAddr, len: u64) -> Result<&Member> {
+        let member = self.member(addr.disk()).await?;
+        if addr.offset().saturating_add(len) <= member.label.size { Ok(member) } else { Err(OUTSIDE.into()) }
     }
 
     /// Bytes as they are on the disk, unverified.
@@ -135,7 +199,7 @@ impl Volume {
 
     /// The same, and the sectors that couldn't be read.
     pub(crate) async fn salvage(&self, addr: DiskAddr, len: usize) -> Result<(Bytes, ExtentSet)> {
-        let disk = &self.holder(addr, len as u64)?.disk;
+        let disk = &self.holder(addr, len as u64).await?.disk;
         match disk.read(addr.offset(), len).await {
             Err(Error::BadSector { .. }) => Box::pin(read_singly(&**disk, addr, len)).await,
             read => Ok((read?, ExtentSet::default())),
@@ -148,7 +212,7 @@ impl Volume {
             return Ok(contents);
         }
         if u64::from(ptr.len) > shoal_format::limits::MIN_LOG_EXTENT {
-            return Err(shoal_format::Malformed("pointer: no block is that long").into());
+            return Err(Malformed("pointer: no block is that long").into());
         }
         let read = async { self.unpack(ptr, &self.read_raw(ptr.addr, ptr.len as usize).await?) };
         match caching {
@@ -198,7 +262,7 @@ impl Volume {
     pub async fn write_parts(&self, addr: DiskAddr, mut parts: Vec<Bytes>) -> Result<()> {
         let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
         assert!((addr.0 | len).is_multiple_of(SECTOR), "a write of {len} bytes at {addr}");
-        let member = self.holder(addr, len)?;
+        let member = self.holder(addr, len).await?;
         // Counted on both sides: a flush that began in between may have missed the write, and one
         // that begins after this call is dropped must still wait for it.
         member.started.fetch_add(1, Ordering::SeqCst);
@@ -212,15 +276,51 @@ impl Volume {
 
     /// Makes every write through this volume durable.
     pub async fn flush(&self) -> Result<()> {
-        try_join_all(self.0.disks.iter().map(Member::flush)).await.map(drop)
+        try_join_all(self.members().map(Member::flush)).await.map(drop)
     }
 
     pub async fn discard(&self, extent: Extent) -> Result<()> {
-        self.holder(extent.start, extent.len)?.disk.discard(extent.start.offset(), extent.len).await
+        self.holder(extent.start, extent.len).await?.disk.discard(extent.start.offset(), extent.len).await
     }
 }
 
+fn new_cache(bytes: u64) -> Arc<BlockCache> {
+    let mut options = OptionsBuilder::new();
+    options.estimated_items_capacity((bytes / (16 << 10)).max(1) as usize).weight_capacity(bytes);
+    options.shards((bytes >> 24).clamp(1, 64) as usize);
+    let options = options.build().expect("both capacities are set");
+    Arc::new(Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default()))
+}
+
+async fn open_labelled(device: &Arc<dyn Device>, access: Access) -> Result<Opened> {
+    let disk = device.open(access).await?;
+    let unreadable = |why| Error::Unreadable { disk: device.name().to_owned(), why };
+    let label = read_label(&*disk).await?.map_err(unreadable)?;
+    Ok((disk, label))
+}
+
 impl Member {
+    fn new((disk, label): Opened) -> Self {
+        let (started, flushed, next, opening) = Default::default();
+        Self { disk, label, started, flushed, next, opening }
+    }
+
+    fn next(&self) -> Option<&Member> {
+        self.next.get().map(|next| &**next)
+    }
+
+    async fn open_next(&self, origin: &(Arc<Named>, Access)) -> Result<()> {
+        let (disk, label, (named, access)) = (self.disk.clone(), self.label, origin.clone());
+        let open = async move {
+            let signpost = read_signpost(&*disk, &label).await?.ok_or(OUTSIDE)?;
+            Ok((named.open(&signpost, access).await?, signpost.label))
+        };
+        let opening = self.opening.lock().get_or_insert_with(|| open.boxed().shared()).clone();
+        let opened = opening.await.inspect_err(|_| *self.opening.lock() = None)?;
+        self.next.get_or_init(|| Box::new(Member::new(opened)));
+        Ok(())
+    }
+
     async fn flush(&self) -> Result<()> {
         let started = self.started.load(Ordering::SeqCst);
         if self.flushed.load(Ordering::SeqCst) < started {

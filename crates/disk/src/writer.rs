@@ -75,8 +75,10 @@ impl Writes {
         Self { volume: volume.clone(), in_flight: FuturesUnordered::new() }
     }
 
-    /// Starts one more, and waits only if many are in flight.
+    /// Starts one more, and waits only if many are in flight. If this is dropped, the write has been
+    /// started all the same, provided that the volume [was open there](Volume::is_open_at).
     pub async fn start(&mut self, addr: DiskAddr, parts: Vec<Bytes>) -> Result<()> {
+        self.volume.reach(addr.disk()).await?;
         let volume = self.volume.clone();
         let mut write = async move { volume.write_parts(addr, parts).await }.boxed();
         // Polling is what sends the request on its way.

@@ -37,6 +37,9 @@ pub enum Mark {
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,
+    EvictionBegun,
+    DiskOffered,
+    DiskAdded,
     MergeBegun,
     MergeRound,
     MergeRoundShrunk,

@@ -41,6 +41,8 @@ pub struct Accounts {
     pub stepped_aside: bool,
     /// The union of the members' grants.
     pub granted: ExtentSet,
+    /// Kept for ever, since an evicted node may sleep for any time before it asks.
+    pub evicted: BTreeSet<Incarnation>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -85,6 +87,7 @@ impl Accounts {
             checkpointing: false,
             stepped_aside: false,
             granted: ExtentSet::default(),
+            evicted: BTreeSet::new(),
         }
     }
 
@@ -148,6 +151,15 @@ impl Accounts {
             Record::Checkpointing { under_way } => self.checkpointing = *under_way,
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
             Record::IndexFrozen { .. } => {}
+            Record::DiskAdded { space } => {
+                require!(!self.extent.overlaps(*space), "{space} is part of the volume already");
+                self.extent.insert(*space);
+                self.pool.insert(*space);
+            }
+            Record::Evicted { who } => {
+                require!(*who < self.next_incarnation, "there has been no incarnation {who}");
+                self.evicted.insert(*who);
+            }
             Record::FreeTreeRebuilt { root, bytes, used } => {
                 all_within(used, &self.pool, "the pool")?;
                 require!(*bytes <= self.extent.bytes(), "the free tree holds more than the volume");

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{MainTree, Position, Segment};
 use crate::wire::SpaceUse;
-use crate::{CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr};
+use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Record {
@@ -85,6 +85,14 @@ pub enum Record {
         root: Option<Ptr>,
         bytes: u64,
         used: ExtentSet,
+    },
+    /// The open members are admitted to a new disk, and its space goes into the pool.
+    DiskAdded {
+        space: Extent,
+    },
+    /// An operator has ordered this incarnation out. It gets no more leases, and is told not to join again.
+    Evicted {
+        who: Incarnation,
     },
 }
 

@@ -3,11 +3,12 @@
 //! ```text
 //! every disk   0       label            first disk   128 KiB  superblock
 //!              64 KiB  label, again                  192 KiB  superblock, again
-//!                                                    1 MiB    journal, then its mirror
+//!              256 KiB signpost, if any              1 MiB    journal, then its mirror
+//!              320 KiB signpost, again
 //! ```
 //!
-//! A label is written once, by `mkfs`. The superblock is the only thing that is overwritten in
-//! place, one copy at a time with a flush between, so one is always whole. Both are a sector:
+//! A label or a signpost is written once. The superblock is the only thing that is overwritten in
+//! place, one copy at a time with a flush between, so one is always whole. Each is a sector:
 //! magic (8 bytes), format version (`u32`), length (`u32`), checksum (`u64`, of all the rest), and
 //! the contents, with numbers little-endian.
 
@@ -25,6 +26,7 @@ use crate::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
 
 pub const LABEL_OFFSETS: [u64; 2] = [0, 64 << 10];
 pub const SUPERBLOCK_OFFSETS: [u64; 2] = [128 << 10, 192 << 10];
+pub const SIGNPOST_OFFSETS: [u64; 2] = [256 << 10, 320 << 10];
 /// What every disk keeps for itself. On the first, the journal comes after it.
 pub const HEAD_BYTES: u64 = 1 << 20;
 
@@ -36,13 +38,34 @@ const HEADER: usize = 24;
 pub struct Label {
     pub volume: VolumeId,
     pub index: usize,
+    /// How many the volume was made with. Those are its *founders*.
     pub disks: usize,
     pub size: u64,
     /// The size of each of the journal's two copies.
     pub journal_bytes: u64,
+    /// Zero on a founder. It tells an added disk from one that was labelled for that place, but never added.
+    pub serial: u64,
+}
+
+/// The next disk, which was added after `mkfs`. With this on the disk before it, it is part of the volume.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signpost {
+    /// Where its store was then.
+    pub address: String,
+    pub label: Label,
 }
 
 impl Label {
+    pub fn is_founder(&self) -> bool {
+        self.index < self.disks
+    }
+
+    /// Whether this can be a disk that was added next after `last`.
+    pub fn follows(&self, last: &Label) -> bool {
+        let expected = Label { index: last.index + 1, size: self.size, serial: self.serial, ..*last };
+        *self == expected && self.is_sane()
+    }
+
     /// Where a copy (0 or 1) of the journal starts.
     pub fn journal(&self, copy: u64) -> DiskAddr {
         DiskAddr(HEAD_BYTES) + copy * self.journal_bytes
@@ -69,8 +92,8 @@ impl Label {
     }
 
     pub fn is_sane(&self) -> bool {
-        self.index < self.disks
-            && self.disks <= DiskAddr::MAX_DISKS
+        self.index < DiskAddr::MAX_DISKS
+            && (1..=DiskAddr::MAX_DISKS).contains(&self.disks)
             && (2 * HEAD_BYTES..=DiskAddr::MAX_DISK_SIZE).contains(&self.size)
             && self.journal_bytes.is_multiple_of(SECTOR)
             && (16 * SECTOR..=1 << 30).contains(&self.journal_bytes)

@@ -47,6 +47,27 @@ pub enum Purpose {
         attempt: u64,
     },
     Status,
+    /// Answered by [`Greeting::Obeyed`].
+    Order(Order),
+}
+
+/// An operator's change to a running cluster. Each is safe to repeat.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Order {
+    /// `serial` is drawn once for all attempts, and goes into the disk's label.
+    AddDisk {
+        address: String,
+        serial: u64,
+    },
+    Evict(Incarnation),
+}
+
+/// Why an order isn't carried out.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Objection {
+    pub why: String,
+    /// It is worth giving again.
+    pub may_pass: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -63,6 +84,9 @@ pub enum Greeting {
     },
     Welcome(Welcome),
     Status(Box<Status>),
+    Obeyed(Result<(), Objection>),
+    /// Like `Fenced`, but the node is not to join again.
+    Evicted,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -284,6 +308,8 @@ pub struct News {
     /// What is left for files, the reserve aside.
     pub free_bytes: u64,
     pub inodes: u64,
+    /// The index of the last disk on which space is given out.
+    pub last_disk: usize,
 }
 
 impl News {

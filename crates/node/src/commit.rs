@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use futures::future::select;
-use shoal_disk::{Area, BlockWriter, Caching, Packing, Writes};
+use shoal_disk::{Area, BlockWriter, Caching, Packing, Volume, Writes};
 use shoal_env::{Mark, Milestone};
 use shoal_format::record::{Chunk, Commit, Run};
 use shoal_format::tag::Change;
@@ -99,10 +99,11 @@ impl State {
     }
 
     /// The oldest of the open set's data that isn't sent, if there is plenty.
-    fn next_to_send(&mut self) -> Option<(Extent, Vec<Bytes>)> {
+    fn next_to_send(&mut self, volume: &Volume) -> Option<(Extent, Vec<Bytes>)> {
         let has_plenty = self.has_data_to_send();
         let open = has_plenty.then_some(&mut self.items.open)?;
-        let piece = open.unsent().take_front(WRITE_BYTES)?;
+        // The sender may be dropped at any moment, and must not be left waiting for a new disk to open.
+        let piece = open.unsent().take_front(WRITE_BYTES).filter(|piece| volume.is_open_at(piece.start))?;
         open.sent.insert(piece);
         self.env.mark(Mark::DataSentEarly);
         Some((piece, open.sectors_in(piece)))
@@ -221,7 +222,7 @@ async fn meanwhile_send<T>(core: &Core, life: &Life, waiting: impl Future<Output
     let sending = async {
         let mut writes = Writes::new(&life.volume);
         loop {
-            let next = || core.with(|state| state.is(life.who).then(|| state.next_to_send())?);
+            let next = || core.with(|state| state.is(life.who).then(|| state.next_to_send(&life.volume))?);
             let (piece, sectors) = core.signals.commit_wanted.until(next).await;
             if writes.start(piece.start, sectors).await.is_err() {
                 return std::future::pending().await;

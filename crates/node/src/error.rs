@@ -55,6 +55,8 @@ pub enum Error {
     Lost,
     #[error("this node was fenced while its programs held file locks, and has lost them; mount it afresh")]
     LocksLost,
+    #[error("an operator has evicted this node, and what wasn't synced is lost")]
+    Evicted,
     #[error("this node has left the cluster")]
     Left,
     #[error("no leader answers: {0}")]
@@ -99,6 +101,7 @@ impl Error {
             Error::TooManyLocks => libc::ENOLCK,
             Error::Interrupted => libc::EINTR,
             Error::Locked | Error::Retry | Error::NoLeader(_) => libc::EAGAIN,
+            Error::Evicted => libc::EIO,
             Error::Lost | Error::LocksLost | Error::Left | Error::Refused(_) | Error::Disk(_) => libc::EIO,
         }
     }

@@ -27,12 +27,13 @@ mod state;
 mod txn;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::status::Status;
-use shoal_format::wire::{Call, Greeting, Purpose};
+use shoal_format::wire::{Call, Greeting, Objection, Order, Purpose};
 use shoal_format::{Ino, Settings};
 
 pub use crate::error::{Error, Result};
@@ -62,7 +63,7 @@ impl Node {
         settings: Settings,
     ) -> Result<Node> {
         let volume = Volume::open(&devices, Access::Observer, settings.node_cache_bytes).await?;
-        let core = Core::new(env, devices, volume, name, settings);
+        let core = Core::new(env, volume, name, settings);
         let tasks = [
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),
@@ -162,6 +163,26 @@ impl Node {
 /// The leader's account of the cluster, without joining it. Tries once.
 pub async fn status(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Status> {
     ask_status(env, &Volume::open(devices, Access::Observer, 0).await?).await
+}
+
+/// Has the leader change the cluster, and waits until it has. It outlasts failovers and other troubles
+/// that may pass, for about `patience`.
+pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patience: Duration) -> Result<()> {
+    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
+    loop {
+        let greeted = session::greet(env, &volume, patience, || Purpose::Order(order.clone())).await;
+        match greeted.map(|greeted| greeted.greeting) {
+            Err(Error::NoLeader(_)) | Ok(Greeting::Obeyed(Err(Objection { may_pass: true, .. })))
+                if env.now() < until =>
+            {
+                env.sleep(patience / 256).await
+            }
+            Ok(Greeting::Obeyed(outcome)) => {
+                return outcome.map_err(|objection| Error::Refused(objection.why));
+            }
+            other => return other.and(Err(Error::unexpected())),
+        }
+    }
 }
 
 async fn ask_status(env: &Env, volume: &Volume) -> Result<Status> {

@@ -106,6 +106,7 @@ pub async fn stay_connected(core: Arc<Core>) {
 /// One connection, from its hello to its end.
 async fn connect(core: &Core) -> Result<()> {
     let Core { env, settings, volume, .. } = core;
+    core.wait(|state| (!state.doubts_disks).then_some(())).await?;
     let purpose = || {
         core.with(|state| match &state.life {
             Some(life) => Purpose::Resume {
@@ -124,6 +125,7 @@ async fn connect(core: &Core) -> Result<()> {
     let welcome = match greeting {
         Greeting::Welcome(welcome) if welcome.news.main.is_sound() => welcome,
         Greeting::Fenced { counter } => return fenced(core, counter),
+        Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
     let term = welcome.term;
@@ -154,7 +156,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
     let Welcome { who, slot, term, lease, max_commit, news } = welcome;
     let volume = match core.with(|state| state.life.as_ref().map(|life| life.volume.clone())) {
         Some(volume) => volume,
-        None => match Volume::open(&core.devices, Access::Node(who), 0).await {
+        None => match core.volume.reopen(Access::Node(who), 0).await {
             Err(shoal_disk::Error::Fenced) => return Ok(false),
             opened => opened?,
         },
@@ -230,7 +232,11 @@ pub async fn keep_house(core: Arc<Core>) {
                 .with(|state| state.locks.oldest_recall())
                 .is_some_and(|since| env.now() - since > settings.lease)
             {
+                core.with(|state| state.doubts_disks = true);
+                let _ = volume.reach(core.with(|state| state.news.last_disk)).await;
                 let _ = try_join_all(volume.disks().map(|disk| disk.lead())).await;
+                core.with(|state| state.doubts_disks = false);
+                signals.progress.raise();
             }
             core.with(|state| {
                 // This handle will never work again, even if the right disk comes back.

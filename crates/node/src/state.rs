@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_disk::{Device, Volume};
+use shoal_disk::Volume;
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
@@ -30,7 +30,6 @@ pub struct Core {
     pub env: Env,
     pub settings: Arc<Settings>,
     pub name: String,
-    pub devices: Vec<Arc<dyn Device>>,
     /// For reading. It outlives incarnations, and its reads don't queue behind a commit's writes.
     pub volume: Volume,
     pub sectors: SectorCache,
@@ -78,6 +77,8 @@ pub struct State {
     /// Locks, and so everything cached, can be trusted until then.
     pub lease_until: Instant,
     pub leaving: bool,
+    /// Until every disk has answered we send no heartbeat, nor a hello, which would count as one.
+    pub doubts_disks: bool,
     pub ending: Option<Ending>,
     pub link: Link,
     /// The latest that we have heard. Any later main tree serves for any lock, since nobody else
@@ -106,13 +107,7 @@ pub struct State {
 }
 
 impl Core {
-    pub fn new(
-        env: &Env,
-        devices: Vec<Arc<dyn Device>>,
-        volume: Volume,
-        name: &str,
-        settings: Settings,
-    ) -> Arc<Self> {
+    pub fn new(env: &Env, volume: Volume, name: &str, settings: Settings) -> Arc<Self> {
         let (settings, signals, ended) =
             (Arc::new(settings), Arc::<Signals>::default(), Arc::<Signal>::default());
         Arc::new_cyclic(|core| Self {
@@ -125,6 +120,7 @@ impl Core {
                 life: None,
                 lease_until: Instant::default(),
                 leaving: false,
+                doubts_disks: false,
                 ending: None,
                 link: Link::default(),
                 news: News::default(),
@@ -149,7 +145,6 @@ impl Core {
             ahead: ReadAhead::new(env, &volume, settings.node_cache_bytes),
             sectors: SectorCache::new(settings.node_cache_bytes / 2),
             settings,
-            devices,
             volume,
             signals,
             ended,

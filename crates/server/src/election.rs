@@ -11,7 +11,7 @@ use shoal_format::Term;
 
 use crate::Server;
 
-/// Waits until the lead is vacant or abandoned, and takes it on every disk.
+/// Waits until the lead is vacant or abandoned, and takes it on every founder.
 pub async fn win(server: &Server, volume: &Volume, address: &str) -> Result<Term> {
     let (env, settings) = (&server.env, &server.settings);
     let interval = settings.heartbeat / 2;

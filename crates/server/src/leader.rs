@@ -17,6 +17,7 @@ use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
+use crate::changes::{self, Offers};
 use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
@@ -44,6 +45,7 @@ pub struct Leader {
     pub published: RwLock<Published>,
     pub roster: Mutex<Roster>,
     pub notices: Notices,
+    pub offers: Offers,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
     pub sketches: Sketches,
@@ -70,12 +72,12 @@ pub enum Ending {
 }
 
 impl Leader {
-    /// Loads the state, once `term` is every disk's.
-    pub async fn take_over(server: &Server, term: Term, address: &str) -> Result<Elect> {
+    /// Loads the state, once `term` is every founder's.
+    pub async fn take_over(server: &Server, observer: &Volume, term: Term, address: &str) -> Result<Elect> {
         let Server { env, settings, .. } = server;
         // Any lease from an earlier leader was asked for before this moment.
         let took_lead = env.now();
-        let volume = Volume::open(&server.devices, Access::Leader(term), settings.server_cache_bytes).await?;
+        let volume = observer.reopen(Access::Leader(term), settings.server_cache_bytes).await?;
         let pulse = Arc::new(Pulse::default());
         let pulsing = env.start(Lane::Prompt, {
             let (pulse, env, volume, interval) =
@@ -86,6 +88,7 @@ impl Leader {
         // Our predecessor's last batch may be only in a disk's cache. We are about to read it and
         // act on it, so it must not vanish afterwards.
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
+        changes::take_added_disks(&volume, term, address).await?;
         let reading = volume.clone();
         let Recovered { superblock, state, journal_end, bad_copies, repairs } =
             env.start(Lane::Bulk, async move { recover(&reading).await }).await?;
@@ -107,7 +110,7 @@ impl Leader {
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
-        let beside = || volume.open_beside(&server.devices, Access::Leader(term));
+        let beside = || volume.open_beside(Access::Leader(term));
         let (journal_volume, prompt_volume) = futures::try_join!(beside(), beside())?;
         let leader = Leader {
             server: server.clone(),
@@ -120,6 +123,7 @@ impl Leader {
             roster: Mutex::new(Roster::new(&state.accounts, settings, took_lead, env.now())),
             published: RwLock::new(Published::new(state, journal_end, env.now())),
             notices: Notices::default(),
+            offers: Offers::default(),
             treasury,
             reindexer: Reindexer::default(),
             sketches: Sketches::default(),
@@ -145,6 +149,7 @@ impl Elect {
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
             env.start(Lane::Prompt, members::reclaim(leader.clone())),
+            env.start(Lane::Prompt, changes::add_disks(leader.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),

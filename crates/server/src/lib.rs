@@ -7,6 +7,7 @@
 
 mod backlog;
 mod census;
+mod changes;
 mod checkpoint;
 mod compacting;
 mod diary;
@@ -120,7 +121,9 @@ impl Server {
                 self.env.sleep(patience).await;
                 let term = election::win(self, &observer, &address).await?;
                 self.env.mark(shoal_env::Mark::ElectionWon);
-                Leader::take_over(self, term, &address).await.inspect(|_| self.announce(Some(term)))
+                Leader::take_over(self, &observer, term, &address)
+                    .await
+                    .inspect(|_| self.announce(Some(term)))
             };
             let leader = tokio::select! {
                 biased;

@@ -90,8 +90,10 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
     // The slack is for clocks that run at different rates.
     let is_expired = |seat: &Seat| silence(seat) > settings.lease + settings.lease / 8;
 
-    let open = || roster.seats.values().filter(|seat| !seat.closing);
-    let expired = open().filter(|seat| is_expired(seat)).count();
+    let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
+    let expired = unclosed().filter(|(_, seat)| is_expired(seat)).count();
+    // An evicted node's silence is our own doing, and no sign that we are cut off.
+    let open = || unclosed().filter(|(who, _)| !leader.has_evicted(**who)).map(|(_, seat)| seat);
     let heard =
         open().filter(|seat| seat.holder.is_some() && now - seat.last_heard <= settings.lease / 2).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
@@ -105,7 +107,9 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
     let awaited = &roster.locks.awaited() | &roster.file_locks.awaited();
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let why = if seat.undeclared {
+        let why = if leader.has_evicted(*who) {
+            "an operator has evicted it"
+        } else if seat.undeclared {
             "it didn't come back after a failover"
         } else if seat.holder.is_some_and(|holder| awaited.contains(&holder)) {
             "its lease is over and another node needs its locks"

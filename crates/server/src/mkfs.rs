@@ -58,6 +58,11 @@ pub async fn mkfs_for(
     Ok(volume.id())
 }
 
+pub(crate) fn check_size(disk: &str, size: u64) -> Result<()> {
+    let why = || format!("disk {disk} has a size that Shoal can't use; give it 64 MiB to 2 PiB");
+    if (MIN_DISK..=DiskAddr::MAX_DISK_SIZE).contains(&size) { Ok(()) } else { Err(Error::Volume(why())) }
+}
+
 /// Checks that the disks are blank, and takes the lead on them.
 async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> Result<Volume> {
     let refuse =
@@ -72,9 +77,7 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
         if read_label(&*disk).await? != Err(Unreadable::Foreign) {
             return refuse(device, "holds a Shoal volume already; nothing was changed. Use an empty disk");
         }
-        if !(MIN_DISK..=DiskAddr::MAX_DISK_SIZE).contains(&disk.size()) {
-            return refuse(device, "has a size that Shoal can't use; give it 64 MiB to 2 PiB");
-        }
+        check_size(device.name(), disk.size())?;
         blank.push((disk, lead));
     }
 
@@ -87,7 +90,8 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
         if !disk.take_lead(term, "mkfs", Some(lead)).await? {
             return refuse(device, "is in use, or is named twice");
         }
-        let label = Label { volume, index, disks: devices.len(), size: disk.size(), journal_bytes };
+        let label =
+            Label { volume, index, disks: devices.len(), size: disk.size(), journal_bytes, serial: 0 };
         disks.push((device.open(Access::Leader(term)).await?, label));
     }
     Ok(Volume::new(disks, 0))

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use shoal_env::{Instant, Milestone};
-use shoal_format::CommitNo;
 use shoal_format::accounts::Standing;
 use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Record;
 use shoal_format::superblock::State;
 use shoal_format::wire::{News, View};
+use shoal_format::{CommitNo, Incarnation};
 
 use crate::backlog::{self, Drain};
 use crate::diary::Tally;
@@ -143,6 +143,10 @@ impl Leader {
         self.closed.raise();
     }
 
+    pub fn has_evicted(&self, who: Incarnation) -> bool {
+        self.published.read().state.accounts.evicted.contains(&who)
+    }
+
     /// The items as they are now, and the index of their runs.
     pub fn view(&self) -> (View, RunIndex) {
         let Published { run_index, state, .. } = &*self.published.read();
@@ -160,6 +164,7 @@ impl Leader {
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
             inodes: catalog.ledgers.inodes.max(0) as u64,
+            last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
         }
     }
 }

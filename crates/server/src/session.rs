@@ -22,7 +22,7 @@ use tracing::{debug, error, info};
 use crate::leader::Leader;
 use crate::locks::Holder;
 use crate::roster::{Declared, Roster, Unseated};
-use crate::{looks, notices, reindex, snapshot, space, status};
+use crate::{changes, looks, notices, reindex, snapshot, space, status};
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
 const MAX_CALLS: usize = 4096;
@@ -72,6 +72,12 @@ async fn greet(
             Hello { purpose: Purpose::Status, .. } => {
                 let (traffic, ()) = futures::join!(status::traffic(leader), leader.pulse.confirm());
                 Greeting::Status(Box::new(status::report(leader, traffic)))
+            }
+            Hello { purpose: Purpose::Order(order), .. } => {
+                Greeting::Obeyed(changes::obey(leader, order).await)
+            }
+            Hello { purpose: Purpose::Resume { who, .. }, .. } if leader.has_evicted(who) => {
+                Greeting::Evicted
             }
             Hello { purpose: Purpose::Join { name }, .. } => {
                 return welcome(leader, join(leader, name).await?, &Declared::default(), outbox);
@@ -278,6 +284,9 @@ impl Session<'_> {
     async fn answer(&self, id: u64, call: Call) -> io::Result<Option<Reply>> {
         let leader = self.leader;
         let reply = match call {
+            Call::Heartbeat { .. } if leader.has_evicted(self.who) => {
+                return Err(broken("the node is evicted"));
+            }
             Call::Heartbeat { stamped, urgent } => {
                 let now = leader.env.now();
                 self.with_roster(|roster| {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use shoal_check::{Limits, Progress, Report};
+use shoal_disk::{Access, Device, read_label};
 use shoal_format::accounts::Standing;
 use shoal_format::status::Status;
 use shoal_node::{FileType, Result};
@@ -46,6 +47,11 @@ impl Client {
     }
 }
 
+async fn is_labelled(device: &dyn Device) -> bool {
+    let disk = device.open(Access::Observer).await.expect("it is within this process");
+    matches!(read_label(&*disk).await, Ok(Ok(_)))
+}
+
 impl Cluster {
     /// For when no fault is left, and every node has left or died.
     pub async fn audit(self: &Arc<Self>) {
@@ -82,8 +88,11 @@ impl Cluster {
         let (env, mut random) = (self.outside.env(), self.world.random());
         let copy = |disk| Arc::new(Memory::clone(&self.medium(disk)).lose_power(random.random()));
         let mut devices = Vec::new();
-        for medium in (0..self.shape.disks).map(copy).collect::<Vec<_>>() {
-            devices.push(Store::new(&env, medium).await.expect("a store starts after a crash").device());
+        for medium in (0..self.stores().count()).map(copy).collect::<Vec<_>>() {
+            let device = Store::new(&env, medium).await.expect("a store starts after a crash").device();
+            if devices.len() < self.shape.disks || is_labelled(&*device).await {
+                devices.push(device);
+            }
         }
         let limits = Limits { workers: 2, cache_bytes: 8 << 20, naming_bytes: 8 << 20, ..Limits::default() };
         let report = shoal_check::check_with(&env, &devices, &limits, &Progress::default()).await;

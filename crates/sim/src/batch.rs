@@ -56,12 +56,21 @@ pub struct Batch {
 impl Batch {
     /// `failed` is told of each failure as it is found.
     pub fn run(seeds: Range<u64>, threads: usize, failed: impl Fn(u64, &str) + Sync) -> Self {
+        Self::run_with(seeds, threads, failed, crate::run)
+    }
+
+    pub fn run_with(
+        seeds: Range<u64>,
+        threads: usize,
+        failed: impl Fn(u64, &str) + Sync,
+        run: fn(u64) -> Outcome,
+    ) -> Self {
         let (next, batch) = (AtomicU64::new(seeds.start), Mutex::new(Self::default()));
         let work = || {
             for seed in
                 std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|seed| *seed < seeds.end)
             {
-                let (outcome, batch) = (run_watched(seed), &mut *batch.lock());
+                let (outcome, batch) = (run_watched(run, seed), &mut *batch.lock());
                 for mark in Mark::iter() {
                     batch.marks.add(mark, outcome.marks.get(mark));
                     batch.seeds_with.add(mark, outcome.marks.get(mark).min(1));
@@ -83,9 +92,9 @@ impl Batch {
     }
 }
 
-fn run_watched(seed: u64) -> Outcome {
+fn run_watched(run: fn(u64) -> Outcome, seed: u64) -> Outcome {
     let (sender, outcome) = std::sync::mpsc::channel();
-    std::thread::spawn(move || drop(sender.send(crate::run(seed))));
+    std::thread::spawn(move || drop(sender.send(run(seed))));
     let stuck = |_| Outcome { failure: Some("a poll never returns".into()), ..Outcome::default() };
     outcome.recv_timeout(STUCK).unwrap_or_else(stuck)
 }

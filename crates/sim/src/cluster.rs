@@ -13,6 +13,7 @@ use shoal_disk::{Device, Error};
 use shoal_env::{Env, Mark};
 use shoal_format::Settings;
 use shoal_format::status::Status;
+use shoal_format::wire::Order;
 use shoal_node::Node;
 use shoal_server::{Server, Work};
 use shoal_store::{Memory, Store};
@@ -51,6 +52,7 @@ struct State {
     /// The latest on each machine.
     processes: BTreeMap<Machine, Arc<Process>>,
     media: Vec<Arc<Memory>>,
+    named: Vec<Machine>,
     servers: BTreeMap<Machine, Server>,
     stops: BTreeMap<Machine, oneshot::Sender<()>>,
     held: Vec<Work>,
@@ -83,15 +85,50 @@ impl Cluster {
     }
 
     pub fn stores(&self) -> impl Iterator<Item = Machine> + use<> {
-        (0..self.shape.disks).map(Machine::Store)
+        (0..self.state.lock().media.len()).map(Machine::Store)
     }
 
     pub fn servers(&self) -> impl Iterator<Item = Machine> + use<> {
         (0..self.shape.servers).map(Machine::Server)
     }
 
+    /// As the configuration has them: those that the volume was made with, and any [named](Self::name) since.
     pub fn devices(&self, env: &Env) -> Vec<Arc<dyn Device>> {
-        self.stores().map(|store| shoal_disk::device(env, &store.to_string())).collect()
+        let named = (0..self.shape.disks).map(Machine::Store).chain(self.state.lock().named.clone());
+        named.map(|store| shoal_disk::device(env, &store.to_string())).collect()
+    }
+
+    /// Starts a store on an empty disk.
+    pub fn new_store(self: &Arc<Self>, bytes: u64) -> Machine {
+        let store = Machine::Store(self.stores().count());
+        self.state.lock().media.push(Arc::new(Memory::new(bytes)));
+        self.start(store);
+        store
+    }
+
+    /// Puts a store into the configuration of processes that start from now on.
+    pub fn name(&self, store: Machine) {
+        self.state.lock().named.push(store);
+    }
+
+    /// As an operator would give it, who tries again while a store can't be reached.
+    pub async fn order(&self, order: Order) -> shoal_node::Result<()> {
+        let env = self.outside.env();
+        if let Order::Evict(who) = order {
+            self.judge.model.lock().evicted.insert(who);
+        }
+        loop {
+            match shoal_node::order(&env, &self.devices(&env), order.clone(), PATIENCE / 8).await {
+                Err(shoal_node::Error::NoLeader(_) | shoal_node::Error::Disk(Error::Unreachable { .. })) => {
+                    env.sleep(4 * LOOK).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub async fn add_disk(&self, store: Machine) -> shoal_node::Result<()> {
+        self.order(Order::AddDisk { address: store.to_string(), serial: self.world.random().random() }).await
     }
 
     /// The latest on each machine, dead or alive.
@@ -183,6 +220,7 @@ impl Cluster {
                 let (name, settings) = (Machine::Node(index).to_string(), cluster.shape.settings.clone());
                 match Node::join(&env, cluster.devices(&env), &name, settings).await {
                     Err(shoal_node::Error::Disk(Error::Unreachable { .. })) => env.sleep(4 * LOOK).await,
+                    Err(shoal_node::Error::Evicted) if !cluster.judge.model.lock().evicted.is_empty() => {}
                     joined => return joined.expect("a node can join"),
                 }
             }
@@ -233,7 +271,7 @@ impl Cluster {
     }
 
     fn process_at(&self, address: &str) -> Arc<Process> {
-        self.process(self.servers().find(|server| server.to_string() == address).expect("a server leads"))
+        self.processes().into_iter().find(|it| it.machine.to_string() == address).expect("a server leads")
     }
 
     pub async fn leader(&self) -> Arc<Process> {

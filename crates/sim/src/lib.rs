@@ -21,5 +21,5 @@ pub use batch::Batch;
 pub use client::{Client, Searching};
 pub use cluster::{Cluster, Shape};
 pub use plan::{MIDDLE_SEEDS, QUERY_SEEDS};
-pub use run::run;
+pub use run::{run, run_with};
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

@@ -18,19 +18,26 @@ use crate::world::{Blow, Outcome};
 const CALM: Duration = Duration::from_secs(1);
 
 pub fn run(seed: u64) -> Outcome {
+    run_with(seed, async |_, _| ())
+}
+
+/// With an `operator` at work beside the faults, who is told when those will stop.
+pub fn run_with(seed: u64, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) -> Outcome {
     let plan = Arc::new(Plan::draw(seed));
     Cluster::run(seed, plan.shape.clone(), async |cluster| {
         tracing::info!("{plan:?}");
         cluster.judge.model.lock().may_be_full = plan.fills;
         let nodes = (0..plan.nodes).map(|index| keep_node_busy(cluster.clone(), plan.clone(), index));
         let nodes = join_all(nodes.map(|node| cluster.outside.run(node)));
-        futures::join!(torment(cluster, &plan), revive(cluster, &plan));
-
-        tracing::info!("the faults stop");
-        cluster.world.heal();
-        cluster.processes().iter().for_each(|process| process.relieve());
-        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
-        start_the_dead(cluster, || true);
+        let faults = async {
+            futures::join!(torment(cluster, &plan), revive(cluster, &plan));
+            tracing::info!("the faults stop");
+            cluster.world.heal();
+            cluster.processes().iter().for_each(|process| process.relieve());
+            [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
+            start_the_dead(cluster, || true);
+        };
+        futures::join!(faults, operator(cluster, plan.time));
         cluster.promptly("the workload", nodes).await;
 
         if cluster.world.random().random() {

@@ -93,7 +93,7 @@ impl Worker {
         while world.elapsed() < until {
             let deed =
                 plan.deeds.choose_weighted(&mut self.random, |(_, weight)| *weight).expect("some weigh").0;
-            if let Err(end @ (Error::Lost | Error::LocksLost)) = self.act(deed).await {
+            if let Err(end @ (Error::Lost | Error::LocksLost | Error::Evicted)) = self.act(deed).await {
                 return Err(end);
             }
             due += pace * std::mem::take(&mut self.calls).max(1);

@@ -69,8 +69,14 @@ fn blank() -> Forge {
     let store = |_| block_on(Store::new(&env, Arc::new(Memory::new(DISK_BYTES)))).unwrap().device();
     let devices: Vec<Arc<dyn Device>> = (0..2).map(store).collect();
     let access = lead(&devices);
-    let label =
-        |index| Label { volume: VolumeId(7), index, disks: 2, size: DISK_BYTES, journal_bytes: 1 << 20 };
+    let label = |index| Label {
+        volume: VolumeId(7),
+        index,
+        disks: 2,
+        size: DISK_BYTES,
+        journal_bytes: 1 << 20,
+        serial: 0,
+    };
     let disks =
         devices.iter().enumerate().map(|(at, device)| (block_on(device.open(access)).unwrap(), label(at)));
     let volume = Volume::new(disks.collect(), 0);

@@ -98,7 +98,9 @@ impl Dialler {
         match negotiate(&mut stream, option::HELLO, &codec::encode(&self.hello)).await? {
             (reply::ACK, data) => Ok((stream, codec::decode(&data, "welcome").map_err(io::Error::other)?)),
             (reply::TLS_REQUIRED, _) => Err(denied("it requires TLS; give the cluster's keys")),
-            _ => Err(io::Error::other("it speaks NBD, but is no store of this version of Shoal")),
+            _ => Err(denied(
+                "it speaks NBD, but not this version of Shoal's protocol; run the same release everywhere",
+            )),
         }
     }
 }

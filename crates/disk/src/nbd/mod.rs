@@ -7,6 +7,7 @@ mod calls;
 mod dial;
 mod link;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use shoal_env::{Env, Stream};
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{MAX_REQUEST, command};
-use shoal_format::reservation::{Answer, Control, Progress};
+use shoal_format::reservation::{Answer, Control, Progress, Welcome};
 use shoal_format::{Incarnation, Term, codec};
 
 use self::calls::Call;
@@ -50,7 +51,7 @@ pub fn device_over(
 ) -> Arc<dyn Device> {
     let store =
         Store { env: env.clone(), name: name.into(), connect: Box::new(connect), seen: Mutex::default() };
-    Arc::new(NbdDevice(Arc::new(store)))
+    Arc::new(NbdDevice { store: Arc::new(store), neighbours: Mutex::default() })
 }
 
 /// What all the disks opened from one device share.
@@ -73,26 +74,33 @@ impl Store {
     }
 }
 
-struct NbdDevice(Arc<Store>);
+struct NbdDevice {
+    store: Arc<Store>,
+    /// Kept for what they have seen.
+    neighbours: Mutex<BTreeMap<String, Arc<dyn Device>>>,
+}
 
 #[async_trait]
 impl Device for NbdDevice {
     fn name(&self) -> &str {
-        &self.0.name
+        &self.store.name
     }
 
     async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
-        let mut dialler = Dialler::new(&self.0, access);
-        let (stream, welcome) = dialler.dial_once().await?;
-        let end = Arc::new(OnceLock::new());
-        Ok(Arc::new(NbdDisk {
-            store: self.0.clone(),
-            access,
-            size: welcome.size,
-            data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
-            control: Link::start(Dialler::new(&self.0, access), None, link::CONTROL_PATIENCE, &end),
-            end,
-        }))
+        let mut dialler = Dialler::new(&self.store, access);
+        let first = dialler.dial_once().await?;
+        Ok(Arc::new(NbdDisk::new(dialler, access, first)))
+    }
+
+    async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        let mut dialler = Dialler::new(&self.store, access);
+        let first = dialler.dial().await?;
+        Ok(Arc::new(NbdDisk::new(dialler, access, first)))
+    }
+
+    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+        let mut neighbours = self.neighbours.lock();
+        Some(neighbours.entry(address.into()).or_insert_with(|| device(&self.store.env, address)).clone())
     }
 }
 
@@ -106,6 +114,18 @@ struct NbdDisk {
 }
 
 impl NbdDisk {
+    fn new(dialler: Dialler, access: Access, (stream, welcome): (Stream, Welcome)) -> Self {
+        let (store, end) = (dialler.store.clone(), Arc::new(OnceLock::new()));
+        Self {
+            access,
+            size: welcome.size,
+            data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
+            control: Link::start(Dialler::new(&store, access), None, link::CONTROL_PATIENCE, &end),
+            store,
+            end,
+        }
+    }
+
     fn check_range(&self, offset: u64, len: u64) -> Result<()> {
         match offset.checked_add(len) {
             Some(end) if end <= self.size => Ok(()),

@@ -92,6 +92,11 @@ impl Treasury {
         Pin(self)
     }
 
+    /// Takes in a new disk's space. A settlement then spills what is too much.
+    pub fn deposit(&self, space: Extent) {
+        self.vault.lock().pool.insert(space);
+    }
+
     pub fn lay_to_rest<'a>(&self, freed: impl Iterator<Item = &'a ExtentSet>, now: Instant) {
         let freed: Vec<_> =
             freed.filter(|space| !space.is_empty()).map(|space| (now, space.clone())).collect();

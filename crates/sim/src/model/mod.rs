@@ -47,6 +47,8 @@ pub struct Model {
     pub tree: Tree,
     /// Whether the workload takes so much that the volume may be full.
     pub may_be_full: bool,
+    /// Those that an operator has ordered out.
+    pub evicted: BTreeSet<Incarnation>,
     /// Every file that was ever made, even if that was then lost, and by whom.
     pub made: Vec<(Ino, NodeId)>,
     history: Vec<Change>,
@@ -172,8 +174,10 @@ impl Model {
 
     /// Judges an error that has nothing to do with the call that gave it.
     pub fn failed(&self, by: NodeId, error: &Error) -> Verdict {
+        let who = self.nodes[by.0].who;
         ensure!(
-            matches!(error, Error::Lost | Error::LocksLost) && self.closed.contains(&self.nodes[by.0].who),
+            matches!(error, Error::Lost | Error::LocksLost) && self.closed.contains(&who)
+                || *error == Error::Evicted && self.evicted.contains(&who),
             "failed with {error:?}"
         );
         Ok(())

@@ -12,7 +12,8 @@ use shoal_env::{Env, RealHost, Threads};
 use shoal_format::superblock::Label;
 use shoal_format::{Extent, ExtentSet, Incarnation, Ptr, Term, VolumeId};
 
-const LABEL: Label = Label { volume: VolumeId(7), index: 0, disks: 1, size: 1 << 44, journal_bytes: 1 << 20 };
+const LABEL: Label =
+    Label { volume: VolumeId(7), index: 0, disks: 1, size: 1 << 44, journal_bytes: 1 << 20, serial: 0 };
 
 pub struct Rig {
     pub env: Env,

@@ -1,0 +1,91 @@
+//! `add-disk` and `evict`: changes to a running cluster. Each returns when its change is durable, and is
+//! safe to run again.
+
+use std::net::ToSocketAddrs;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use futures::executor::block_on;
+use shoal_disk::Access;
+use shoal_env::Threads;
+use shoal_format::accounts::Standing;
+use shoal_format::wire::Order;
+
+use crate::print;
+use crate::reach::Reach;
+
+/// Several leases and failovers.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+#[command(after_help = "The volume remembers the address, so no configuration file needs to change. \
+                        A disk can't be taken out again.")]
+pub struct AddDisk {
+    /// A running store with an empty disk, at an address that every server and node can reach
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+impl AddDisk {
+    pub fn run(self) -> Result<()> {
+        let (config, address) = (self.reach.config()?, self.address);
+        let (env, devices) = config.connect(Threads::NODE)?;
+        block_on(async {
+            let leader = shoal_cluster::status(&env, &devices, &config.settings).await?.leader;
+            ensure!(
+                !is_loopback(&address) || is_loopback(&leader),
+                "other machines couldn't reach {address}; give the store's address on the network"
+            );
+            shoal_disk::device(&env, &address).open(Access::Observer).await?;
+            let order = Order::AddDisk { address: address.clone(), serial: env.random() };
+            shoal_node::order(&env, &devices, order, PATIENCE).await?;
+            let total = ByteSize(shoal_cluster::status(&env, &devices, &config.settings).await?.total_bytes);
+            print(&format!("{address} is part of the volume, which holds {total}\n"))
+        })
+    }
+}
+
+fn is_loopback(address: &str) -> bool {
+    let mut places = address.to_socket_addrs().into_iter().flatten().peekable();
+    places.peek().is_some() && places.all(|place| place.ip().is_loopback() || place.ip().is_unspecified())
+}
+
+#[derive(Args)]
+#[command(
+    after_help = "The node loses what it hasn't synced, and its mount fails until it is mounted again. \
+                        To take a healthy node out, unmount it instead."
+)]
+pub struct Evict {
+    /// Its name or its incarnation, as `status` shows them
+    member: String,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+impl Evict {
+    pub fn run(self) -> Result<()> {
+        let (config, wanted) = (self.reach.config()?, self.member);
+        let (env, devices) = config.connect(Threads::NODE)?;
+        block_on(async {
+            let mut members = shoal_cluster::status(&env, &devices, &config.settings).await?.members;
+            members.retain(|member| {
+                member.incarnation.to_string() == wanted
+                    || member.name == wanted && member.standing != Standing::Fenced
+            });
+            let member = match &members[..] {
+                [] => bail!("no member is called {wanted}; `shoal status` lists them"),
+                [member] => member,
+                several => {
+                    let all: Vec<_> = several.iter().map(|member| member.incarnation.to_string()).collect();
+                    bail!("incarnations {} are all called {wanted}; give one of those", all.join(", "))
+                }
+            };
+            shoal_node::order(&env, &devices, Order::Evict(member.incarnation), PATIENCE).await?;
+            print(&format!("{} (incarnation {}) is fenced\n", member.name, member.incarnation))
+        })
+    }
+}
