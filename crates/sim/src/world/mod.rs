@@ -24,7 +24,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use shoal_env::{Mark, Marks};
+use shoal_env::{Mark, Marks, Signal};
 use strum::IntoEnumIterator;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -91,6 +91,8 @@ pub struct Outcome {
 pub struct World {
     /// Nanoseconds since the start. No process sees this, only its own clock.
     now: AtomicU64,
+    /// Raised after each poll of a task.
+    stepped: Signal,
     physics: Physics,
     state: Mutex<State>,
     network: Mutex<Network>,
@@ -142,7 +144,7 @@ impl World {
         let (ready, timers, processes, doomed, last_id, trace, failure) = Default::default();
         let random = Random::seed_from_u64(seed);
         let state = Mutex::new(State { random, ready, timers, processes, doomed, last_id, trace, failure });
-        let world = Arc::new(World { now: 0.into(), physics, state, network: Mutex::default() });
+        let world = Arc::new(World { now: 0.into(), stepped: Signal::default(), physics, state, network: Mutex::default() });
         let mut steps = 0;
         log::enter(seed);
         let _ = catch_unwind(AssertUnwindSafe(|| world.drive(director(&world), &mut steps)));
@@ -175,6 +177,7 @@ impl World {
                 due.wake();
             } else if let Some(task) = self.ready_task() {
                 self.poll(task);
+                self.stepped.raise();
             } else {
                 self.fail("everything waits, and for nothing");
             }
@@ -254,6 +257,12 @@ impl World {
 
     pub fn sleep(self: &Arc<Self>, time: Duration) -> Sleep {
         self.sleep_until(self.now().saturating_add(nanos(time)))
+    }
+
+    /// For the director, who can thus see every state that there is: returns after the next poll of any task.
+    pub async fn step(&self) {
+        let before = self.now();
+        self.stepped.when(|| self.now() > before).await;
     }
 
     fn sleep_until(self: &Arc<Self>, due: u64) -> Sleep {

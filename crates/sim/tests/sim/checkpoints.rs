@@ -23,8 +23,7 @@ async fn moments_of_a_checkpoint(cluster: &Cluster, node: &Client) -> Vec<Memory
         let superblocks = || SUPERBLOCK_OFFSETS.map(|offset| sector(&medium, offset));
         let mut seen = superblocks();
         while !is_over() {
-            // Far less than a request takes.
-            cluster.world.sleep(Duration::from_micros(5)).await;
+            cluster.world.step().await;
             if std::mem::replace(&mut seen, superblocks()) != seen {
                 moments.push(Memory::clone(&medium));
             }
