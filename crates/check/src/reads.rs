@@ -102,4 +102,12 @@ impl Device for Dealt {
         let device = self.device.clone();
         self.env.start(Lane::PromptOn(self.place), async move { device.open(access).await }).await
     }
+
+    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+        Some(Arc::new(Dealt {
+            env: self.env.clone(),
+            place: self.place + 1,
+            device: self.device.neighbour(address)?,
+        }))
+    }
 }

@@ -27,10 +27,9 @@ impl Named {
     ) -> Result<Arc<dyn Disk>> {
         let device = match self.0.iter().find(|(named, _)| named == label) {
             Some((_, device)) => device.clone(),
-            None => self.0[0].1.neighbour(address).ok_or_else(|| {
-                Error::Volume(format!(
-                    "the volume has one more disk, which was added as {address}; name it too"
-                ))
+            None => self.0[0].1.neighbour(address).ok_or_else(|| Error::Unreachable {
+                disk: address.clone(),
+                why: "it was added to the volume, and must be named too".into(),
             })?,
         };
         let (disk, name) = (device.open_when_reachable(access).await?, device.name());

@@ -6,3 +6,4 @@ mod mutate;
 mod nonsense;
 mod rig;
 mod strangers;
+mod versions;
