@@ -189,3 +189,13 @@ stale. The fault test and the two tests of such pages failed before the change w
 
 **A node that filled one large directory grew without end.** The benchmark's record of memory found it. The cache never let go of the
 range that it had read last, which was where the new names went. It now does once that is overgrown ([33](33-random-names-and-the-cache.md)).
+
+## Changing a cluster
+
+- **A node that was cut off from one store, but not from the first, kept its locks for ever.** It stopped its heartbeats as it should, but then
+  suspected its connection and made another, and a hello counts as a heartbeat. A scenario with an added disk showed it. The node now says no hello either.
+- **`umount` returned before the node had committed.** The commit followed at once, but a machine that was turned off next could lose it. Found in
+  writing the guide's last step. The node now syncs before it answers the kernel's `DESTROY`.
+- **A store of another protocol version passed for unreachable,** so `--wait` waited for ever with the wrong advice. It is now refused.
+- **A test could miss the moment that it was looking for.** It copied the disk every 5 µs of simulated time, to catch each superblock before its flush.
+  Under one schedule a flush came sooner. It now looks after every step of every task, with the same seeds and assertions.

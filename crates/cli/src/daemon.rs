@@ -1,4 +1,4 @@
-//! What `store`, `server` and `mount` share. Each runs in the foreground until SIGTERM or SIGINT.
+//! What `store`, `server` and `mount` share. Each runs until SIGTERM or SIGINT.
 
 use std::future::Future;
 use std::path::PathBuf;
@@ -14,6 +14,7 @@ use shoal_cluster::PidFile;
 use shoal_env::{Env, Listener, Task};
 use shoal_format::Term;
 
+use crate::background;
 use crate::metrics::{self, Page};
 
 /// How often a process that was told to wait tries an unreachable store.
@@ -24,6 +25,12 @@ pub struct Flags {
     /// Keep this file locked while running, and note in it the pid and whether the process is ready
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
+    /// Return once it is ready, leaving it running, and print its pid
+    #[arg(long, short = 'd')]
+    background: bool,
+    /// Where it logs in the background [default: /var/log/shoal/COMMAND.log]
+    #[arg(long, value_name = "FILE")]
+    log_file: Option<PathBuf>,
     /// Serve Prometheus metrics here, to anybody who can connect
     #[arg(long, value_name = "HOST:PORT", env = "SHOAL_METRICS")]
     metrics: Option<String>,
@@ -47,8 +54,15 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// Call before any thread is started, so that they all leave the signals to ours.
-    pub fn start(flags: &Flags) -> Result<Self> {
+    /// Call before any thread is started, so that they all leave the signals to ours. With `--background`, it
+    /// is in a copy of this process that the call returns.
+    pub fn start(command: &str, flags: &Flags) -> Result<Self> {
+        if flags.background && !background::is_detached() {
+            let log =
+                flags.log_file.clone().unwrap_or_else(|| format!("/var/log/shoal/{command}.log").into());
+            crate::print(&format!("{}\n", background::detach(&log)?))?;
+            std::process::exit(0);
+        }
         let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
         signals.thread_block()?;
         let (ask, stop) = oneshot::channel();
@@ -66,6 +80,9 @@ impl Daemon {
 
     pub fn set_ready(&mut self) {
         self.pid_file.iter_mut().for_each(|file| file.set_ready());
+        if let Err(error) = background::say_ready() {
+            tracing::warn!("can't tell whoever started us that we are ready: {error}");
+        }
     }
 
     pub fn set_leading(&mut self, term: Option<Term>) {

@@ -3,11 +3,14 @@
 //! A command that fails says why in one line. It exits with 2 for bad usage, 75 if it is worth
 //! running again, and otherwise 1; but `check` keeps 1 for damage.
 
+mod background;
 mod change;
 mod check;
 mod daemon;
+mod fstab;
 mod local;
 mod logging;
+mod manuals;
 mod metrics;
 mod mkfs;
 mod mount;
@@ -38,6 +41,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(
     name = "shoal",
     version,
+    args_override_self = true,
     after_help = "Set SHOAL_LOG to error, warn, info or debug to choose what is logged,
 and SHOAL_LOG_FORMAT to json for an object on each line."
 )]
@@ -83,6 +87,13 @@ enum Command {
     Server(server::Server),
     /// Run a node, and mount the volume
     Mount(mount::Mount),
+    /// Print a script that completes commands in this shell
+    Completions(manuals::Completions),
+    /// Write the man pages into a directory
+    #[command(hide = true)]
+    Manuals(manuals::Manuals),
+    #[command(skip)]
+    Fstab(fstab::Helper),
     /// Started by `mount`
     #[command(hide = true)]
     Warden,
@@ -111,6 +122,9 @@ impl Command {
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),
+            Command::Completions(completions) => completions.run(),
+            Command::Manuals(manuals) => manuals.run(),
+            Command::Fstab(helper) => helper.run(),
             Command::Warden => Ok(shoal_fuse::run_warden()?),
             Command::Bench(bench) => bench.run(),
         }
@@ -130,6 +144,8 @@ impl Exit {
     const USAGE: u8 = 2;
     /// `EX_TEMPFAIL`
     const RETRY: u8 = 75;
+    /// `EX_NOPERM`, so that a supervisor knows not to start the node again.
+    const EVICTED: u8 = 77;
 
     fn with(code: u8, why: impl std::fmt::Display) -> anyhow::Error {
         Exit { code, why: format!("{why:#}") }.into()
@@ -167,7 +183,10 @@ fn main() -> ExitCode {
 }
 
 fn parse() -> Result<Command> {
-    Cli::try_parse().map(|cli| cli.command).map_err(|error| {
+    if fstab::Helper::is_called() {
+        return Ok(Command::Fstab(fstab::Helper::parse()));
+    }
+    Cli::try_parse_from(reach::arguments()?).map(|cli| cli.command).map_err(|error| {
         if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
             error.exit();
         }

@@ -15,6 +15,7 @@ use futures::executor::block_on;
 use shoal_env::Threads;
 use shoal_node::Node;
 
+use crate::Exit;
 use crate::daemon::{self, Daemon, reach_stores};
 use crate::metrics;
 use crate::reach::Reach;
@@ -57,7 +58,7 @@ impl Mount {
         let mut warden = Command::new("/proc/self/exe");
         warden.arg0("shoal").arg("warden");
 
-        let mut daemon = Daemon::start(&self.daemon)?;
+        let mut daemon = Daemon::start("mount", &self.daemon)?;
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
             let join = async || Ok(Node::join(&env, devices.clone(), &name, config.settings.clone()).await?);
@@ -82,7 +83,8 @@ impl Mount {
                 _ = daemon.unless_stopped(mount.unmounted()).fuse() => node.leave().await,
             };
             if let Err(error) = left {
-                bail!("{at} is dead: {error}");
+                let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
+                return Err(Exit::with(code, format!("{at} is dead: {error}")));
             }
             mount.unmount().with_context(|| format!("can't unmount {at}"))
         })

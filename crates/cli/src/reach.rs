@@ -1,19 +1,22 @@
 //! The flags that say how to reach a volume. They override the configuration file.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
-use anyhow::Result;
-use clap::Args;
+use anyhow::{Result, ensure};
+use clap::{Args, CommandFactory, FromArgMatches};
 use shoal_cluster::Config;
 use shoal_format::Settings;
 
-use crate::Exit;
+use crate::{Cli, Exit};
+
+const DEFAULT_FILE: &str = "/etc/shoal/shoal.toml";
 
 /// What even a store needs.
 #[derive(Args)]
 #[command(next_help_heading = "The cluster")]
 pub struct Trust {
-    /// A TOML file with `stores`, `keys` and `[settings]`
+    /// A TOML file with `stores`, `keys` and `[settings]` [default: /etc/shoal/shoal.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The cluster's keys, from `shoal mkfs --make-keys`
@@ -25,11 +28,17 @@ pub struct Trust {
 }
 
 impl Trust {
+    /// Keys on the command line may be another cluster's, so they rule out this machine's file.
+    fn file(&self) -> Option<PathBuf> {
+        let is_wanted = |default: &PathBuf| self.keys.is_none() && !self.no_tls && default.exists();
+        self.config.clone().or_else(|| Some(DEFAULT_FILE.into()).filter(is_wanted))
+    }
+
     pub fn config(&self) -> Result<Config> {
-        let mut config = self.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
+        let mut config = self.file().as_deref().map(Config::load).transpose()?.unwrap_or_default();
         if self.keys.is_some() || self.no_tls {
             config.keys = self.keys.clone();
-        } else if self.config.is_none() {
+        } else if self.file().is_none() {
             let why = "give --keys DIR (`shoal mkfs --make-keys DIR` makes them), --config FILE, or --no-tls";
             return Err(Exit::with(Exit::USAGE, why));
         }
@@ -55,8 +64,13 @@ impl Reach {
     pub const FLAGS: [&str; 5] = ["stores", "config", "keys", "no_tls", "settings"];
 
     pub fn config(&self) -> Result<Config> {
-        let nowhere = || Exit::with(Exit::USAGE, "no volume is named; see --help");
-        if self.stores.is_empty() && self.trust.config.is_none() {
+        let nowhere = || {
+            Exit::with(
+                Exit::USAGE,
+                format!("no volume is named; list its stores in {DEFAULT_FILE}, or see --help"),
+            )
+        };
+        if self.stores.is_empty() && self.trust.file().is_none() {
             return Err(nowhere());
         }
         let mut config = self.trust.config()?;
@@ -66,6 +80,29 @@ impl Reach {
         self.settings.iter().try_for_each(|assignment| config.settings.set(assignment))?;
         if config.stores.is_empty() { Err(nowhere()) } else { Ok(config) }
     }
+}
+
+/// The command line, with the flags from the command's own section of the file put first, where the rest
+/// override them.
+pub fn arguments() -> Result<Vec<OsString>> {
+    let mut arguments: Vec<_> = std::env::args_os().collect();
+    let mut shoal = Cli::command().ignore_errors(true);
+    let Ok(given) = shoal.try_get_matches_from_mut(&arguments) else { return Ok(arguments) };
+    let Some((name @ ("store" | "server" | "mount"), given)) = given.subcommand() else {
+        return Ok(arguments);
+    };
+    let Some(file) = Trust::from_arg_matches(given).ok().and_then(|trust| trust.file()) else {
+        return Ok(arguments);
+    };
+    let command = shoal.find_subcommand(name).expect("it has just matched");
+    let place = 1 + arguments.iter().position(|argument| argument == name).expect("likewise");
+    for (flag, value) in Config::flags(&file, name)? {
+        let is_known = command.get_arguments().any(|known| known.get_long() == Some(&flag));
+        ensure!(is_known, "can't use {}: `shoal {name}` has no flag --{flag}", file.display());
+        arguments
+            .insert(place, value.map_or(format!("--{flag}"), |value| format!("--{flag}={value}")).into());
+    }
+    Ok(arguments)
 }
 
 /// Checks a `--set` as it is parsed, so that a bad one counts as bad usage.

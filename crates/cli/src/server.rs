@@ -1,7 +1,7 @@
 //! `shoal server`: stands by, and leads when it can. SIGUSR1 holds its merging, or lets it go on again,
 //! and SIGUSR2 its compaction.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::Result;
 use clap::Args;
@@ -19,7 +19,8 @@ use crate::{Exit, metrics};
 pub struct Server {
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:10810")]
     listen: String,
-    /// Where nodes are to connect, if not to the address that it listens on
+    /// Where nodes are to connect, if not to where it listens. With 0.0.0.0, that is the address from which
+    /// this machine reaches the stores
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Wait for stores that are unreachable at the start
@@ -36,7 +37,7 @@ impl Server {
         let config = self.reach.config()?;
         let toggles = SigSet::from_iter([Signal::SIGUSR1, Signal::SIGUSR2]);
         toggles.thread_block()?;
-        let mut daemon = Daemon::start(&self.daemon)?;
+        let mut daemon = Daemon::start("server", &self.daemon)?;
         let mut threads = Threads::serving();
         if config.settings.server_threads > 0 {
             threads.bulk = config.settings.server_threads.min(1024) as usize;
@@ -44,7 +45,8 @@ impl Server {
         let (env, devices) = config.connect(threads)?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
-            let address = self.advertise.unwrap_or_else(|| listener.address());
+            let address =
+                self.advertise.unwrap_or_else(|| on_the_network(listener.address(), &config.stores));
             if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
                 return Err(Exit::with(
                     Exit::USAGE,
@@ -86,4 +88,18 @@ impl Server {
             }
         })
     }
+}
+
+/// Puts a real address in place of a wildcard, if a route to a store shows one.
+fn on_the_network(bound: String, stores: &[String]) -> String {
+    let wildcard = bound.parse::<SocketAddr>().ok().filter(|bound| bound.ip().is_unspecified());
+    let Some(wildcard) = wildcard else { return bound };
+    // Connecting a datagram socket sends nothing.
+    let source = |store| {
+        let socket = UdpSocket::bind((wildcard.ip(), 0)).ok()?;
+        Some(socket.connect(store).and_then(|()| socket.local_addr()).ok()?.ip().to_canonical())
+    };
+    let stores = stores.iter().filter_map(|store| store.to_socket_addrs().ok()).flatten();
+    let ours = stores.filter_map(source).find(|ours| !ours.is_loopback());
+    ours.map_or(bound, |ours| SocketAddr::new(ours, wildcard.port()).to_string())
 }

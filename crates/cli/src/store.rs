@@ -23,6 +23,9 @@ pub struct Store {
     /// Make a disk of this size if there is none. It takes up only what is written
     #[arg(long)]
     size: Option<ByteSize>,
+    /// Don't serve, but make a disk of this size
+    #[arg(long, value_name = "SIZE")]
+    create: Option<ByteSize>,
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:10809")]
     listen: String,
     /// For tests: being killed loses what wasn't flushed
@@ -39,12 +42,16 @@ pub struct Store {
 
 impl Store {
     pub fn run(self) -> Result<()> {
+        if let Some(size) = self.create {
+            Files::create(&self.disk, size.0)?;
+            return crate::print(&format!("Made a disk of {size} in {}\n", self.disk.display()));
+        }
         if self.accept_rollback {
             let env = RealHost::start(Threads::NODE, None)?;
             return Ok(shoal_store::Store::accept_rollback(&env, &Files::open(&self.disk)?)?);
         }
         let config = self.trust.config()?;
-        let mut daemon = Daemon::start(&self.daemon)?;
+        let mut daemon = Daemon::start("store", &self.daemon)?;
         let (env, _) = config.connect(Threads::serving())?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;

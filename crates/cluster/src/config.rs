@@ -4,6 +4,9 @@
 //! stores = ["10.0.0.1:10809", "10.0.0.2:10809"]
 //! keys = "keys"       # relative to this file; or else `tls = false`
 //!
+//! [server]            # optional, like `[store]` and `[mount]`: flags for that command
+//! listen = "0.0.0.0:10810"
+//!
 //! [settings]          # optional
 //! lease = "2s"
 //! ```
@@ -30,7 +33,7 @@ pub struct Config {
 }
 
 /// A [`Config`] as it is written.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Written {
     #[serde(default)]
@@ -39,6 +42,12 @@ pub(crate) struct Written {
     pub tls: Option<bool>,
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub settings: toml::Table,
+    #[serde(default, skip_serializing)]
+    pub store: toml::Table,
+    #[serde(default, skip_serializing)]
+    pub server: toml::Table,
+    #[serde(default, skip_serializing)]
+    pub mount: toml::Table,
 }
 
 impl Written {
@@ -51,14 +60,31 @@ impl Written {
         };
         let mut settings = Settings::default();
         for (name, value) in self.settings {
-            let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-            settings.set(&format!("{name}={value}"))?;
+            settings.set(&format!("{name}={}", unquoted(&value)))?;
         }
         Ok(Config { stores: self.stores, keys, settings })
     }
 }
 
+fn unquoted(value: &toml::Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
 impl Config {
+    /// What the file has for `shoal store`, `server` or `mount`. A switch has no value.
+    pub fn flags(path: &Path, command: &str) -> Result<Vec<(String, Option<String>)>> {
+        let written: Written = read_toml(path).with_context(|| format!("can't use {}", path.display()))?;
+        let section = match command {
+            "store" => written.store,
+            "server" => written.server,
+            _ => written.mount,
+        };
+        let flags = section.into_iter().filter(|(_, value)| value.as_bool() != Some(false));
+        Ok(flags
+            .map(|(name, value)| (name.replace('_', "-"), (!value.is_bool()).then(|| unquoted(&value))))
+            .collect())
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         let load = || read_toml::<Written>(path)?.resolve(path.parent().unwrap_or(path));
         load().with_context(|| format!("can't use {}", path.display()))

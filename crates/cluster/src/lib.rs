@@ -43,7 +43,7 @@ pub use bar::Bar;
 pub use config::{Config, status};
 use manifest::{Manifest, Name};
 pub use manifest::{Role, Watch};
-pub use mounts::ensure_fuse;
+pub use mounts::{ensure_fuse, is_mounted};
 pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
 pub use up::Plan;

@@ -202,6 +202,7 @@ impl Manifest {
             keys: tls.then(|| KEYS.into()),
             tls: Some(*tls),
             settings: pairs.map(|(name, value)| (name.to_owned(), value.into())).collect(),
+            ..Written::default()
         }
     }
 }

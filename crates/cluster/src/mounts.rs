@@ -32,6 +32,12 @@ pub fn under(dir: &Path) -> Result<Vec<Mounted>> {
         .collect())
 }
 
+/// Whether a FUSE mount at `at` has a daemon. This one waits for it, if it is paused.
+pub fn is_mounted(at: &Path) -> Result<bool> {
+    let Ok(at) = at.canonicalize() else { return Ok(false) };
+    Ok(under(&at)?.iter().any(|mount| mount.at == at) && nix::sys::statfs::statfs(&at).is_ok())
+}
+
 impl Mounted {
     /// Fails every call that waits on the mount, and unmounts it even if it is in use.
     pub fn remove(&self) -> Result<()> {

@@ -173,6 +173,11 @@ impl Filesystem for Requests {
         negotiate(config)
     }
 
+    /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
+    fn destroy(&self) {
+        let _ = futures::executor::block_on(self.0.node.sync());
+    }
+
     fn lookup(&self, request: &Request, dir: INodeNo, n: &OsStr, reply: ReplyEntry) {
         let (asker, name) = (Asker::of(request), name(n));
         answer!(self, reply, |fs| fs.lookup(asker, ino(dir), &name).await, |attr| fs

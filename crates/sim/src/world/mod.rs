@@ -144,7 +144,13 @@ impl World {
         let (ready, timers, processes, doomed, last_id, trace, failure) = Default::default();
         let random = Random::seed_from_u64(seed);
         let state = Mutex::new(State { random, ready, timers, processes, doomed, last_id, trace, failure });
-        let world = Arc::new(World { now: 0.into(), stepped: Signal::default(), physics, state, network: Mutex::default() });
+        let world = Arc::new(World {
+            now: 0.into(),
+            stepped: Signal::default(),
+            physics,
+            state,
+            network: Mutex::default(),
+        });
         let mut steps = 0;
         log::enter(seed);
         let _ = catch_unwind(AssertUnwindSafe(|| world.drive(director(&world), &mut steps)));
