@@ -56,6 +56,10 @@ pub trait Listener: Send {
     /// Gives a thread this many connections in a row, where it would otherwise get one.
     fn group(&mut self, _connections: usize) {}
 
+    /// Bounds what the kernel keeps for a listener that is slow to accept: so many connections, with
+    /// about so many bytes from each.
+    fn ration(&mut self, _connections: u16, _bytes: u16) {}
+
     /// Where the last stream that was accepted is best served.
     fn lane(&self) -> Lane {
         Lane::Prompt

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -254,5 +255,15 @@ impl Listener for RealListener {
 
     fn group(&mut self, connections: usize) {
         self.group = connections;
+    }
+
+    fn ration(&mut self, connections: u16, bytes: u16) {
+        let (socket, bytes) = (self.socket.as_raw_fd(), libc::c_int::from(bytes));
+        // SAFETY: the socket is open, and `bytes` is valid for reading. Listening again only resizes the queue.
+        unsafe {
+            let len = size_of_val(&bytes) as libc::socklen_t;
+            libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, (&raw const bytes).cast(), len);
+            libc::listen(socket, connections.into());
+        }
     }
 }

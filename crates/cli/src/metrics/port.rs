@@ -1,8 +1,8 @@
 //! As much HTTP as a scrape needs, on a port where nobody proves who they are.
 //!
 //! Connections are taken at a fixed pace, and each gets one answer within a fixed time. Those two bound
-//! all that a stranger can cost the process: 20 pages a second, and 100 sockets. A flood can keep
-//! Prometheus waiting, but no member.
+//! all that a stranger can cost the process: 20 pages a second, and 100 sockets. The pace leaves a flood
+//! waiting in the kernel, so its queue is kept short too. A flood can keep Prometheus waiting, but no member.
 
 use std::io;
 use std::time::Duration;
@@ -17,11 +17,13 @@ const TIME: Duration = Duration::from_secs(5);
 /// A request must come in so many reads of so many bytes, so one that trickles in is cut off early.
 const READS: usize = 8;
 const READ_BYTES: usize = 1024;
+/// Connections that wait to be taken. A full queue drains in about the time of one scrape.
+const QUEUE: u16 = 128;
 
 /// A port that is taken is tried again, for ever. It is no reason to keep a volume from being mounted.
 pub async fn serve(env: Env, address: String, render: impl Fn() -> String + Sync) {
     let mut warned = false;
-    let listener = loop {
+    let mut listener = loop {
         match env.listen(&address).await {
             Ok(listener) => break listener,
             Err(error) if !std::mem::replace(&mut warned, true) => {
@@ -30,6 +32,7 @@ pub async fn serve(env: Env, address: String, render: impl Fn() -> String + Sync
             Err(_) => env.sleep(TIME).await,
         }
     };
+    listener.ration(QUEUE, (READS * READ_BYTES) as u16);
     info!("metrics are at http://{}/metrics", listener.address());
     let (env, render) = (&env, &render);
     let accepted = futures::stream::unfold(listener, async |mut listener| {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -167,6 +168,16 @@ fn a_stranger_at_the_port_learns_only_numbers_and_takes_up_little() {
         idlers[0].read(&mut [0]).ok()
     });
     assert!(scrape("node-0").contains("shoal_node_lease 1"));
+
+    // Those that it hasn't taken yet must not fill the kernel instead.
+    let flooded = port_of(&cluster, "store-0");
+    let connect = |_| TcpStream::connect_timeout(&flooded, Duration::from_millis(500)).ok();
+    let flood = Vec::from_iter((0..600).map_while(connect));
+    for mut stream in &flood {
+        let _ = stream.set_nonblocking(true).and_then(|()| stream.write_all(&[0; 1 << 17]));
+    }
+    let queued = cluster.ok(&format!("ss -Htn src {flooded} | awk '{{ sum += $2 }} END {{ print sum }}'"));
+    assert!((1..3 << 20).contains(&queued.trim().parse::<u64>().unwrap()), "{queued}");
 
     cluster.ok("shoal down --dir D; shoal up --dir D --no-metrics");
     assert!(cluster.process("node-0")["metrics"].is_null() && TcpStream::connect(port).is_err());
