@@ -36,7 +36,7 @@ trap '[ $? = 0 ] || tail -n 20 "$top"/?/var/log/shoal/* >&2' EXIT
 check_package() {
     on a 'systemd-analyze verify shoal-store.service shoal-server.service shoal-mount@mnt-archive.service 2>&1 | (! grep shoal)
           systemd-analyze verify /lib/systemd/system/shoal-{store,server}.service
-          for page in $(dpkg -L shoal | grep "/man/.*gz"); do man --warnings -l $page 2>&1 > /dev/null | (! grep .); done'
+          for page in $(dpkg -L shoal | grep "/man/.*gz"); do LC_ALL=C.UTF-8 man --warnings -l $page 2>&1 > /dev/null | (! grep .); done'
     says a 'man shoal add-disk' 'remembers the address'
     says a 'man mount.shoal' nosuid
     says a 'man shoal.toml' 'lease = 3500ms'
