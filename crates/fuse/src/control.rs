@@ -36,7 +36,7 @@ const SEATS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {
-    Search { filter: Filter, under: Option<Ino>, paths: bool, limit: Option<u64> },
+    Search { filter: Filter, under: Option<Ino>, paths: bool, limit: Option<u64>, after: Ino },
     Counts { key: Option<Vec<u8>> },
     Status,
 }
@@ -173,12 +173,12 @@ impl Conversation {
         let told = if !self.asked.is_empty() {
             match codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)? {
                 Ask::Status => Some(node.status().await.map(|status| Told::Status(Box::new(status)))),
-                Ask::Search { filter, under, paths, limit } => {
+                Ask::Search { filter, under, paths, limit, after } => {
                     let query = Query { filter, under, paths, limit, caller: caller() };
                     if query.is_steady() {
-                        self.search = Some(node.search(query));
+                        self.search = Some(node.search_after(query, after));
                     } else {
-                        let hits = stream::try_unfold(node.search(query), async |mut search| {
+                        let hits = stream::try_unfold(node.search_after(query, after), async |mut search| {
                             Ok(search.next().await?.map(|hits| (Told::hits(hits), search)))
                         });
                         self.slow = Some(Slow::start(node, hits));
@@ -320,11 +320,20 @@ pub fn query(
     paths: bool,
     limit: Option<u64>,
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    query_after(mount, Query { under, paths, limit, ..Query::new(filter) }, Ino(0))
+}
+
+/// The rest of one that was cut short, whose last hit was `after`. The kernel says who the caller is.
+pub fn query_after(
+    mount: &Path,
+    Query { filter, under, paths, limit, caller: _ }: Query,
+    after: Ino,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
     if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {
         let why = format!("a search needs a tag, and has too many tags with more than {MAX_QUERY_TAGS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
-    Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit })?.into_answers().map(|told| {
+    Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit, after })?.into_answers().map(|told| {
         let (Told::Hits(hits), mut ino) = (told?, 0u64) else { return Ok(Vec::new()) };
         let absolute = |(gap, path): (u64, Bytes)| {
             ino = ino.wrapping_add(gap);

@@ -35,7 +35,7 @@ use tracing::{debug, error};
 
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
-pub use crate::control::{counts, query, search, status};
+pub use crate::control::{counts, query, query_after, search, status};
 use crate::mounted::Mounted;
 use crate::requests::Requests;
 pub use crate::requests::negotiate;

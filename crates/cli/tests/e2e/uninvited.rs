@@ -14,7 +14,7 @@ const PACKET: usize = (1 << 14) - 1;
 const SEND: libc::Ioctl = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0);
 const RECEIVE: libc::Ioctl = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1);
 /// A search for `k=v`, with paths and no limit, behind its length.
-const SEARCH: &[u8] = b"\x08\0\0\x03k=v\0\x01\0";
+const SEARCH: &[u8] = b"\x09\0\0\x03k=v\0\x01\0\0";
 
 fn ioctl(dir: &File, command: libc::Ioctl, packet: &[u8]) -> Result<Vec<u8>, i32> {
     let mut packet = packet.to_vec();

@@ -93,6 +93,11 @@ struct Progress {
 impl Node {
     /// Finds every file whose tags were synced anywhere, or set here, before this call.
     pub fn search(&self, query: Query) -> Search {
+        self.search_after(query, Ino(0))
+    }
+
+    /// The rest of a search that was cut short, whose last hit was `after`.
+    pub fn search_after(&self, query: Query, after: Ino) -> Search {
         let plan = self.core.with(|state| Plan::new(state, &query.filter));
         let left = query.limit.unwrap_or(u64::MAX);
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
@@ -103,7 +108,7 @@ impl Node {
             plan,
             matches: None,
             snapshots: Snapshots::default(),
-            after: Ino(0),
+            after,
             batch,
             left,
             found: None,
