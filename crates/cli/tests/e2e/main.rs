@@ -13,6 +13,7 @@ mod ingest;
 mod lifecycle;
 mod machines;
 mod posix;
+mod python;
 mod search;
 mod suites;
 mod tag;

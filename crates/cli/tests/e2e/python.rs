@@ -1,0 +1,40 @@
+//! The Python package. Each test runs one file of `python/tests` on a fresh cluster.
+//!
+//! They use the package as `./test` last installed it.
+
+use crate::harness::Scratch;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn run(file: &str, flags: &str) {
+    let python = format!("{ROOT}/target/python/bin/python");
+    assert!(std::fs::exists(&python).unwrap(), "the package isn't installed; run ./test");
+    let cluster = Scratch::up(&format!("--nodes 2 --servers 1 {flags}"));
+    let pytest = format!("'{python}' -B -m pytest -v -p no:cacheprovider --basetemp tmp");
+    // Into a file: a pipe would stay open for as long as any process that a failure left behind.
+    let script = format!("{pytest} '{ROOT}/python/tests/test_{file}.py' &> output");
+    print!("{}", cluster.ok(&format!("chmod 755 .; trap 'cat output' EXIT; {script}")));
+    cluster.down_and_check();
+}
+
+#[test]
+fn files() {
+    run("files", "");
+}
+
+#[test]
+fn processes() {
+    run("processes", "--set commit_interval=1h --set lock_idle_time=1h");
+}
+
+#[test]
+fn retries() {
+    let hasty = "--size 64MiB --set rest_time=0s --set compact_fan_in=2 --set compact_delay=10ms";
+    let small = "--set page_bytes=512 --set list_entries=16 --set node_cache_bytes=0 --set backlog_chunks=4";
+    run("retries", &format!("{hasty} {small}"));
+}
+
+#[test]
+fn package() {
+    run("package", "");
+}

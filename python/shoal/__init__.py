@@ -1,0 +1,18 @@
+"""Search, tag and ingest files on a Shoal volume.
+
+    with shoal.Mount("/mnt/archive") as archive:
+        archive.write("NR-26/cast-1.csv", b"...", {"survey": "NR-26", "depth_m": 212.5})
+        for path in archive.search("survey=NR-* and depth_m>=200"):
+            print(path, archive.tags(path))
+
+A `Mount` needs nothing but a mounted volume. A `Node` has the same methods and ingests much faster,
+but needs the cluster's configuration file and keys.
+"""
+
+from ._mount import Mount
+from ._native import QueryError, Search, __version__
+from ._node import Node
+from ._values import Tags, Value
+from ._volume import Contents, Volume
+
+__all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Tags", "Value", "Volume", "__version__"]

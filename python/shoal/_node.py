@@ -1,0 +1,75 @@
+"""A volume through a node inside this process."""
+
+from __future__ import annotations
+
+import os
+import socket
+import weakref
+from collections.abc import Iterator, Sequence
+from pathlib import Path, PurePosixPath
+
+from ._native import Index, Library
+from ._values import Tags
+from ._volume import AnyPath, Volume
+
+#: How many seconds a node that was never closed may hold up the exit. A failover takes less.
+_LAST_SYNC = 10
+
+
+class Node(Volume[PurePosixPath]):
+    """Joins the cluster that the file `config` describes, waiting up to `timeout` seconds for it.
+
+    This needs the cluster's keys, and so checks no permissions. Symbolic links are not followed.
+    `shoal status` lists it as `name`.
+    """
+
+    def __init__(self, config: AnyPath, *, name: str | None = None, timeout: float | None = 30) -> None:
+        self.config = Path(config)
+        name = name or f"{socket.gethostname()}:python-{os.getpid()}"
+        self._library = Library(config, name, (os.geteuid(), os.getegid(), _umask()), timeout)
+        weakref.finalize(self, self._library.close, _LAST_SYNC)
+
+    def __repr__(self) -> str:
+        return f"shoal.Node({str(self.config)!r})"
+
+    def tags(self, path: AnyPath) -> dict[str, str]:
+        return self._library.tags(os.fspath(path))
+
+    def read(self, path: AnyPath) -> bytes:
+        return self._library.read(os.fspath(path))
+
+    def exists(self, path: AnyPath) -> bool:
+        return self._library.exists(os.fspath(path))
+
+    def remove(self, path: AnyPath) -> None:
+        self._library.remove(os.fspath(path))
+
+    def sync(self) -> None:
+        self._library.sync()
+
+    def close(self) -> None:
+        self._library.close(None)
+
+    def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
+        self._library.create(os.fspath(path), contents, tags)
+
+    def _create_in_pieces(self, path: AnyPath, pieces: Iterator[bytes], tags: Tags) -> None:
+        self._library.create_in_pieces(os.fspath(path), pieces, tags)
+
+    def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None:
+        self._library.change(os.fspath(path), xattrs)
+
+    def _index(self) -> Index:
+        return self._library.index()
+
+    def _directory(self, path: AnyPath) -> int:
+        return self._library.directory(os.fspath(path))
+
+    def _as_path(self, found: str) -> PurePosixPath:
+        return PurePosixPath(found)
+
+
+def _umask() -> int:
+    """`os.umask` can read it only by changing it, for all threads."""
+    with open("/proc/self/status", "rb") as status:
+        return next(int(line.split()[1], 8) for line in status if line.startswith(b"Umask:"))

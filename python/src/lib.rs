@@ -1,0 +1,31 @@
+//! `shoal._native`: what the Python package can't do in Python, or not fast enough.
+//!
+//! Nothing here waits with the GIL held, and none of our threads ever takes it. So Python's other
+//! threads run while we wait, and an interpreter that is busy or exiting holds up nothing in the cluster.
+
+mod batches;
+mod errors;
+mod fork;
+mod library;
+mod search;
+mod text;
+mod wait;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        errors::QueryError,
+        library::Library,
+        search::{Index, Search},
+        text::{tag_name, xattrs},
+    };
+
+    #[pymodule_export]
+    #[expect(non_upper_case_globals)]
+    const __version__: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const ROOT_INODE: u64 = shoal_format::Ino::ROOT.0;
+    #[pymodule_export]
+    const PIECE: usize = crate::library::PIECE;
+}

@@ -1,0 +1,286 @@
+//! A node inside the Python process.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
+use shoal_cluster::Config;
+use shoal_env::Threads;
+use shoal_format::Ino;
+use shoal_format::tag::XATTR_PREFIX;
+use shoal_node::{Error, Existing, FileType, New, Node, Owner, Result};
+
+use crate::errors::{os_error, value_error};
+use crate::fork::{self, Unforked};
+use crate::search::{Index, Way};
+use crate::text::{decode, encode, xattrs};
+use crate::wait::{Deadline, finish, in_background};
+
+/// The most that one transaction writes.
+pub const PIECE: usize = 1 << 20;
+
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Library {
+    /// `None` once closed.
+    joined: Unforked<Mutex<Option<Arc<Joined>>>>,
+}
+
+struct Joined {
+    node: Node,
+    owner: Owner,
+    umask: u16,
+}
+
+/// The generation of each node that is open in this process, or was when it was forked.
+static OPEN: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+
+impl Drop for Library {
+    fn drop(&mut self) {
+        self.take();
+    }
+}
+
+impl Library {
+    fn joined(&self) -> PyResult<Arc<Joined>> {
+        self.joined.get()?.lock().unwrap().clone().ok_or_else(|| value_error("the volume is closed"))
+    }
+
+    fn take(&self) -> Option<Arc<Joined>> {
+        self.joined.get().ok()?.lock().unwrap().take().inspect(|_| _ = OPEN.lock().unwrap().pop())
+    }
+
+    fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        path: &Bound<PyString>,
+        call: impl FnOnce(Arc<Joined>, Vec<u8>) -> F,
+    ) -> PyResult<T> {
+        let (joined, bytes) = (self.joined()?, encode(path)?);
+        if bytes.starts_with(b"/") {
+            return Err(value_error(format!(
+                "{path:?}: a Node's paths start at the volume's root, with no `/`"
+            )));
+        }
+        finish(path.py(), joined.node.env(), call(joined.clone(), bytes.to_vec()))?
+            .map_err(|error| os_error(error, Some(&bytes)))
+    }
+}
+
+#[pymethods]
+impl Library {
+    #[new]
+    fn join(
+        py: Python,
+        config: PathBuf,
+        name: String,
+        ids: (u32, u32, u16),
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        // Its threads may have held a mutex that all nodes of a process share, such as the allocator's.
+        if OPEN.lock().unwrap().iter().any(|generation| *generation != fork::generation()) {
+            return Err(PyRuntimeError::new_err(
+                "this process was forked while a Node was open, so it can't have one; close that first, \
+                 or use multiprocessing's start method 'spawn' or 'forkserver'",
+            ));
+        }
+        let connected = py.detach(|| {
+            let config = Config::load(&config)?;
+            config.connect(Threads::NODE).map(|connected| (connected, config.settings))
+        });
+        let ((env, devices), settings) = connected.map_err(|error| {
+            let kind = error.downcast_ref().map_or(io::ErrorKind::InvalidData, io::Error::kind);
+            io::Error::new(kind, format!("{error:#}"))
+        })?;
+        // Not even its first poll may be ours: children of one parent would draw the same random numbers
+        // on this thread, and so pass for one another at the stores.
+        let theirs = env.clone();
+        let joining = async move { Node::join(&theirs, devices, &name, settings).await };
+        let limit = (Deadline::after(timeout), "no leader answers; check that a `shoal server` is running");
+        let node = in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
+        OPEN.lock().unwrap().push(fork::generation());
+        let joined = Joined { node, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 };
+        Ok(Self { joined: Unforked::new(Mutex::new(Some(Arc::new(joined)))) })
+    }
+
+    /// For contents of at most a [`PIECE`].
+    fn create(&self, path: &Bound<PyString>, contents: PyBackedBytes, tags: &Bound<PyAny>) -> PyResult<()> {
+        let xattrs = xattrs(tags)?;
+        self.call(path, async move |joined, path| {
+            let ((dir, name), xattrs) = (joined.make_parent(&path).await?, borrowed(&xattrs));
+            let new = New { contents: &contents, xattrs: &xattrs, ..joined.owned(New::file(0o666)) };
+            joined.node.create(dir, name, new).await.map(drop)
+        })
+    }
+
+    /// The file has no name until it is whole, and vanishes if it never is.
+    fn create_in_pieces(
+        &self,
+        path: &Bound<PyString>,
+        pieces: Bound<PyIterator>,
+        tags: &Bound<PyAny>,
+    ) -> PyResult<()> {
+        let xattrs = xattrs(tags)?;
+        let (dir, file) = self.call(path, async move |joined, path| {
+            let ((dir, _), xattrs) = (joined.make_parent(&path).await?, borrowed(&xattrs));
+            let new = New { xattrs: &xattrs, ..joined.owned(New::file(0o666)) };
+            let ino = joined.node.create_unnamed(dir, new).await?.ino;
+            Ok((dir, Unforked::new(Open(joined, ino))))
+        })?;
+        let ino = file.get()?.1;
+        for piece in pieces {
+            let piece: PyBackedBytes = piece?.extract()?;
+            self.call(path, async move |joined, _| joined.node.append(ino, &piece).await)?;
+            path.py().detach(|| ());
+            path.py().check_signals()?;
+        }
+        self.call(path, async move |joined, path| joined.node.link(ino, dir, split(&path).1).await.map(drop))
+    }
+
+    fn read<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyBytes>> {
+        let contents = self.call(path, async |joined, path| {
+            let ino = joined.node.resolve(&path).await?.ino;
+            joined.node.open(ino).await?;
+            let (_open, mut contents) = (Open(joined.clone(), ino), Vec::new());
+            loop {
+                let piece = joined.node.read(ino, contents.len() as u64, PIECE).await?;
+                contents.extend_from_slice(&piece);
+                if piece.len() < PIECE {
+                    return Ok(contents);
+                }
+            }
+        })?;
+        Ok(PyBytes::new(path.py(), &contents))
+    }
+
+    fn exists(&self, path: &Bound<PyString>) -> PyResult<bool> {
+        self.call(path, async |joined, path| match joined.node.resolve(&path).await {
+            Err(Error::NotFound | Error::NotDir) => Ok(false),
+            found => found.map(|_| true),
+        })
+    }
+
+    fn remove(&self, path: &Bound<PyString>) -> PyResult<()> {
+        self.call(path, async |joined, path| {
+            let (dir, name) = split(&path);
+            joined.node.unlink(joined.node.resolve(dir).await?.ino, name).await
+        })
+    }
+
+    fn tags<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyDict>> {
+        let found = self.call(path, async |joined, path| {
+            let (ino, mut tags) = (joined.taggable(&path).await?, Vec::new());
+            for name in joined.node.list_xattrs(ino).await? {
+                let Some(key) = name.strip_prefix(XATTR_PREFIX) else { continue };
+                match joined.node.get_xattr(ino, &name).await {
+                    // It has just been removed.
+                    Err(Error::NoAttribute) => {}
+                    value => tags.push((key.to_vec(), value?)),
+                }
+            }
+            Ok(tags)
+        })?;
+        let (py, tags) = (path.py(), PyDict::new(path.py()));
+        found.iter().try_for_each(|(key, value)| tags.set_item(decode(py, key)?, decode(py, value)?))?;
+        Ok(tags)
+    }
+
+    /// A value of `None` removes the attribute, if it is there.
+    fn change(&self, path: &Bound<PyString>, xattrs: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> PyResult<()> {
+        self.call(path, async move |joined, path| {
+            let ino = joined.taggable(&path).await?;
+            for (name, value) in xattrs {
+                match value {
+                    Some(value) => joined.node.set_xattr(ino, &name, &value, Existing::Either).await?,
+                    None => match joined.node.remove_xattr(ino, &name).await {
+                        Err(Error::NoAttribute) => {}
+                        removed => removed?,
+                    },
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// A directory's inode number.
+    fn directory(&self, path: &Bound<PyString>) -> PyResult<u64> {
+        self.call(path, async |joined, path| {
+            let found = joined.node.resolve(&path).await?;
+            (found.file_type == FileType::Directory).then_some(found.ino.0).ok_or(Error::NotDir)
+        })
+    }
+
+    fn index(&self) -> PyResult<Index> {
+        Ok(Index(Way::Node(self.joined()?.node.clone())))
+    }
+
+    fn sync(&self, py: Python) -> PyResult<()> {
+        let node = self.joined()?.node.clone();
+        finish(py, &node.env().clone(), async move { node.sync().await })?
+            .map_err(|error| os_error(error, None))
+    }
+
+    /// Syncs and leaves. Does nothing a second time, or in the child of a fork.
+    fn close(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
+        let Some(joined) = self.take() else { return Ok(()) };
+        let limit =
+            (Deadline::after(timeout), "the cluster doesn't answer, so what wasn't synced may be lost");
+        in_background(py, &joined.node.env().clone(), limit, async move { joined.node.leave().await })?
+            .map_err(|error| os_error(error, None))
+    }
+}
+
+impl Joined {
+    fn owned<'a>(&self, new: New<'a>) -> New<'a> {
+        New { owner: self.owner, umask: self.umask, ..new }
+    }
+
+    /// The directory that is to hold `path`, made if need be, and the name in it.
+    async fn make_parent<'a>(&self, path: &'a [u8]) -> Result<(Ino, &'a [u8])> {
+        let ((dirs, name), mut at) = (split(path), Ino::ROOT);
+        for name in dirs.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
+            let found = loop {
+                match self.node.lookup(at, name).await {
+                    Err(Error::NotFound) => {}
+                    found => break found?,
+                }
+                match self.node.create(at, name, self.owned(New::directory(0o777))).await {
+                    // Somebody else was quicker.
+                    Err(Error::Exists) => {}
+                    made => break made?,
+                }
+            };
+            at = Some(found.ino).filter(|_| found.file_type == FileType::Directory).ok_or(Error::NotDir)?;
+        }
+        Ok((at, name))
+    }
+
+    /// On a mount it is the kernel that keeps tags off other kinds of file.
+    async fn taggable(&self, path: &[u8]) -> Result<Ino> {
+        let found = self.node.resolve(path).await?;
+        match found.file_type {
+            FileType::Regular | FileType::Directory => Ok(found.ino),
+            _ => Err(Error::Invalid("only files and directories have tags")),
+        }
+    }
+}
+
+/// Closed when dropped.
+struct Open(Arc<Joined>, Ino);
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.0.node.close(self.1);
+    }
+}
+
+/// The directories, and the last name.
+fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1))
+}
+
+fn borrowed(xattrs: &[(Vec<u8>, Vec<u8>)]) -> Vec<(&[u8], &[u8])> {
+    xattrs.iter().map(|(name, value)| (&name[..], &value[..])).collect()
+}

@@ -1,0 +1,171 @@
+//! A search as an iterator that retries by itself.
+//!
+//! Hits come in inode order, and a retry asks for those after the last. A hit leaves our queue only
+//! when it is handed over. So neither a retry nor an exception repeats or skips a file.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use futures::executor::block_on;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyString};
+use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_format::{Filter, Ino, Tag};
+use shoal_node::{Caller, Count, Hit, Node, Query};
+
+use crate::batches::{Batches, Stream};
+use crate::errors::{QueryError, io_error, value_error};
+use crate::text::{decode, encode, xattrs};
+
+/// Whom to ask.
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Index(pub Way);
+
+#[derive(Clone)]
+pub enum Way {
+    Mount(PathBuf),
+    Node(Node),
+}
+
+impl Way {
+    fn hits(&self, query: Query, after: Ino) -> io::Result<Stream<Hit>> {
+        Ok(match self {
+            Way::Mount(root) => Box::new(shoal_fuse::query_after(root, query, after)?),
+            Way::Node(node) => {
+                let mut search = node.search_after(query, after);
+                Box::new(std::iter::from_fn(move || block_on(search.next()).map_err(io_error).transpose()))
+            }
+        })
+    }
+
+    fn counts(&self, key: Option<&[u8]>) -> io::Result<Stream<Count>> {
+        Ok(match self {
+            Way::Mount(root) => Box::new(shoal_fuse::counts(root, key)?),
+            Way::Node(node) => {
+                let mut counts = node.counts(key, Caller::ROOT);
+                Box::new(std::iter::from_fn(move || block_on(counts.next()).map_err(io_error).transpose()))
+            }
+        })
+    }
+}
+
+impl Index {
+    fn hits(&self, query: Query, timeout: Option<f64>) -> io::Result<Batches<Hit>> {
+        let way = self.0.clone();
+        Batches::start(timeout, move |last: Option<&Hit>, given| {
+            let (after, limit) = (last.map_or(Ino(0), |hit| hit.ino), query.limit.map(|most| most - given));
+            way.hits(Query { limit, ..query.clone() }, after)
+        })
+    }
+}
+
+#[pymethods]
+impl Index {
+    #[new]
+    fn of_mount(root: PathBuf) -> Self {
+        Self(Way::Mount(root))
+    }
+
+    fn search(
+        &self,
+        query: &Bound<PyAny>,
+        under: Option<u64>,
+        limit: Option<u64>,
+        timeout: Option<f64>,
+        as_path: Py<PyAny>,
+    ) -> PyResult<Search> {
+        let query = Query { under: under.map(Ino), limit, ..Query::new(filter(query)?) };
+        Ok(Search { batches: self.hits(query, timeout)?, hits: VecDeque::new(), as_path })
+    }
+
+    fn count(&self, query: &Bound<PyAny>, under: Option<u64>, timeout: Option<f64>) -> PyResult<usize> {
+        let (py, query) =
+            (query.py(), Query { under: under.map(Ino), paths: false, ..Query::new(filter(query)?) });
+        let (mut batches, mut count) = (self.hits(query, timeout)?, 0);
+        while let Some(hits) = batches.next(py)? {
+            count += hits.len();
+        }
+        Ok(count)
+    }
+
+    fn tag_counts<'py>(
+        &self,
+        py: Python<'py>,
+        key: Option<&Bound<PyString>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        let (way, key) = (self.0.clone(), key.map(encode).transpose()?.map(Vec::from));
+        // A retry starts from the top, and its counts replace those before.
+        let mut batches = Batches::start(timeout, move |_, _| way.counts(key.as_deref()))?;
+        let (mut counts, all) = (BTreeMap::new(), PyDict::new(py));
+        while let Some(some) = batches.next(py)? {
+            counts.extend(some.into_iter().map(|count| (count.name, count.files)));
+        }
+        counts.iter().try_for_each(|(name, files)| all.set_item(decode(py, name)?, files))?;
+        Ok(all)
+    }
+}
+
+/// From a query's text, or from a mapping of exact tags.
+fn filter(query: &Bound<PyAny>) -> PyResult<Filter> {
+    if let Ok(text) = query.cast() {
+        let text = encode(text)?;
+        return Filter::parse(&text)
+            .map_err(|bad| QueryError::new_err(format!("{bad}\n{}", bad.underline(&text))));
+    }
+    let xattrs = xattrs(query)?;
+    if !(1..=MAX_QUERY_TAGS).contains(&xattrs.len()) {
+        return Err(QueryError::new_err(format!("a search takes 1 to {MAX_QUERY_TAGS} tags")));
+    }
+    let tags = xattrs.iter().filter_map(|(name, value)| Tag::of_xattr(name, value));
+    tags.collect::<Result<Vec<_>, _>>().map(Filter::tags).map_err(value_error)
+}
+
+/// The paths that a query finds, as they come. After a TimeoutError or an interrupt it can go on.
+#[pyclass(generic, module = "shoal")]
+pub struct Search {
+    batches: Batches<Hit>,
+    hits: VecDeque<Hit>,
+    as_path: Py<PyAny>,
+}
+
+#[pymethods]
+impl Search {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__(&mut self, py: Python) -> PyResult<Option<Py<PyAny>>> {
+        if self.hits.is_empty() {
+            self.hits = self.batches.next(py)?.unwrap_or_default().into();
+        }
+        let Some(hit) = self.hits.front() else { return Ok(None) };
+        let path = self.as_path.call1(py, (OsStr::from_bytes(&hit.path),))?;
+        self.hits.pop_front();
+        Ok(Some(path))
+    }
+
+    /// How often it has been refused or cut short so far.
+    #[getter]
+    fn retries(&self) -> u64 {
+        self.batches.retries
+    }
+
+    /// Ends the search early, as dropping it does.
+    fn close(&mut self) {
+        self.hits.clear();
+        self.batches.end(Err(value_error("the search is closed")));
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&mut self, _exception: &Bound<PyAny>) {
+        self.close();
+    }
+}

@@ -1,0 +1,168 @@
+"""Writing, tagging and searching, through a mount and as a node alike. Another mount is the judge."""
+
+import os
+import pickle
+import random
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date, datetime, timezone
+from decimal import Decimal
+from pathlib import Path
+from types import MappingProxyType
+
+import numpy
+import pytest
+from conftest import CONFIG, MOUNT, OTHER, found_elsewhere, relative
+
+import shoal
+
+MIB = 1 << 20
+
+
+def test_what_is_ingested_is_found_and_read_elsewhere(volume, own):
+    files = {f"{own}/{n % 7}/deep/{n}": random.randbytes(n * 7) for n in range(700)}
+    assert volume.ingest((path, data, {own: len(data)}) for path, data in files.items()) == 700
+    assert found_elsewhere(f"has {own}") == sorted(files)
+    assert all((OTHER / path).read_bytes() == data for path, data in files.items())
+    found = list(volume.search(f"has {own}"))
+    assert sorted(relative(volume, path) for path in found) == sorted(files)
+    assert all(volume.read(path) == files[relative(volume, path)] for path in found)
+
+
+def test_queries(volume, own):
+    tags = lambda n: {own: f"NR-{n % 2} *", f"{own}.depth": n - 3, "day": date(2026, 3, n + 1)}
+    volume.ingest((f"{own}/{n % 3}/{n}", b"", tags(n)) for n in range(15))
+    numbers = lambda *query, **how: sorted(int(path.name) for path in volume.search(*query, **how))
+    assert numbers(f"{own}=NR-0* and {own}.depth>=-1 and not day=2026-03-05..2026-03-12") == [2, 12, 14]
+    assert numbers({own: "NR-1 *", f"{own}.depth": 10}) == [13]
+    assert numbers(f"has {own}", under=Path(own, "1")) == [1, 4, 7, 10, 13]
+    assert len(numbers(f"has {own}", limit=4)) == 4
+    assert numbers(f"has {own}", limit=0) == numbers(f"{own}=none") == []
+    assert (volume.count(f"{own}.depth<9"), volume.count(f"has {own}", under=f"{own}/2")) == (12, 5)
+    assert (volume.tag_counts()[own], volume.tag_counts(own)) == (15, {"NR-0 *": 8, "NR-1 *": 7})
+    with pytest.raises(shoal.QueryError, match=r"a=1 and \) b\n +\^"):
+        volume.search("a=1 and ) b")
+    with pytest.raises(shoal.QueryError):
+        volume.search({})
+    with pytest.raises(NotADirectoryError):
+        volume.search("a=1", under=f"{own}/0/0")
+    with volume.search(f"has {own}") as search:
+        next(search)
+    with pytest.raises(ValueError, match="closed"):
+        next(search)
+
+
+def test_values_become_text_and_any_bytes_come_back(volume, own):
+    given_and_stored = [
+        (-9, "-9"),
+        (54.25, "54.25"),
+        (Decimal("1.10"), "1.10"),
+        (numpy.float32(0.1), "0.1"),
+        (numpy.float64(2.5), "2.5"),
+        (numpy.datetime64("2026-03-01T12:00"), "2026-03-01T12:00"),
+        (datetime(2026, 3, 1, 12, tzinfo=timezone.utc), "2026-03-01T12:00:00+00:00"),
+        ("Tromsø", "Tromsø"),
+        (b"\xff\0", "\udcff\0"),
+        ("\udcfe", "\udcfe"),
+    ]
+    path = f"{own}/\udcff\n"
+    volume.write(path, b"", MappingProxyType({f"k{n}": it[0] for n, it in enumerate(given_and_stored)}))
+    assert volume.tags(path) == {f"k{n}": it[1] for n, it in enumerate(given_and_stored)}
+    assert os.getxattr(OTHER / path, "user.tag.k8") == b"\xff\0"
+    assert [relative(volume, it) for it in volume.search({"k9": b"\xfe"}, under=own)] == [path]
+
+
+def test_tags_are_replaced_and_removed(volume, own):
+    volume.write(own, b"", {own: "old", "kept": 1, "dropped": 2})
+    os.setxattr(OTHER / own, "user.other", b"no tag")
+    volume.tag(Path(own), {own: "new"})
+    volume.untag(own, "dropped", "absent")
+    volume.sync()
+    assert volume.tags(own) == {own: "new", "kept": "1"}
+    assert (found_elsewhere(f"{own}=old"), found_elsewhere(f"{own}=new")) == ([], [own])
+    volume.remove(own)
+    assert not volume.exists(own) and volume.count({own: "new"}) == 0
+
+
+def test_contents_of_every_kind_and_size(volume, own, tmp_path):
+    grid = numpy.arange(600_000.0).reshape(1000, 600)
+    (tmp_path / "source").write_bytes(copied := random.randbytes(2 * MIB + 5))
+    cases = [(data, data) for data in map(random.randbytes, [0, MIB, MIB + 1, 3 * MIB])]
+    cases += [(grid, grid.tobytes()), (grid.T, grid.T.tobytes()), (grid[:0], b""), (bytearray(b"x"), b"x")]
+    for n, (given, stored) in enumerate([*cases, (tmp_path / "source", copied)]):
+        volume.write(f"{own}/{n}", given, {own: n})
+        assert volume.read(f"{own}/{n}") == stored == (OTHER / own / str(n)).read_bytes()
+        assert volume.count({own: n}) == 1
+
+
+def test_failures_are_the_usual_exceptions_and_leave_nothing(volume, own):
+    volume.write(f"{own}/file", b"first")
+    for exception, call in [
+        (FileExistsError, lambda: volume.write(f"{own}/file", b"second", {own: 1})),
+        (FileExistsError, lambda: volume.write(f"{own}/file", bytes(2 * MIB), {own: 1})),
+        (NotADirectoryError, lambda: volume.write(f"{own}/file/below", b"")),
+        (FileNotFoundError, lambda: volume.tags(f"{own}/absent")),
+        (FileNotFoundError, lambda: volume.tag(f"{own}/absent", {own: 1})),
+        (IsADirectoryError, lambda: volume.read(own)),
+        (IsADirectoryError, lambda: volume.remove(own)),
+    ]:
+        with pytest.raises(exception) as raised:
+            call()
+        assert own in raised.value.filename
+    for exception, call in [
+        (ValueError, lambda: volume.write(f"{own}/new", b"", {"a=b": 1})),
+        (ValueError, lambda: volume.tag(f"{own}/file", {own: 1, "long": "x" * 1025})),
+        (TypeError, lambda: volume.write(f"{own}/new", b"", {own: None})),
+        (TypeError, lambda: volume.write(f"{own}/new", b"", {own: numpy.zeros(2)})),
+        (TypeError, lambda: volume.write(f"{own}/new", "text")),
+        (ValueError, lambda: volume.write(Path.cwd() / "outside", b"")),
+    ]:
+        pytest.raises(exception, call)
+    assert os.listdir(OTHER / own) == ["file"] and volume.read(f"{own}/file") == b"first"
+    assert volume.count(f"has {own}") == 0
+    volume.close()
+    with pytest.raises(ValueError, match="closed"):
+        volume.tags(f"{own}/file")
+
+
+def test_threads_share_a_volume_and_its_new_directories(volume, own):
+    files = lambda thread: ((f"{own}/{n}/{thread}", b"x", {own: thread}) for n in range(100))
+    with ThreadPoolExecutor(4) as pool:
+        assert sum(pool.map(lambda thread: volume.ingest(files(thread)), range(4))) == 400
+    assert len(found_elsewhere(f"has {own}")) == 400
+
+
+def test_new_files_follow_the_umask(opener, own):
+    before = os.umask(0o027)
+    with eval(opener) as volume:
+        volume.write(f"{own}/file", b"")
+    os.umask(before)
+    assert [(OTHER / own / name).stat().st_mode & 0o777 for name in (".", "file")] == [0o750, 0o640]
+
+
+def test_a_user_with_no_keys_has_the_mount_and_only_their_own_rights(own):
+    with shoal.Mount(MOUNT) as volume:
+        volume.ingest((f"{own}/{name}/file", b"", {own: name}) for name in ("open", "secret"))
+    (OTHER / own / "open").chmod(0o777)
+    (OTHER / own / "secret").chmod(0o700)
+    os.seteuid(1000)
+    try:
+        pytest.raises(PermissionError, shoal.Node, CONFIG)
+        with shoal.Mount(MOUNT) as volume:
+            volume.write(f"{own}/open/mine", b"", {own: "mine"})
+            assert sorted(volume.tags(path)[own] for path in volume.search(f"has {own}")) == ["mine", "open"]
+            pytest.raises(PermissionError, volume.tag, f"{own}/open/file", {"k": "v"})
+            pytest.raises(PermissionError, volume.write, f"{own}/secret/new", b"")
+    finally:
+        os.seteuid(0)
+    assert (OTHER / own / "open/mine").stat().st_uid == 1000
+
+
+def test_what_is_no_volume_is_refused(own, tmp_path):
+    (OTHER / own).mkdir()
+    (tmp_path / "far.toml").write_text('stores = ["127.0.0.1:1"]\ntls = false')
+    pytest.raises(FileNotFoundError, shoal.Mount, "absent")
+    pytest.raises(OSError, shoal.Mount, tmp_path).match("not a Shoal mount")
+    pytest.raises(OSError, shoal.Mount, OTHER / own).match("not its root")
+    pytest.raises(FileNotFoundError, shoal.Node, "absent.toml").match("absent.toml")
+    pytest.raises(ConnectionError, shoal.Node, tmp_path / "far.toml").match("127.0.0.1:1")
+    assert pickle.loads(pickle.dumps(shoal.Mount(OTHER))).root == OTHER.absolute()

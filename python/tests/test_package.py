@@ -1,0 +1,35 @@
+"""The type hints, and the example."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import matplotlib.image
+from conftest import CONFIG, MOUNT, OTHER
+
+import shoal
+
+EXAMPLE = Path(__file__).parent.parent / "examples/survey.py"
+
+
+def python(*arguments):
+    ran = subprocess.run([sys.executable, *arguments], stdout=subprocess.PIPE, text=True)
+    assert ran.returncode == 0, ran.stdout
+    return ran.stdout
+
+
+def test_the_hints_fit_the_compiled_module_the_package_and_the_example():
+    python("-m", "mypy.stubtest", "shoal._native")
+    python("-m", "mypy", "--strict", "-p", "shoal")
+    python("-m", "mypy", "--strict", EXAMPLE)
+
+
+def test_the_example_plots_what_a_walk_finds():
+    said = [python(EXAMPLE, volume, f"{n}.png") for n, volume in enumerate([CONFIG, MOUNT])]
+    tags = map(shoal.Mount(OTHER).tags, OTHER.absolute().glob("NR-*/*"))
+    deep = sum(int(it["depth_m"]) >= 200 and it["qc"] != "bad" for it in tags)
+    assert deep > 0 and all(f"found {deep} with" in it for it in said)
+    assert [it.split()[1] for it in said] == ["600", "0"]
+    for picture in "0.png", "1.png":
+        red, _, blue, _ = matplotlib.image.imread(picture).T
+        assert (blue > red + 0.2).sum() > 10 * deep
