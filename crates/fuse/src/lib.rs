@@ -7,6 +7,7 @@
 mod attach;
 mod control;
 mod convert;
+mod escort;
 mod known;
 mod listing;
 mod locks;
@@ -103,6 +104,7 @@ impl Mount {
         };
         let session = session(&at, requests)?;
         revoker.start(&session)?;
+        let _ = escort::FD.set(session.as_fd().try_clone_to_owned()?);
         node.attach_cache(revoker.clone());
         let (env, path) = (node.env().clone(), at.clone());
         node.attach_lock_owners(move || {

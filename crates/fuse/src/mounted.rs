@@ -41,6 +41,7 @@ pub struct Mounted {
     pub retries: Retries,
     pub locks: Locks,
     pub seats: Seats,
+    pub escort: crate::escort::Escort,
     last_handle: AtomicU64,
 }
 
@@ -66,6 +67,7 @@ impl Mounted {
             retries,
             locks,
             seats,
+            escort: Default::default(),
             last_handle,
         }
     }
