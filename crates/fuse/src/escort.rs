@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use shoal_env::{Env, Instant, Lane};
 
 /// So many calls from one thread, with none from another between, make it worth following.
@@ -70,7 +70,11 @@ impl Escort {
         while roomy.1
             && rustix::event::poll(&mut fds, Some(&Default::default())) == Ok(0)
             && env.now() - now < Duration::from_micros(200)
-        {}
+        {
+            if mode() & 8 != 0 {
+                std::thread::yield_now();
+            }
+        }
     }
 
     /// For the mount's thread, with each request.
@@ -117,6 +121,7 @@ impl Spell {
     async fn end(self: Arc<Self>, env: Env, thread: Pid) {
         env.sleep(SPELL).await;
         self.is_on.store(false, SeqCst);
+        let _ = sched_getaffinity(None).and_then(|all| sched_setaffinity(Some(thread), &all));
         // It may have seen the spell still on, and be about to step aside.
         while self.is_aside.load(SeqCst) && !self.is_on.load(SeqCst) {
             set_policy(Some(thread), libc::SCHED_OTHER);
@@ -125,18 +130,18 @@ impl Spell {
     }
 }
 
-/// Moves this thread to the caller's core, and leaves it free to be moved on.
+/// Moves this thread to the caller's core, until the spell ends.
 fn join(caller: u32) -> Option<()> {
-    let allowed = sched_getaffinity(None).ok().filter(|cores| has_room(cores.count()))?;
+    let allowed = sched_getaffinity(Some(rustix::process::getpid())).ok().filter(|cores| has_room(cores.count()))?;
     // The 39th field, counting on from the second, a name that may hold anything.
     let status = std::fs::read(format!("/proc/{caller}/stat")).ok()?;
     let fields = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;
     let core = fields.split_whitespace().nth(39 - 3)?.parse().ok();
     let core = core.filter(|&core| core < CpuSet::MAX_CPU && allowed.is_set(core))?;
-    if core != sched_getcpu() {
+    {
         let mut only = CpuSet::new();
         only.set(core);
-        sched_setaffinity(None, &only).and_then(|()| sched_setaffinity(None, &allowed)).ok()?;
+        sched_setaffinity(None, &only).ok()?;
     }
     Some(())
 }
