@@ -89,6 +89,9 @@ settings! {
     /// How long the kernel may cache what a lock covers. A recall waits this long at worst.
     #[serde(with = "humantime_serde")]
     kernel_cache_time: Duration = ms(1000),
+    /// How long a mount waits awake for a busy program's next call, on a machine with cores to spare. 0: never.
+    #[serde(with = "humantime_serde")]
+    linger: Duration = Duration::from_micros(200),
     /// A search gives up, with the retry error, after this many restarts in a row without a result.
     search_restarts: u64 = 16,
     /// What one search may hold of the files that its ranges and prefixes match. With more of them than

@@ -7,8 +7,8 @@
 mod attach;
 mod control;
 mod convert;
-mod escort;
 mod known;
+mod linger;
 mod listing;
 mod locks;
 mod mounted;
@@ -37,6 +37,7 @@ use tracing::{debug, error};
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
 pub use crate::control::{counts, query, query_after, search, status};
+use crate::linger::Linger;
 use crate::mounted::Mounted;
 use crate::requests::Requests;
 pub use crate::requests::negotiate;
@@ -99,12 +100,14 @@ impl Mount {
     pub fn new(node: Node, at: &Path, program: Command) -> io::Result<Mount> {
         let at = std::path::absolute(at)?;
         let (revoker, warden) = (Revoker::new(node.env(), &at), Arc::<Warden>::default());
+        let linger = Arc::<Linger>::default();
         let requests = |on_block_device| {
-            Requests::new(Mounted::new(node.clone(), revoker.clone(), warden.clone(), &at, on_block_device))
+            let (revoker, warden, linger) = (revoker.clone(), warden.clone(), linger.clone());
+            Requests::new(Mounted::new(node.clone(), revoker, warden, linger, &at, on_block_device))
         };
         let session = session(&at, requests)?;
         revoker.start(&session)?;
-        let _ = escort::FD.set(session.as_fd().try_clone_to_owned()?);
+        linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
         let (env, path) = (node.env().clone(), at.clone());
         node.attach_lock_owners(move || {

@@ -14,6 +14,7 @@ use shoal_node::{Attr, Cached, Error, FileType, New, Node, Owner, Result, SetAtt
 use crate::control::{Conversation, Seats};
 use crate::convert;
 use crate::known::Known;
+use crate::linger::Linger;
 use crate::listing::Listing;
 use crate::locks::Locks;
 use crate::moves::Moves;
@@ -33,6 +34,7 @@ pub struct Mounted {
     pub node: Node,
     revoker: Revoker,
     pub warden: Arc<Warden>,
+    pub linger: Arc<Linger>,
     pub on_block_device: bool,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     pub at: PathBuf,
@@ -41,7 +43,6 @@ pub struct Mounted {
     pub retries: Retries,
     pub locks: Locks,
     pub seats: Seats,
-    pub escort: crate::escort::Escort,
     last_handle: AtomicU64,
 }
 
@@ -52,13 +53,21 @@ pub struct OpenDir {
 }
 
 impl Mounted {
-    pub fn new(node: Node, revoker: Revoker, warden: Arc<Warden>, at: &Path, on_block_device: bool) -> Self {
+    pub fn new(
+        node: Node,
+        revoker: Revoker,
+        warden: Arc<Warden>,
+        linger: Arc<Linger>,
+        at: &Path,
+        on_block_device: bool,
+    ) -> Self {
         let (dirs, known, moves, retries, locks, seats, last_handle) = Default::default();
         let at = at.to_owned();
         Self {
             node,
             revoker,
             warden,
+            linger,
             on_block_device,
             dirs,
             at,
@@ -67,7 +76,6 @@ impl Mounted {
             retries,
             locks,
             seats,
-            escort: Default::default(),
             last_handle,
         }
     }

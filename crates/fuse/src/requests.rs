@@ -51,7 +51,6 @@ macro_rules! answer {
             $requests,
             $reply,
             |$shared| {
-                $shared.escort.note($shared.node.env(), $asker.thread);
                 let outcome: Result<_> = async { $call }.await;
                 if matches!(outcome, Err(Error::Stale)) {
                     $shared.retries.expect($asker.thread, $shared.node.env().now());
@@ -65,10 +64,10 @@ macro_rules! answer {
         let $shared = $requests.0.clone();
         $requests.run(async move {
             let outcome: Result<_> = async { $call }.await;
-            $shared.escort.answer(|| match outcome {
+            match outcome {
                 Ok($value) => $send,
                 Err(error) => $reply.error(errno(&error)),
-            })
+            }
         })
     }};
 }
@@ -105,7 +104,7 @@ impl Requests {
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.0.node.env().spawn(self.1, request);
         } else {
-            self.0.escort.spin(self.0.node.env());
+            self.0.linger.wait(&self.0.node);
         }
     }
 
@@ -183,7 +182,6 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, dir: INodeNo, n: &OsStr, reply: ReplyEntry) {
         let (asker, name) = (Asker::of(request), name(n));
-        self.0.escort.note(self.0.node.env(), asker.thread);
         answer!(self, reply, |fs| fs.lookup(asker, ino(dir), &name).await, |attr| fs
             .entry(reply, dir, &name, &attr));
     }
