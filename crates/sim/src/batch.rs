@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -94,7 +95,25 @@ impl Batch {
 
 fn run_watched(run: fn(u64) -> Outcome, seed: u64) -> Outcome {
     let (sender, outcome) = std::sync::mpsc::channel();
-    std::thread::spawn(move || drop(sender.send(run(seed))));
-    let stuck = |_| Outcome { failure: Some("a poll never returns".into()), ..Outcome::default() };
-    outcome.recv_timeout(STUCK).unwrap_or_else(stuck)
+    let (telling, told) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let _ = telling.send(Path::new("/proc/thread-self").canonicalize());
+        let _ = sender.send(run(seed));
+    });
+    let (thread, mut excused) = (told.recv().ok().and_then(Result::ok), Duration::ZERO);
+    let mut left = STUCK;
+    while !left.is_zero() {
+        if let Ok(outcome) = outcome.recv_timeout(left) {
+            return outcome;
+        }
+        let starved = thread.as_deref().and_then(time_starved).unwrap_or(excused);
+        left = starved - std::mem::replace(&mut excused, starved);
+    }
+    Outcome { failure: Some("a poll never returns".into()), ..Outcome::default() }
+}
+
+/// How long a thread has been ready to run but had no core. One that spins or is blocked gains none of it.
+fn time_starved(thread: &Path) -> Option<Duration> {
+    let statistics = std::fs::read_to_string(thread.join("schedstat")).ok()?;
+    Some(Duration::from_nanos(statistics.split(' ').nth(1)?.parse().ok()?))
 }
