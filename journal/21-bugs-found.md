@@ -199,3 +199,10 @@ range that it had read last, which was where the new names went. It now does onc
 - **A store of another protocol version passed for unreachable,** so `--wait` waited for ever with the wrong advice. It is now refused.
 - **A test could miss the moment that it was looking for.** It copied the disk every 5 µs of simulated time, to catch each superblock before its flush.
   Under one schedule a flush came sooner. It now looks after every step of every task, with the same seeds and assertions.
+**A directory could not be found in one that used to be beneath it.** The eight nodes' shuffle failed with `ELOOP` once in 25 runs on a very crowded machine.
+We had documented that error as the price of racing moves, but it needs no race: hold `a/b` open, let another node move `b` out and `a` into it, and look for `a`
+in `b`. The kernel sees a loop until somebody happens to look `b` up. The mount now sees that coming, and has the call tried again after looking up the
+whole path itself. The case has a test of its own.
+
+**The simulation's watchdog took starvation for a hang,** twice, when the machine had several times more work than cores. Both seeds passed on replay.
+Its two minutes no longer count time in which the seed's thread was waiting for a core.

@@ -92,6 +92,14 @@ impl Known {
         attr.file_type == FileType::Directory && self.0.lock().files.get(&attr.ino).is_some_and(is_elsewhere)
     }
 
+    /// Whether the kernel has `dir` somewhere beneath `top`.
+    pub fn is_beneath(&self, dir: Ino, top: Ino) -> bool {
+        let files = &self.0.lock().files;
+        let parent = |dir: &Ino| Some(files.get(dir)?.place.as_ref()?.0);
+        // We aren't told when the kernel fails to move a name, so our picture can have a loop.
+        std::iter::successors(parent(&dir), parent).take(files.len()).any(|above| above == top)
+    }
+
     /// What is left of a file that has been deleted, once `set` is applied to it.
     pub fn remains(&self, ino: Ino, set: &SetAttr, now: shoal_format::Timestamp) -> Option<Attr> {
         let mut tables = self.0.lock();

@@ -108,6 +108,9 @@ impl Mounted {
         if self.known.has_moved(&found, dir) {
             self.moves.note(asker.thread, found.ino, self.node.env().now());
             self.revoker.make_way(found.ino, dir);
+            if self.known.is_beneath(dir, found.ino) {
+                return Err(Error::Stale);
+            }
         }
         Ok(found)
     }

@@ -5,6 +5,9 @@
 //! stale, is tried again, and fails again. The old name is dropped if it is unused, but any
 //! open file beneath it keeps it alive. So before the second try takes its locks,
 //! we look the new name up ourselves.
+//!
+//! If the new parent used to be beneath the directory, the kernel would see a loop and not try again
+//! at all. Then we say "stale" for it, and our own lookup, which comes from the top, untangles the two.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

@@ -77,6 +77,22 @@ def a_directory_that_another_node_moved_can_be_moved_on():
         same(os.listdir(f"{B}/{path}"), ["open"])
 
 
+def a_directory_is_found_in_what_used_to_be_beneath_it():
+    """To the kernel, which has heard of neither move, that is a loop."""
+    calls = {
+        "stat": lambda name, fd: os.stat(name, dir_fd=fd),
+        "open": lambda name, fd: os.open(f"{name}/file", os.O_CREAT, dir_fd=fd),
+        "rename": lambda name, fd: os.rename(name, "renamed", src_dir_fd=fd, dst_dir_fd=fd),
+        "move": lambda name, fd: os.rename(name, f"{A}/{name}", src_dir_fd=fd),
+    }
+    for name, call in calls.items():
+        os.makedirs(f"{A}/{name}/between/inner")
+        inner = os.open(f"{A}/{name}/between/inner", os.O_PATH)
+        os.rename(f"{B}/{name}/between/inner", f"{B}/{name}-outer")
+        os.rename(f"{B}/{name}", f"{B}/{name}-outer/{name}")
+        call(name, inner)
+
+
 def a_former_owner_has_no_say():
     write(f"{A}/file"), os.mkdir(f"{A}/dir")
     acl = setfacl("-m", "u:5:r", f"{A}/file") or os.getxattr(f"{A}/file", "system.posix_acl_access")
