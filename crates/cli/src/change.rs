@@ -14,7 +14,7 @@ use shoal_format::accounts::Standing;
 use shoal_format::wire::Order;
 
 use crate::print;
-use crate::reach::Reach;
+use crate::reach::Running;
 
 /// Several leases and failovers.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -27,12 +27,12 @@ pub struct AddDisk {
     #[arg(value_name = "HOST:PORT")]
     address: String,
     #[command(flatten)]
-    reach: Reach,
+    cluster: Running,
 }
 
 impl AddDisk {
     pub fn run(self) -> Result<()> {
-        let (config, address) = (self.reach.config()?, self.address);
+        let (config, address) = (self.cluster.config()?, self.address);
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
             let leader = shoal_cluster::status(&env, &devices, &config.settings).await?.leader;
@@ -63,12 +63,12 @@ pub struct Evict {
     /// Its name or its incarnation, as `status` shows them
     member: String,
     #[command(flatten)]
-    reach: Reach,
+    cluster: Running,
 }
 
 impl Evict {
     pub fn run(self) -> Result<()> {
-        let (config, wanted) = (self.reach.config()?, self.member);
+        let (config, wanted) = (self.cluster.config()?, self.member);
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
             let mut members = shoal_cluster::status(&env, &devices, &config.settings).await?.members;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, CommandFactory, FromArgMatches};
-use shoal_cluster::Config;
+use shoal_cluster::{Cluster, Config};
 use shoal_format::Settings;
 
 use crate::{Cli, Exit};
@@ -79,6 +79,25 @@ impl Reach {
         }
         self.settings.iter().try_for_each(|assignment| config.settings.set(assignment))?;
         if config.stores.is_empty() { Err(nowhere()) } else { Ok(config) }
+    }
+}
+
+/// A running cluster, which may be one of `shoal up`.
+#[derive(Args)]
+pub struct Running {
+    /// Ask the cluster in this directory, as given to `up`
+    #[arg(long, conflicts_with_all = Reach::FLAGS)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+impl Running {
+    pub fn config(&self) -> Result<Config> {
+        match &self.dir {
+            Some(dir) => Ok(Cluster::open(dir)?.access().clone()),
+            None => self.reach.config(),
+        }
     }
 }
 

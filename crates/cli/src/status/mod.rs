@@ -8,13 +8,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::executor::block_on;
-use shoal_cluster::Cluster;
 use shoal_env::Threads;
 use shoal_format::status;
 
 pub use self::words::State;
 use self::words::{bytes, count, time};
-use crate::reach::Reach;
+use crate::reach::{Reach, Running};
 use crate::{print, print_json};
 
 /// With more members than this, those in good health are only counted.
@@ -27,11 +26,8 @@ pub struct Target {
     /// Ask through this mount
     #[arg(conflicts_with = "dir", conflicts_with_all = Reach::FLAGS)]
     mount: Option<PathBuf>,
-    /// Ask the cluster in this directory, as given to `up`
-    #[arg(long, conflicts_with_all = Reach::FLAGS)]
-    dir: Option<PathBuf>,
     #[command(flatten)]
-    reach: Reach,
+    cluster: Running,
 }
 
 /// Each call waits out a failover, but not an outage.
@@ -39,14 +35,11 @@ pub type Asker = Box<dyn Fn() -> Result<status::Status> + Send>;
 
 impl Target {
     pub fn asker(self) -> Result<Asker> {
-        let config = match (self.mount, self.dir) {
-            (Some(mount), _) => {
-                let failed = format!("can't ask {}", mount.display());
-                return Ok(Box::new(move || shoal_fuse::status(&mount).context(failed.clone())));
-            }
-            (_, Some(dir)) => Cluster::open(&dir)?.access().clone(),
-            _ => self.reach.config()?,
-        };
+        if let Some(mount) = self.mount {
+            let failed = format!("can't ask {}", mount.display());
+            return Ok(Box::new(move || shoal_fuse::status(&mount).context(failed.clone())));
+        }
+        let config = self.cluster.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
         Ok(Box::new(move || block_on(shoal_cluster::status(&env, &devices, &config.settings))))
     }

@@ -42,6 +42,7 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
 
     cluster.refuses("shoal evict --config D/shoal.toml nobody", 1, "no member");
     cluster.refuses("shoal add-disk --config D/shoal.toml 127.0.0.1:1", 1, "can't reach");
+    cluster.refuses("shoal evict --dir D nobody", 1, "no member");
     cluster.signal(&["node-0", "node-1", "node-2", "node-3"], SIGTERM);
     eventually(|| (cluster.those("alive") == ["store-0"]).then_some(()));
     assert!(last_server.stop());
