@@ -1,12 +1,12 @@
 //! Reads a volume's state: the superblock, the checkpoint that it names, and the journal since.
 //!
 //! All three are kept twice, and either copy will do. Nothing is written here, so the checker reads
-//! a volume exactly as a new leader would.
+//! a volume just as a new leader would, except that it doesn't trust the journal's horizon.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_format::journal::{Batch, JournalPos};
+use shoal_format::journal::{Batch, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::superblock::{
     self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, State, Superblock,
@@ -31,8 +31,33 @@ pub struct Recovered {
     pub repairs: Vec<(DiskAddr, Bytes)>,
 }
 
-/// Opens all the volume's disks on the way.
+/// Opens all the volume's disks on the way. Reads the whole ring, and so holds the horizon to its word.
 pub async fn recover(volume: &Volume) -> Result<Recovered> {
+    let mut recovered = recover_up_to(volume, None).await?.expect("nothing lies beyond the ring");
+    if let Some(JournalPos(pos)) = read_horizon(volume).await?.filter(|pos| *pos <= recovered.journal_end) {
+        recovered.bad_copies.push(format!("the journal's horizon, at {pos}"));
+    }
+    Ok(recovered)
+}
+
+/// For a new leader, whom everybody is waiting for. The horizon only limits the search for batches
+/// beyond a gap: a journal that runs up to it is followed wherever it goes.
+pub async fn recover_to_horizon(volume: &Volume) -> Result<Recovered> {
+    match recover_up_to(volume, read_horizon(volume).await?).await? {
+        Some(recovered) => Ok(recovered),
+        None => recover(volume).await,
+    }
+}
+
+async fn read_horizon(volume: &Volume) -> Result<Option<JournalPos>> {
+    let copies = HORIZON_OFFSETS.map(|offset| volume.read_raw(DiskAddr(offset), SECTOR as usize));
+    let copies = try_join_all(copies).await?;
+    let copies = copies.iter().filter_map(|sector| superblock::unseal::<Horizon>(sector).ok());
+    Ok(copies.filter(|copy| copy.volume == volume.id()).map(|copy| copy.pos).max())
+}
+
+/// Gives nothing if the journal may go on beyond `horizon`.
+async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<Option<Recovered>> {
     let (mut bad_copies, mut repairs) = (Vec::new(), Vec::new());
     while let Some(signpost) = volume.signpost().await? {
         volume.reach(signpost.label.index).await?;
@@ -49,7 +74,10 @@ pub async fn recover(volume: &Volume) -> Result<Recovered> {
     let superblock = read_superblock(volume, &mut bad_superblocks, &mut repairs).await?;
     let mut state = read_checkpoint(volume, &superblock, &mut bad_copies).await?;
 
-    let read = |copy| JournalCopy::read(volume, copy, superblock.journal);
+    let ring_bytes = volume.label().journal_bytes;
+    let to_horizon = horizon.map(|horizon| horizon.0.saturating_sub(superblock.journal.0) / SECTOR * SECTOR);
+    let len = to_horizon.unwrap_or(ring_bytes).min(ring_bytes);
+    let read = |copy| JournalCopy::read(volume, copy, superblock.journal, len);
     let copies: [_; 2] = futures::try_join!(read(0), read(1))?.into();
     let (mut pos, mut half_written) = (superblock.journal, None);
     loop {
@@ -72,19 +100,22 @@ pub async fn recover(volume: &Volume) -> Result<Recovered> {
         pos.0 += batch.len;
     }
 
+    if len < ring_bytes && copies.iter().any(|copy| copy.place_at(pos).end().0 > len) {
+        return Ok(None);
+    }
     // A crash tears a batch, but leaves it readable. Where neither copy is, one may have been acknowledged.
-    if copies.iter().all(|copy| copy.is_unreadable_at(pos)) {
+    if copies.iter().all(|copy| copy.unreadable.overlaps(copy.place_at(pos))) {
         return Err(damaged(format!("neither copy of the journal can be read at {}", pos.0)));
     }
     // A batch is written only after the one before it is flushed. So if a later one is there, the
     // one that we couldn't read was acknowledged, and carrying on would silently lose it.
-    let mut later = (pos.0..superblock.journal.0 + volume.label().journal_bytes).step_by(SECTOR as usize);
+    let mut later = (pos.0..superblock.journal.0 + len).step_by(SECTOR as usize);
     if later.any(|pos| copies.iter().any(|copy| copy.batch_at(JournalPos(pos)).is_some())) {
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
-    Ok(Recovered { superblock, state, journal_end: pos, bad_copies, repairs })
+    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs }))
 }
 
 fn damaged(what: String) -> Error {
@@ -166,7 +197,8 @@ async fn read_twins(volume: &Volume, [a, b]: [Ptr; 2]) -> Result<(Bytes, Option<
     }
 }
 
-/// One copy of the ring, unrolled from `start`. All of it is read, since damage can be of any length.
+/// One copy of the ring, unrolled from `start`. All that may have been written is read, since damage
+/// can be of any length.
 struct JournalCopy {
     volume: VolumeId,
     start: JournalPos,
@@ -176,19 +208,22 @@ struct JournalCopy {
 }
 
 impl JournalCopy {
-    async fn read(volume: &Volume, copy: u64, start: JournalPos) -> Result<Self> {
-        let (ring, len) = (volume.label().journal(copy), volume.label().journal_bytes);
-        let read = |at| volume.salvage(ring + at, READ_BYTES.min(len - at) as usize);
-        let mut reads =
-            stream::iter(Vec::from_iter((0..len).step_by(READ_BYTES as usize).map(read))).buffered(READS);
+    async fn read(volume: &Volume, copy: u64, start: JournalPos, len: u64) -> Result<Self> {
+        let (ring, ring_bytes) = (volume.label().journal(copy), volume.label().journal_bytes);
+        let offset = start.0 % ring_bytes;
+        let before_wrap = len.min(ring_bytes - offset);
+        let cut = |(from, to): (u64, u64)| {
+            (from..to).step_by(READ_BYTES as usize).map(move |at| (at, READ_BYTES.min(to - at)))
+        };
+        let pieces = [(offset, offset + before_wrap), (0, len - before_wrap)].into_iter().flat_map(cut);
+        let reads = Vec::from_iter(pieces.map(|(at, len)| volume.salvage(ring + at, len as usize)));
+        let mut reads = stream::iter(reads).buffered(READS);
         let (mut bytes, mut unreadable) = (Vec::with_capacity(len as usize), ExtentSet::default());
         while let Some((piece, bad)) = reads.try_next().await? {
             bytes.extend_from_slice(&piece);
-            let sectors = bad.iter().flat_map(|bad| (bad.start.0..bad.end().0).step_by(SECTOR as usize));
-            let unrolled = |addr| DiskAddr((addr - ring.0 + len - start.0 % len) % len);
-            unreadable.extend(sectors.map(|addr| Extent { start: unrolled(addr), len: SECTOR }));
+            let unrolled = |addr: DiskAddr| DiskAddr((addr.0 - ring.0 + ring_bytes - offset) % ring_bytes);
+            unreadable.extend(bad.iter().map(|bad| Extent { start: unrolled(bad.start), ..bad }));
         }
-        bytes.rotate_left((start.0 % len) as usize);
         Ok(Self { volume: volume.id(), start, bytes, unreadable })
     }
 
@@ -201,9 +236,9 @@ impl JournalCopy {
         Batch::open(self.volume, pos, self.from(pos))
     }
 
-    /// For a place at which [`Self::batch_at`] has found nothing.
-    fn is_unreadable_at(&self, pos: JournalPos) -> bool {
+    /// Where in `bytes` the batch would be, at a place where [`Self::batch_at`] has found none.
+    fn place_at(&self, pos: JournalPos) -> Extent {
         let len = Batch::claimed_len(pos, self.from(pos)).unwrap_or(SECTOR);
-        self.unreadable.overlaps(Extent { start: DiskAddr(pos.0 - self.start.0), len })
+        Extent { start: DiskAddr(pos.0 - self.start.0), len }
     }
 }

@@ -10,6 +10,8 @@
 //! ```
 //!
 //! A position counts bytes since `mkfs`, so a batch from an earlier lap is never taken for a new one.
+//!
+//! The [`Horizon`] says how much of the ring is worth reading.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,17 @@ pub const BATCH_HEADER: usize = 28;
 /// Bytes of journal written since `mkfs`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JournalPos(pub u64);
+
+/// On the first disk, each in a sector that is sealed like the superblock's.
+pub const HORIZON_OFFSETS: [u64; 2] = [384 << 10, 448 << 10];
+
+/// No batch has been written that reaches `pos`. Both copies are flushed before one is, so either will do.
+/// They are overwritten together, and if a crash tears both, the whole ring is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub volume: VolumeId,
+    pub pos: JournalPos,
+}
 
 /// The longest batch in a ring of this size.
 pub fn max_batch(journal_bytes: u64) -> u64 {

@@ -2,22 +2,22 @@
 //! batches, one batch at a time.
 //!
 //! Invariants: a record is published only after both copies of its batch are flushed; the ring never
-//! runs into the batches that the last checkpoint needs.
+//! runs into the batches that the last checkpoint needs; no batch reaches the horizon that is on the disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use shoal_disk::{Result, Writes};
+use shoal_disk::{Result, Volume, Writes};
 use shoal_env::{Mark, Signal};
 use shoal_format::accounts::Accounts;
-use shoal_format::codec;
-use shoal_format::journal::{self, BATCH_HEADER, JournalPos};
+use shoal_format::journal::{self, BATCH_HEADER, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Refusal};
-use shoal_format::superblock::Label;
+use shoal_format::superblock::{self, Label};
+use shoal_format::{DiskAddr, codec};
 
 use crate::leader::Leader;
 
@@ -153,11 +153,17 @@ impl Queue {
 
 pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
     let Leader { env, journal, journal_volume: volume, .. } = &*leader;
+    // Our predecessor's may have been torn, or be in one copy only.
+    let mut horizon = JournalPos(0);
     loop {
         let (records, bytes, promised) =
             journal.queued.until(|| journal.queue.lock().next_batch(journal.max_record())).await;
         let pos = journal.queue.lock().end;
         let batch = Bytes::from(journal::seal(volume.id(), pos, leader.term, &bytes));
+        let end = JournalPos(pos.0 + batch.len() as u64);
+        if end >= horizon {
+            horizon = move_horizon(volume, end).await?;
+        }
         let pieces =
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
@@ -167,7 +173,6 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
         // The journal is on the first disk. What the records point to was flushed before they were queued.
         try_join(writes.finish(), volume.arbiter().flush()).await?;
 
-        let end = JournalPos(pos.0 + batch.len() as u64);
         leader.publish(&records, end);
         {
             let mut queue = journal.queue.lock();
@@ -178,4 +183,13 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
         journal.advanced.raise();
         env.mark(Mark::JournalBatch);
     }
+}
+
+/// To well beyond `end`: a thousand batches, as a rule, pay for one more flush.
+async fn move_horizon(volume: &Volume, end: JournalPos) -> Result<JournalPos> {
+    let pos = JournalPos(end.0 + (volume.label().journal_bytes / 16).next_multiple_of(SECTOR));
+    let sector = Bytes::from(superblock::seal(&Horizon { volume: volume.id(), pos }));
+    try_join_all(HORIZON_OFFSETS.map(|offset| volume.write(DiskAddr(offset), sector.clone()))).await?;
+    volume.arbiter().flush().await?;
+    Ok(pos)
 }

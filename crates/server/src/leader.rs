@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::{select_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
-use shoal_disk::recover::{Recovered, recover};
+use shoal_disk::recover::{Recovered, recover_to_horizon};
 use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Signal, Task};
 use shoal_format::superblock::Superblock;
@@ -91,7 +91,7 @@ impl Leader {
         changes::take_added_disks(&volume, term, address).await?;
         let reading = volume.clone();
         let Recovered { superblock, state, journal_end, bad_copies, repairs } =
-            env.start(Lane::Bulk, async move { recover(&reading).await }).await?;
+            env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await }).await?;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }

@@ -1,16 +1,19 @@
 //! A flipped bit or a bad sector in each kind of block: never a wrong answer, a hang or a stall.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shoal_check::Damage;
 use shoal_disk::Caching;
+use shoal_disk::recover::recover_to_horizon;
 use shoal_env::{Env, Mark};
 use shoal_format::item::Span;
-use shoal_format::journal::{self, JournalPos};
+use shoal_format::journal::{self, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::page::Page;
-use shoal_format::superblock::{LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
-use shoal_format::{DiskAddr, Ino, Key, Ptr, Settings, Tag, Term};
+use shoal_format::record::Record;
+use shoal_format::superblock::{self, LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
+use shoal_format::{DiskAddr, Ino, Key, Ptr, Settings, Tag, Term, codec};
 use shoal_node::{Error, New, Node, Query};
 use shoal_store::Medium;
 
@@ -292,6 +295,45 @@ fn a_gap_in_the_journal_is_found_however_long() {
         let batch = journal::seal(volume.id(), pos, Term(1), &[]);
         rig.platter.memory.write((volume.label().journal(1) + pos.0).0, &batch).unwrap();
         assert_eq!(rig.check().await.problems[0].kind, Damage::Unrecoverable);
+    });
+}
+
+#[test]
+fn a_leader_finds_a_gap_of_any_length_and_reads_no_further_than_the_horizon() {
+    run(None, async |env| {
+        let (sample, _) = sample(env).await;
+        let (label, end) = (*sample.volume().await.label(), sample.recovered().await.journal_end.0);
+        let rig = copy_of(&sample, settings()).await;
+        let before = rig.platter.bytes_read.load(Ordering::Relaxed);
+        assert_eq!(recover_to_horizon(&rig.volume().await).await.unwrap().journal_end.0, end);
+        assert!(rig.platter.bytes_read.load(Ordering::Relaxed) - before < label.journal_bytes / 4);
+
+        // All is wiped but one copy of the last batch, and then the horizon is lost too, by halves.
+        (0..2).for_each(|copy| rig.platter.discard(label.journal(copy).0, end - copy * SECTOR).unwrap());
+        for harmed in [&[][..], &HORIZON_OFFSETS[..1], &HORIZON_OFFSETS] {
+            harmed.iter().for_each(|offset| rig.platter.harm(DiskAddr(*offset), Harm::BadSector));
+            let running = rig.serve(false, None).await;
+            assert!(running.ended.await.unwrap_err().to_string().contains("journal"));
+        }
+    });
+}
+
+#[test]
+fn a_horizon_that_is_too_near_loses_nothing_and_is_reported() {
+    run(None, async |env| {
+        let (rig, _) = sample(env).await;
+        let (volume, end) = (rig.volume().await, rig.recovered().await.journal_end);
+        // So that one of them falls inside a batch.
+        let records = codec::encode(&Record::SteppedAside { lately: false }).repeat(SECTOR as usize);
+        let batch = journal::seal(volume.id(), end, Term(1), &records);
+        rig.platter.write((volume.label().journal(1) + end.0).0, &batch).unwrap();
+        let real_end = JournalPos(end.0 + batch.len() as u64);
+        for pos in [0, SECTOR, end.0, end.0 + SECTOR, real_end.0].map(JournalPos) {
+            let sector = superblock::seal(&Horizon { volume: volume.id(), pos });
+            HORIZON_OFFSETS.into_iter().for_each(|offset| rig.platter.write(offset, &sector).unwrap());
+            assert_eq!(recover_to_horizon(&volume).await.unwrap().journal_end, real_end);
+            assert_eq!(rig.check().await.problems[0].kind, Damage::BadCopy);
+        }
     });
 }
 

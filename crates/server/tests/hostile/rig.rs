@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -71,6 +72,7 @@ pub enum Harm {
 pub struct Platter {
     pub memory: Memory,
     pub bad: Mutex<BTreeSet<u64>>,
+    pub bytes_read: AtomicU64,
 }
 
 impl Platter {
@@ -92,6 +94,7 @@ impl Medium for Platter {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.bytes_read.fetch_add(buffer.len() as u64, Ordering::Relaxed);
         match self.bad.lock().range(offset / SECTOR * SECTOR..offset + buffer.len() as u64).next() {
             Some(_) => Err(io::Error::from_raw_os_error(libc::EIO)),
             None => self.memory.read(offset, buffer),
@@ -161,7 +164,7 @@ impl Rig {
     }
 
     pub async fn on(env: &Env, settings: Settings, memory: Memory) -> Self {
-        let platter = Arc::new(Platter { memory, bad: Mutex::default() });
+        let platter = Arc::new(Platter { memory, bad: Mutex::default(), bytes_read: 0.into() });
         Self { env: env.clone(), settings, store: Store::new(env, platter.clone()).await.unwrap(), platter }
     }
 
