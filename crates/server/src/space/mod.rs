@@ -4,6 +4,7 @@
 //! journal record. A crash in between thus leaks nothing.
 
 mod free_tree;
+mod packed;
 mod pool;
 mod rebuild;
 

@@ -2,7 +2,8 @@
 //!
 //! It runs in place of a settlement. Only settlements change the tree or let space be reused, so what
 //! the tree should hold stays the same meanwhile, and every block of the state stays readable.
-//! Writers carry on for as long as the pool lasts, and then wait.
+//! Writers carry on for as long as the pool lasts, and then wait. It takes a few bytes of memory for
+//! each piece of the volume that is in use.
 
 use std::sync::Arc;
 
@@ -11,55 +12,65 @@ use shoal_env::Mark;
 use shoal_format::item::Span;
 use shoal_format::record::Record;
 use shoal_format::superblock::State;
-use shoal_format::{ExtentSet, Kind, free};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
 
 use super::Loan;
+use super::packed::{Packed, merge};
 use crate::leader::Leader;
 
 pub async fn rebuild(leader: &Leader, loan: &Arc<Loan>) -> Result<()> {
     let state = leader.published.read().state.clone();
-    let space = unclaimed(&leader.volume, &state).await?;
-    let mut large: Vec<_> = space.iter().filter(|extent| free::is_large(*extent)).collect();
-    large.sort_by_key(|extent| free::keys(*extent).last());
+    let claims = claims(&leader.volume, &state, leader.settings.pool_extents as usize).await?;
 
     let mut writer = BlockWriter::new(&leader.volume, loan.clone(), Packing::Aligned);
     let mut builder = Builder::new(&mut writer, leader.settings.page_bytes, Caching::Skip);
-    for extent in space.iter() {
-        builder.push(&free::key_by_end(extent.end()), Some(&free::value(extent))).await?;
+    let mut large = vec![Packed::default(); leader.volume.disks().count()];
+    let (mut claimed_to, mut bytes) = (DiskAddr(0), 0);
+    for claim in merge(&claims, |claim| claim.start.0) {
+        if let Some(len @ 1..) = claim.start.0.checked_sub(claimed_to.0) {
+            let extent = Extent { start: claimed_to, len };
+            builder.push(&free::key_by_end(extent.end()), Some(&free::value(extent))).await?;
+            if free::is_large(extent) {
+                large[extent.start.disk()].push(extent);
+            }
+            bytes += len;
+        }
+        claimed_to = claimed_to.max(claim.end());
     }
-    for extent in large {
+    for extent in merge(&large, |extent| extent.start.offset()) {
         let key = free::keys(extent).last().expect("an extent has a key");
         builder.push(&key, Some(&free::value(extent))).await?;
     }
     let (root, used) = (builder.finish().await?, writer.finish().await?);
     leader.volume.flush().await?;
 
-    let record = Record::FreeTreeRebuilt { root, bytes: space.bytes(), used: used.clone() };
+    let record = Record::FreeTreeRebuilt { root, bytes, used: used.clone() };
     loan.spend(&used, record).await.map_err(|refusal| Error::Volume(refusal.0))?;
     leader.env.mark(Mark::FreeTreeRebuilt);
     Ok(())
 }
 
-/// The space that nothing but the free tree has a claim to.
-async fn unclaimed(volume: &Volume, State { accounts, catalog }: &State) -> Result<ExtentSet> {
-    let mut space = accounts.extent.clone();
+/// All that isn't the free tree's to hold, what lies outside the volume too, packed about `most` at a time.
+async fn claims(volume: &Volume, State { accounts, catalog }: &State, most: usize) -> Result<Vec<Packed>> {
+    let mut claimed = ExtentSet::from_iter([Extent { start: DiskAddr(0), len: 1 << 63 }]);
+    claimed.remove_all(&accounts.extent);
     let booked =
         [&accounts.pool, &accounts.resting, &accounts.granted].into_iter().chain(&accounts.checkpoint_areas);
-    booked.for_each(|claim| space.remove_all(claim));
-    catalog.runs.iter().for_each(|(_, run)| space.remove_all(&run.space));
-    catalog
-        .files
-        .iter()
-        .flat_map(|file| file.segments())
-        .for_each(|segment| space.remove_all(&segment.space));
+    let runs = catalog.runs.iter().map(|(_, run)| &run.space);
+    let segments = catalog.files.iter().flat_map(|file| file.segments()).map(|segment| &segment.space);
+    booked.chain(runs).chain(segments).for_each(|claim| claimed.insert_all(claim));
 
-    let mut scan = Scan::new(volume, catalog).await?;
+    let (mut scan, mut packs) = (Scan::new(volume, catalog).await?, Vec::new());
     while let Some(items) = scan.next_batch().await? {
         for (_, value) in items.iter().filter(|(key, _)| key.kind == Kind::Span) {
-            Span::decode(value)?.sectors().for_each(|ptr| space.remove(ptr.extent()));
+            claimed.extend(Span::decode(value)?.sectors().map(Ptr::extent));
         }
-        space.remove_all(&std::mem::take(&mut scan.pages));
+        claimed.insert_all(&std::mem::take(&mut scan.pages));
+        if claimed.len() > most {
+            packs.push(std::mem::take(&mut claimed).iter().collect());
+        }
     }
-    Ok(space)
+    packs.push(claimed.iter().collect());
+    Ok(packs)
 }
