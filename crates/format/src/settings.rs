@@ -132,6 +132,9 @@ settings! {
     backlog_chunks: u64 = 3000,
     /// Likewise for the entries in those chunks. At most half as many are compacted at once.
     backlog_entries: u64 = 8 * MIB,
+    /// Likewise for the pieces of freed space that are resting. Above half as many, rests are cut
+    /// short. A checkpoint is due when the journal has moved half as many.
+    backlog_extents: u64 = 256 * KIB,
     backlog_hard_factor: u64 = 3,
 
     /// Chunks are compacted when the oldest is this old.
@@ -197,6 +200,7 @@ impl Settings {
             self.backlog_bytes,
             self.backlog_chunks,
             self.backlog_entries,
+            self.backlog_extents,
             self.compact_max_chunks,
             self.compact_jobs,
             self.compact_slice_entries,

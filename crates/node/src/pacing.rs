@@ -23,6 +23,8 @@ const MAX_DELAY: Duration = Duration::from_secs(1);
 
 /// What a commit costs the server apart from its items, in bytes.
 pub const COMMIT_COST: u64 = 8 << 10;
+/// Likewise for each separate piece of space that it frees.
+pub const FREED_COST: u64 = 64;
 
 #[derive(Default)]
 pub struct Pacer {

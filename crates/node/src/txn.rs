@@ -27,6 +27,7 @@ use crate::items::{self, Unknown, Value};
 use crate::link::Answer;
 use crate::locks::{OpId, Pins};
 use crate::meters::Cause;
+use crate::pacing::FREED_COST;
 use crate::space::Shortfall;
 use crate::state::{Core, State};
 use crate::{Error, Result};
@@ -319,6 +320,7 @@ impl<'a> Txn<'a> {
             open.data.insert(ptr.extent());
             open.sectors.insert(ptr.addr, sector);
         }
+        let pieces = open.freed.len();
         for ptr in self.freed.drain(..) {
             // A sector that was never committed can simply be used again. Writes land in order.
             if open.sectors.remove(&ptr.addr).is_some() {
@@ -329,6 +331,7 @@ impl<'a> Txn<'a> {
                 open.freed.insert(ptr.extent());
             }
         }
+        grown += open.freed.len().saturating_sub(pieces) as u64 * FREED_COST;
         open.inodes += self.inodes;
         open.reshapes |= self.reshapes;
         open.are_owed |= effect != Effect::Tidies;

@@ -92,6 +92,13 @@ pub fn fullest_tier(catalog: &Catalog, settings: &Settings) -> u64 {
     waiting[1..].iter().copied().max().unwrap_or(0)
 }
 
+/// Likewise, for the pieces of freed space that have yet to reach the free tree. They are all in memory,
+/// and in each checkpoint, and a node can free them faster than the tree takes them in.
+pub fn of_resting(published: &Published, settings: &Settings) -> u16 {
+    let resting = Load { count: published.state.accounts.resting.len() as u64, size: 0 };
+    between(resting, Load { count: settings.backlog_extents, size: 1 }, settings)
+}
+
 /// The part of it that merging relieves, unsmoothed.
 pub fn of_runs(published: &Published, settings: &Settings) -> u16 {
     between(runs(published), run_limit(settings), settings)

@@ -29,7 +29,7 @@ pub fn area_for(state_bytes: usize) -> u64 {
 pub async fn keep_up(leader: Arc<Leader>, mut current: Superblock, mut at_once: bool) -> Result<()> {
     loop {
         if !at_once {
-            leader.journal.checkpoint_due().await;
+            leader.journal.checkpoint_due(leader.settings.backlog_extents / 2).await;
         }
         if !leader.journal.ahead(|accounts| accounts.checkpointing).0 {
             note(&leader, true).await;

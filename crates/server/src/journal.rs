@@ -40,6 +40,8 @@ struct Queue {
     /// Where the last checkpoint's replay starts, and where the next batch goes.
     start: JournalPos,
     end: JournalPos,
+    /// The extents that records have moved since a checkpoint was last due.
+    extents: u64,
 }
 
 /// A record's place in the queue.
@@ -51,10 +53,21 @@ fn footprint(encoded: &[u8]) -> u64 {
     ((BATCH_HEADER + encoded.len()) as u64).next_multiple_of(SECTOR)
 }
 
+/// Roughly: those that are freed can be many more than those that are used.
+fn extents_moved(record: &Record) -> usize {
+    match record {
+        Record::Settled(settlement) => {
+            settlement.rested.len() + settlement.spilled.len() + settlement.drawn.len()
+        }
+        _ => record.freed().map_or(0, |freed| freed.len()),
+    }
+}
+
 impl Journal {
     pub fn new(label: &Label, ahead: Accounts, start: JournalPos, end: JournalPos) -> Self {
         let (appended, durable) = Default::default();
-        let queue = Queue { ahead, records: VecDeque::new(), promised: 0, appended, durable, start, end };
+        let queue =
+            Queue { ahead, records: VecDeque::new(), promised: 0, appended, durable, start, end, extents: 0 };
         Self {
             queue: Mutex::new(queue),
             ring_bytes: label.journal_bytes,
@@ -123,10 +136,14 @@ impl Journal {
         Ok(())
     }
 
-    /// Returns once enough has been written that a checkpoint is due.
-    pub async fn checkpoint_due(&self) {
-        let is_due = |queue: &Queue| queue.end.0 - queue.start.0 >= self.ring_bytes / 4;
+    /// Returns once enough has been written that a checkpoint is due. An extent takes two bytes of the
+    /// journal but microseconds to replay, so `most_extents` of those are enough too.
+    pub async fn checkpoint_due(&self, most_extents: u64) {
+        let is_due = |queue: &Queue| {
+            queue.end.0 - queue.start.0 >= self.ring_bytes / 4 || queue.extents > most_extents
+        };
         self.advanced.when(|| is_due(&self.queue.lock())).await;
+        self.queue.lock().extents = 0;
     }
 
     /// Both superblocks now name a checkpoint that goes on from `start`.
@@ -178,6 +195,7 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
             let mut queue = journal.queue.lock();
             queue.end = end;
             queue.promised -= promised;
+            queue.extents += records.iter().map(extents_moved).sum::<usize>() as u64;
             queue.durable.0 += records.len() as u64;
         }
         journal.advanced.raise();

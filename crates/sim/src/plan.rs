@@ -155,5 +155,5 @@ fn settings(random: &mut Random) -> Settings {
         pool_extents: one_of(random, &[16, 64 * KIB]),
         ..Settings::default()
     };
-    Settings { census_misses: drawn.max_locks / 8, ..drawn }
+    Settings { census_misses: drawn.max_locks / 8, backlog_extents: 4 * drawn.pool_extents, ..drawn }
 }

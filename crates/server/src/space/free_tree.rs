@@ -46,14 +46,24 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
     let limit = (leader.journal.max_record() / 256) as usize;
     let mut hurry = false;
     loop {
-        let is_short = leader.published.read().state.accounts.free_tree_bytes < treasury.target;
+        let (is_short, is_crowded) = {
+            let accounts = &leader.published.read().state.accounts;
+            // Searches may restart sooner than writers be slowed.
+            let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
+            (accounts.free_tree_bytes < treasury.target, is_crowded)
+        };
         let (rested, spilled, appetite) = {
             let vault = &mut *treasury.vault.lock();
             hurry |= std::mem::take(&mut vault.starving);
             let (mut rested, now) = (ExtentSet::default(), env.now());
             let pinned = vault.pinned;
-            let is_ripe =
-                |since| if pinned { hurry && is_short } else { hurry || now - since >= settings.rest_time };
+            let is_ripe = |since| {
+                if pinned {
+                    hurry && is_short
+                } else {
+                    hurry || is_crowded || now - since >= settings.rest_time
+                }
+            };
             while let Some((_, space)) = vault.resting.front_mut().filter(|(since, _)| is_ripe(*since)) {
                 let piece: ExtentSet = space.iter().take(limit - rested.len()).collect();
                 space.remove_all(&piece);

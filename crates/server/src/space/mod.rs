@@ -98,6 +98,11 @@ impl Treasury {
         self.vault.lock().pool.insert(space);
     }
 
+    /// Whether much may be resting on purpose, however fast settlements are.
+    pub fn is_pinned(&self) -> bool {
+        self.vault.lock().pinned
+    }
+
     pub fn lay_to_rest<'a>(&self, freed: impl Iterator<Item = &'a ExtentSet>, now: Instant) {
         let freed: Vec<_> =
             freed.filter(|space| !space.is_empty()).map(|space| (now, space.clone())).collect();

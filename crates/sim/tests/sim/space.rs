@@ -208,3 +208,32 @@ fn an_index_at_rest_drops_its_deleted_tags_and_a_busy_one_is_left_alone() {
         }
     });
 }
+
+/// What rests is all in memory and in every checkpoint, so it must not follow the size of a deletion.
+#[test]
+fn a_deletion_that_frees_many_pieces_is_slowed_and_checkpointed() {
+    let settings = Settings { backlog_extents: 64, rest_time: 100 * SECOND, ..Settings::default() };
+    play(0..2, Shape { settings, disk_bytes: 1 << 30, ..small() }, async |cluster, [node]| {
+        let (sector, kept) = (Blob(vec![7; 4096].into()), node.create(Ino::ROOT, "kept", FileType::Regular));
+        let kept = kept.await.unwrap();
+        for file in 0..10 {
+            let doomed = node.create(Ino::ROOT, &format!("doomed{file}"), FileType::Regular).await.unwrap();
+            for at in 0..300 {
+                node.write(kept, (file * 300 + at) * 4096, sector.clone()).await.unwrap();
+                node.write(doomed, at * 4096, sector.clone()).await.unwrap();
+            }
+        }
+        node.sync().await.unwrap();
+        let checkpoints = cluster.world.count(Mark::Checkpoint);
+        for file in 0..10 {
+            node.call(Op::Unlink((Ino::ROOT, format!("doomed{file}")))).await.unwrap();
+            node.sync().await.unwrap();
+            assert!(state(cluster).await.accounts.resting.len() < 1000);
+        }
+        cluster.until("deleted", |status| status.inodes == 2).await;
+        assert!(cluster.world.count(Mark::HardLimit) > 0);
+        cluster.until("relieved", |status| status.backlog.pressure == 0.0).await;
+        assert!(state(cluster).await.accounts.resting.len() <= 64);
+        assert!(cluster.world.count(Mark::Checkpoint) > checkpoints);
+    });
+}
