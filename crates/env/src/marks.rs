@@ -62,6 +62,8 @@ pub enum Mark {
     Unbalanced,
     /// Counts bytes that were freed, rested and given out again.
     BytesReused,
+    /// A piece of free space was given back to the disk.
+    Discard,
 
     // In a node.
     /// The process didn't run for half a lease or more.

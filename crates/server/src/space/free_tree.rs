@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
 use shoal_env::Mark;
 use shoal_format::limits::SECTOR;
@@ -17,14 +16,11 @@ use shoal_format::{Extent, ExtentSet, Malformed, Ptr, free};
 use shoal_tree::Cursor;
 use tracing::{error, warn};
 
+use super::litter::{self, DISCARD_BYTES};
 use super::rebuild::rebuild;
 use super::{Loan, Need};
 use crate::leader::Leader;
 use crate::merging::look_interval;
-
-/// Freed extents this long are discarded. Shorter ones will soon be written again, and punching
-/// them out would cost the disk more than it saves.
-const DISCARD_BYTES: u64 = 4 << 20;
 
 /// The extents that the pool may hold when large ones run low, however few the settings allow. The
 /// trees must then live on crumbs, and what is in the free tree counts for nobody.
@@ -99,6 +95,9 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
         }
         leader.volume.flush().await?;
         drop(loan);
+        if !hurry {
+            litter::sweep_pool(&leader).await?;
+        }
         hurry = match settled {
             Ok(()) => false,
             Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
@@ -152,8 +151,10 @@ async fn settle_once(
         return Ok(());
     }
 
-    let discards = rested.iter().filter(|extent| extent.len >= DISCARD_BYTES).collect::<Vec<_>>();
-    stream::iter(discards).map(Ok).try_for_each_concurrent(4, |extent| volume.discard(extent)).await?;
+    let mut leaving = rested.clone();
+    leaving.insert_all(&spilled);
+    leaving.remove_all(&drawn);
+    litter::sweep_settled(leader, &rested, &leaving).await?;
     let mut writer = BlockWriter::new(volume, loan.clone(), Packing::Aligned);
     let updated =
         shoal_tree::update(&mut writer, root, &difference(&old, &new), leader.settings.page_bytes).await?;
@@ -175,9 +176,12 @@ async fn settle_once(
         space,
     };
     loan.spend(&gone, Record::Settled(settlement)).await.map_err(|refusal| Error::Volume(refusal.0))?;
-    let vault = &mut *leader.treasury.vault.lock();
+    let (vault, is_short) =
+        (&mut *leader.treasury.vault.lock(), |extent: &Extent| extent.len < DISCARD_BYTES);
     vault.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large);
     drawn.iter().for_each(|extent| vault.pool.insert(extent));
+    vault.litter.note(drawn.iter().flat_map(|extent| rested.within(extent)).filter(is_short));
+    vault.litter.note(drawn.iter().filter(is_short));
     vault.pool.note_recycled(drawn.iter().flat_map(|extent| rested.within(extent)));
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! journal record. A crash in between thus leaks nothing.
 
 mod free_tree;
+mod litter;
 mod packed;
 mod pool;
 mod rebuild;
@@ -22,6 +23,7 @@ use shoal_format::wire::{Reply, SpaceCall, SpaceUse};
 use shoal_format::{Extent, ExtentSet, Incarnation, Settings};
 
 pub use self::free_tree::settle;
+use self::litter::Litter;
 pub use self::pool::Need;
 use self::pool::{Pool, Resort};
 use crate::leader::Leader;
@@ -45,6 +47,7 @@ pub struct Treasury {
 
 struct Vault {
     pool: Pool,
+    litter: Litter,
     /// Durably freed space, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
     /// A borrower is waiting, so nothing may rest any longer.
@@ -63,6 +66,7 @@ impl Treasury {
         let resting = [(now, accounts.resting.clone())].into();
         let vault = Vault {
             pool: Pool::new(&accounts.pool, reserve),
+            litter: Litter::new(&accounts.pool, now),
             resting,
             starving: false,
             pinned: false,
@@ -174,6 +178,7 @@ impl Loan {
         let ((), ticket) = journal.enqueue(record, |_| ()).await?;
         self.taken.lock().remove_all(used);
         env.marks().add(Mark::BytesReused, treasury.vault.lock().pool.count_reuse(used));
+        treasury.vault.lock().litter.forget(used);
         journal.durable(ticket).await;
         Ok(())
     }

@@ -145,6 +145,13 @@ impl Pool {
         excess
     }
 
+    /// Takes out whatever is there of `extent`.
+    pub fn take_within(&mut self, extent: Extent) -> Vec<Extent> {
+        let parts = Vec::from_iter(self.space.within(extent));
+        parts.iter().for_each(|part| self.remove(*part));
+        parts
+    }
+
     pub fn note_recycled(&mut self, extents: impl Iterator<Item = Extent>) {
         self.recycled.extend(extents);
     }

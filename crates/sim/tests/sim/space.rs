@@ -209,6 +209,31 @@ fn an_index_at_rest_drops_its_deleted_tags_and_a_busy_one_is_left_alone() {
     });
 }
 
+/// Of every eight sectors one stays, so that all that is freed is crumbs, which files never take.
+#[test]
+fn crumbs_that_nobody_wants_are_given_back_to_a_sparse_disk() {
+    // With a small pool they go to the free tree instead of lying there.
+    for pool_extents in [Settings::default().pool_extents, 16] {
+        let settings = Settings { pool_extents, journal_bytes: 0, ..Settings::default() };
+        play(0..2, Shape { settings, disk_bytes: 1 << 51, ..small() }, async |cluster, [node]| {
+            for round in 0..32 {
+                let ino = node.create(Ino::ROOT, &format!("f{round}"), FileType::Regular).await.unwrap();
+                node.write(ino, 0, Blob::noise(&mut cluster.world.random(), MIB as usize)).await.unwrap();
+                node.sync().await.unwrap();
+                for offset in (0..MIB).step_by(32 << 10) {
+                    node.call(Op::Punch { ino, offset, len: 28 << 10 }).await.unwrap();
+                }
+                node.sync().await.unwrap();
+                cluster.world.sleep(SECOND).await;
+            }
+            cluster.world.sleep(60 * SECOND).await;
+            assert_eq!(cluster.check().await.data_bytes, 4 * MIB);
+            let stored = cluster.medium(0).used_bytes();
+            assert!(stored < 8 * MIB, "{stored} bytes are stored, of the 32 MiB that were written");
+        });
+    }
+}
+
 /// What rests is all in memory and in every checkpoint, so it must not follow the size of a deletion.
 #[test]
 fn a_deletion_that_frees_many_pieces_is_slowed_and_checkpointed() {
