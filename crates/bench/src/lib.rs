@@ -18,6 +18,7 @@ mod interrupt;
 mod monitor;
 pub mod search;
 mod site;
+mod size;
 
 use anyhow::Result;
 
@@ -46,6 +47,10 @@ pub enum Bench {
     SearchWorker,
     /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
     Data(Box<data::Args>),
+    /// Fill one directory with 100 million files, list it, add to it and remove it
+    Directory(size::directory::Args),
+    /// Break free space into 100 million pieces, and time failovers and mounts
+    Fragments(size::fragments::Args),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -67,6 +72,8 @@ impl Bench {
             Bench::Search(args) => search::run(*args),
             Bench::SearchWorker => search::crowd::serve(),
             Bench::Data(args) => data::run(&args),
+            Bench::Directory(args) => size::directory::run(&args),
+            Bench::Fragments(args) => size::fragments::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

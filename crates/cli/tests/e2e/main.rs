@@ -15,6 +15,7 @@ mod machines;
 mod posix;
 mod python;
 mod search;
+mod size;
 mod suites;
 mod tag;
 mod uninvited;
