@@ -125,7 +125,7 @@ pub struct Limit {
     pub hard: u64,
     /// At `hard`. Only the count of a tier's files, which goes by `compact_fan_in`, doesn't.
     pub stops_writers: bool,
-    /// The work that drains it: `merging` or `compaction`.
+    /// The work that drains it: `merging`, `compaction` or `freeing`.
     pub work: String,
     /// An operator has stopped that work.
     pub held: bool,

@@ -20,6 +20,7 @@ use shoal_format::wire::News;
 use shoal_format::{CommitNo, Settings};
 
 use crate::compacting::{self, TIERS};
+use crate::leader::Leader;
 use crate::published::Published;
 
 /// So many runs and the bytes of their items, or so many chunks and their entries.
@@ -61,12 +62,15 @@ impl Drain {
 }
 
 /// From 0 to [`News::STOP`].
-pub fn pressure(published: &Published, settings: &Settings, now: Instant) -> u16 {
+pub fn pressure(leader: &Leader, published: &Published, now: Instant) -> u16 {
+    let settings = &leader.settings;
     let runs = published.merging.rest_of(runs(published), now);
     let chunks = published.compacting.rest_of(chunks(published), now);
     let waiting =
         between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings));
-    waiting.max(of_tiers(&published.state.catalog, settings))
+    let resting = Load { count: resting(leader, published), size: 0 };
+    let of_resting = between(resting, Load { count: settings.backlog_extents, size: 1 }, settings);
+    waiting.max(of_resting).max(of_tiers(&published.state.catalog, settings))
 }
 
 /// From the tier that is furthest behind: it has more sorted files than one compaction takes.
@@ -92,11 +96,11 @@ pub fn fullest_tier(catalog: &Catalog, settings: &Settings) -> u64 {
     waiting[1..].iter().copied().max().unwrap_or(0)
 }
 
-/// Likewise, for the pieces of freed space that have yet to reach the free tree. They are all in memory,
-/// and in each checkpoint, and a node can free them faster than the tree takes them in.
-pub fn of_resting(published: &Published, settings: &Settings) -> u16 {
-    let resting = Load { count: published.state.accounts.resting.len() as u64, size: 0 };
-    between(resting, Load { count: settings.backlog_extents, size: 1 }, settings)
+/// The pieces of freed space that have yet to reach the free tree. They are all in memory, and in each
+/// checkpoint, and a node can free them faster than the tree takes them in. Under a pin they rest on
+/// purpose, for as long as it takes to read the volume, and don't count.
+pub fn resting(leader: &Leader, published: &Published) -> u64 {
+    if leader.treasury.is_pinned() { 0 } else { published.state.accounts.resting.len() as u64 }
 }
 
 /// The part of it that merging relieves, unsmoothed.

@@ -4,7 +4,7 @@
 //! written, and judges new records by them. `published` has what is durable, and is all that a node
 //! is ever told: a root that a failover could take back would let a node drop runs that it still needs.
 //!
-//! Mutexes nest only in this order: `roster`, `published`.
+//! Mutexes nest only in this order: `roster`, `published`, the treasury's.
 
 use std::sync::Arc;
 

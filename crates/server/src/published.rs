@@ -154,15 +154,13 @@ impl Leader {
     }
 
     pub fn news(&self) -> News {
-        let is_pinned = self.treasury.is_pinned();
         let published = self.published.read();
         let State { accounts, catalog } = &published.state;
-        let of_resting = if is_pinned { 0 } else { backlog::of_resting(&published, &self.settings) };
         let reserve = self.treasury.reserve();
         News {
             main: catalog.main.clone(),
             last_commit: catalog.last_commit,
-            pressure: backlog::pressure(&published, &self.settings, self.env.now()).max(of_resting),
+            pressure: backlog::pressure(self, &published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
             free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
             inodes: catalog.ledgers.inodes.max(0) as u64,

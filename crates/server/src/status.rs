@@ -103,7 +103,7 @@ pub fn backlog(leader: &Leader, published: &Published, now: Instant) -> Backlog 
         chunks,
         merge_lag_s: age(published.oldest_run()),
         compact_lag_s: age(published.oldest_chunk()),
-        pressure: f64::from(backlog::pressure(published, settings, now)) / f64::from(News::STOP),
+        pressure: f64::from(backlog::pressure(leader, published, now)) / f64::from(News::STOP),
         limits: vec![
             limit("backlog_runs", runs, settings.backlog_runs, Work::Merging),
             limit("backlog_bytes", published.run_bytes, settings.backlog_bytes, Work::Merging),
@@ -112,6 +112,16 @@ pub fn backlog(leader: &Leader, published: &Published, now: Instant) -> Backlog 
             Limit {
                 stops_writers: false,
                 ..limit("compact_fan_in", files, compacting::most_inputs(settings), Work::Compacting)
+            },
+            Limit {
+                work: "freeing".into(),
+                held: false,
+                ..limit(
+                    "backlog_extents",
+                    backlog::resting(leader, published),
+                    settings.backlog_extents,
+                    Work::Merging,
+                )
             },
         ],
         refuses_searches: backlog::refuses_searches(published, settings),

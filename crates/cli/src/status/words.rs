@@ -104,7 +104,11 @@ pub fn writers(backlog: &Backlog) -> String {
 }
 
 pub fn work(limit: &Limit, backlog: &Backlog) -> String {
-    let lag = if limit.work == "merging" { backlog.merge_lag_s } else { backlog.compact_lag_s };
+    let lag = match limit.work.as_str() {
+        "merging" => backlog.merge_lag_s,
+        "compaction" => backlog.compact_lag_s,
+        work => return work.into(),
+    };
     format!("{}, {} behind{}", limit.work, time(lag), if limit.held { ", held" } else { "" })
 }
 
