@@ -6,6 +6,7 @@
 mod background;
 mod change;
 mod check;
+mod compact;
 mod daemon;
 mod fstab;
 mod local;
@@ -73,6 +74,8 @@ enum Command {
     Status(status::Status),
     /// Watch all that live, with rates
     Top(top::Top),
+    /// Merge the tag index into one file now, dropping what deleted tags still take
+    Compact(compact::Compact),
     /// Check a volume that is not in use, changing nothing
     Check(check::Check),
     /// Make a cluster's keys, or format its stores as one volume
@@ -115,6 +118,7 @@ impl Command {
             Command::Tags(tags) => tags.run(),
             Command::Status(status) => status.run(),
             Command::Top(top) => top.run(),
+            Command::Compact(compact) => compact.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::AddDisk(add) => add.run(),

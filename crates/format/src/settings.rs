@@ -148,7 +148,8 @@ settings! {
     compact_max_chunks: u64 = 256,
     /// At most this many compactions of chunks run side by side. Each higher tier has one.
     compact_jobs: u64 = 4,
-    /// A compaction publishes its work after reading this many entries. A failover loses no more.
+    /// A compaction publishes its work after reading this many entries, or eight times as many bytes of
+    /// tags. A failover loses no more.
     compact_slice_entries: u64 = 8 * MIB,
     /// Each tier's compaction reads at most this many entries a second. 0: no limit.
     compact_entries_per_s: u64 = 0,

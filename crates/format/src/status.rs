@@ -152,4 +152,6 @@ pub struct Tier {
     pub entries: u64,
     pub bytes: u64,
     pub compacting: bool,
+    /// The tags that have yet to be moved into the files that are being made, less those being removed.
+    pub unmoved: u64,
 }

@@ -222,6 +222,8 @@ pub enum Call {
     Damaged(Ptr),
     /// This file has a new owner. [`Reply::Done`] once the other nodes know.
     NewOwner(Ino),
+    /// Merge all sorted files into one. [`Reply::Done`] once that has begun.
+    CompactIndex,
 }
 
 /// Asks for at least one extent, and up to about `bytes`.

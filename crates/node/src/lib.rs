@@ -146,6 +146,12 @@ impl Node {
         })
     }
 
+    /// Has the leader merge all the index's sorted files into one, which drops what deleted tags still take.
+    /// Returns once that has begun. [`Node::status`] shows how it goes on.
+    pub async fn compact_index(&self) -> Result<()> {
+        self.core.call(Call::CompactIndex).await.map(drop)
+    }
+
     /// The leader's account of the cluster. Waits out a failover, but not an outage.
     pub async fn status(&self) -> Result<Status> {
         let Core { env, settings, volume, .. } = &*self.core;

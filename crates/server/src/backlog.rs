@@ -145,7 +145,28 @@ fn between(waiting: Load, soft: Load, settings: &Settings) -> u16 {
 
 #[cfg(test)]
 mod tests {
+    use shoal_format::Ledger;
+    use shoal_format::catalog::SortedFile;
+
     use super::*;
+
+    #[test]
+    fn a_tier_that_is_behind_slows_writers_with_no_jump_and_never_stops_them() {
+        // The files that wait in tier 2, and how many of the 24 before them are yet to be read.
+        let pressure = |waiting, left: Option<i64>| {
+            let file = |tier, inputs, left| {
+                let [ledger, unmoved] = [24, left].map(|count| Ledger { count, sum: 0 });
+                let (first, last, body) = Default::default();
+                SortedFile { first, last, tier, body, inputs: vec![Vec::new(); inputs], ledger, unmoved }
+            };
+            let files = left.map(|left| file(3, 24, left)).into_iter().chain(vec![file(2, 0, 0); waiting]);
+            of_tiers(&Catalog { files: files.collect(), ..Catalog::default() }, &Settings::default())
+        };
+        assert_eq!([pressure(24, None), pressure(48, None)], [0, News::STOP / 2]);
+        assert_eq!(pressure(24, Some(24)), pressure(48, None));
+        assert_eq!(pressure(24, Some(12)), pressure(36, None));
+        assert!((pressure(60, None)..News::STOP).contains(&pressure(1000, None)));
+    }
 
     #[test]
     fn a_step_drains_evenly_at_the_speed_of_the_last_and_is_never_counted_twice() {

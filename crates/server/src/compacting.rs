@@ -7,7 +7,7 @@
 //! Chunks cost several times as much an entry as sorted files do, so their lane runs a few jobs side by
 //! side. These are published oldest first, which keeps the files in order of tier.
 //!
-//! A removal meets its addition only as new entries push it up the tiers. When none come, [`purge`] does it.
+//! A removal meets its addition only as new entries push it up the tiers. When none come, [`crate::purge`] does it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,11 +30,8 @@ use crate::{Work, backlog};
 /// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
 pub const TIERS: Range<u8> = 0..40;
 
-/// The index is at rest when nothing has been added for this many times `compact_delay`.
-const REST_DELAYS: u32 = 16;
-
 /// What is left to do of one compaction.
-struct Job {
+pub struct Job {
     first: CommitNo,
     last: CommitNo,
     inputs: Vec<Body>,
@@ -44,7 +41,7 @@ struct Job {
 
 impl Job {
     /// Of neighbours, oldest first.
-    fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
+    pub fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
         let files: Vec<_> = files.collect();
         Some(Job {
             first: files.first()?.first,
@@ -152,47 +149,6 @@ fn share_out<'a>(chunks: impl Iterator<Item = &'a SortedFile>, settings: &Settin
     chunks.chunks(each as usize).filter_map(|share| Job::of(share.iter().copied())).collect()
 }
 
-/// Merges all files into one when the index is at rest and half its entries would cancel. So it reads
-/// at most two entries for each that it drops, and never while tags are being changed.
-pub async fn purge(leader: Arc<Leader>) -> Result<()> {
-    // All lanes wait for the first slice, so it is short. The highest lane then finds it unfinished.
-    let compact_slice_entries = leader.settings.compact_slice_entries.min(1024);
-    let settings = Settings { compact_slice_entries, ..leader.settings.clone() };
-    let tags = || {
-        let catalog = &leader.published.read().state.catalog;
-        (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
-    };
-    loop {
-        let before = tags();
-        leader.env.sleep(REST_DELAYS * settings.compact_delay.max(settings.heartbeat)).await;
-        if tags() == before
-            && !leader.server.holds(Work::Compacting)
-            && let Ok(_no_lane_works) = leader.reindexer.compactions.try_write()
-            && let Some(job) = due_purge(&leader)
-        {
-            match compact(&leader, &[job], &settings).await {
-                Ok(()) => leader.env.mark(Mark::IndexPurged),
-                Err(Error::NoSpace) => {}
-                Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => {
-                    leader.reindexer.report_damage()
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-}
-
-fn due_purge(leader: &Leader) -> Option<Job> {
-    let files = &leader.published.read().state.catalog.files;
-    let is_settled = |file: &SortedFile| (1..TIERS.end).contains(&file.tier) && !file.is_unfinished();
-    let segments = || files.iter().flat_map(SortedFile::segments);
-    let (entries, removals): (u64, u64) =
-        (segments().map(|s| s.entries).sum(), segments().map(|s| s.removals).sum());
-    // Each removal takes an addition with it.
-    Job::of(files.iter())
-        .filter(|_| files.len() > 1 && files.iter().all(is_settled) && 4 * removals >= entries)
-}
-
 /// Oldest first.
 fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
     let files = &catalog.files;
@@ -202,7 +158,7 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
 }
 
 /// Does one slice of each job, side by side, and publishes them in order until one has failed.
-async fn compact(leader: &Arc<Leader>, jobs: &[Job], settings: &Settings) -> Result<()> {
+pub async fn compact(leader: &Arc<Leader>, jobs: &[Job], settings: &Settings) -> Result<()> {
     let Leader { env, volume, .. } = &**leader;
     let started = env.now();
     let loans: Vec<_> = jobs.iter().map(|_| Arc::new(Loan::new(leader, Need::Compacting))).collect();

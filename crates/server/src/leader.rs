@@ -27,7 +27,7 @@ use crate::reindex::{self, Reindexer};
 use crate::roster::Roster;
 use crate::sketches::Sketches;
 use crate::space::Treasury;
-use crate::{Server, census, checkpoint, compacting, members, merging, session, space};
+use crate::{Server, census, checkpoint, compacting, members, merging, purge, session, space};
 
 pub struct Leader {
     pub server: Server,
@@ -48,6 +48,7 @@ pub struct Leader {
     pub offers: Offers,
     pub treasury: Treasury,
     pub reindexer: Reindexer,
+    pub purge_wish: purge::Wish,
     pub sketches: Sketches,
     pub diary: Diary,
     /// A member has been closed.
@@ -126,6 +127,7 @@ impl Leader {
             offers: Offers::default(),
             treasury,
             reindexer: Reindexer::default(),
+            purge_wish: purge::Wish::default(),
             sketches: Sketches::default(),
             diary: Diary::new(env.now()),
             closed: Signal::default(),
@@ -153,7 +155,7 @@ impl Elect {
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),
-            env.start(Lane::Bulk, compacting::purge(leader.clone())),
+            env.start(Lane::Bulk, purge::run(leader.clone())),
             env.start(Lane::Bulk, census::run(leader.clone())),
             env.start(Lane::Bulk, reindex::run(leader.clone())),
         ];

@@ -22,6 +22,7 @@ mod merging;
 mod mkfs;
 mod notices;
 mod published;
+mod purge;
 mod reindex;
 mod roster;
 mod run_index;

@@ -304,6 +304,10 @@ impl Session<'_> {
             Call::Commit(commit) => self.commit(commit).await,
             Call::Space(call) => space::grant(leader, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
+            Call::CompactIndex => {
+                leader.purge_wish.make().await;
+                Ok(Reply::Done)
+            }
             Call::Damaged(ptr) => {
                 reindex::examine(leader, ptr);
                 Ok(Reply::Done)

@@ -57,6 +57,7 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         tier.entries += file.entries();
         tier.bytes += file.segments().map(|segment| segment.space.bytes()).sum::<u64>();
         tier.compacting |= file.is_unfinished();
+        tier.unmoved += file.unmoved.count.max(0) as u64;
     }
     let (locked_ranges, lock_waiters) = roster.locks.counts();
     Status {

@@ -24,6 +24,9 @@ use crate::write::{SegmentWriter, ledger_of};
 const READ_AHEAD: usize = 512;
 /// The entries that are gathered, at least, before those that are settled are written.
 const BATCH: usize = 4096;
+/// So many bytes of a tag count as one more entry, so that a slice of long values takes no longer than
+/// any other, and little more space.
+const ENTRY_BYTES: usize = 8;
 
 #[derive(Debug, Clone)]
 pub struct Sliced {
@@ -48,13 +51,15 @@ pub async fn compact_slice(
     let mut writer = BlockWriter::new(volume, space, Packing::Tight);
     let mut segment = SegmentWriter::new(&mut writer, settings);
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
+    let mut room = settings.compact_slice_entries;
     while let settled @ 1.. = inputs.gather().await? {
         let Inputs { tag, gathered, .. } = &mut inputs;
-        let mut count = (settings.compact_slice_entries.saturating_sub(read)).min(settled as u64) as usize;
+        let mut count = room.min(settled as u64) as usize;
         while (1..settled).contains(&count) && gathered[count].0 == gathered[count - 1].0 {
             count += 1;
         }
         read += count as u64;
+        room = room.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64);
         moved += ledger_of(tag, &gathered[..count]);
         segment.extend(tag, cancel(&mut gathered[..count])?).await?;
         if count < settled {

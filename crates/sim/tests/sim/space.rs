@@ -177,6 +177,30 @@ fn deleting_works_when_all_free_space_is_in_single_sectors() {
 }
 
 #[test]
+fn an_operator_has_a_busy_index_compacted_into_one_file_whoever_leads() {
+    let mut shape = small();
+    (shape.settings.compact_fan_in, shape.settings.compact_slice_entries) = (6, 10);
+    play(0..6, shape, async |cluster, [node]| {
+        for i in 0..300 {
+            tagged_file(&node, &format!("f{i}")).await;
+            if i % 10 == 9 {
+                node.call(Op::Unlink((Ino::ROOT, format!("f{}", i / 10)))).await.unwrap();
+                node.sync().await.unwrap();
+                drained(cluster).await;
+            }
+        }
+        let entries = |status: Status| status.tiers.iter().map(|tier| tier.entries).sum::<u64>();
+        assert!(entries(drained(cluster).await) > 270);
+        tagged_file(&node, "last").await;
+        node.sync().await.unwrap();
+        cluster.leader().await.strike_later(Some(Mark::IndexPurged), 0, Blow::Kill);
+        node.node.compact_index().await.unwrap();
+        assert_eq!(entries(drained(cluster).await), 271);
+        assert!(cluster.world.count(Mark::CompactionResumed) > 0);
+    });
+}
+
+#[test]
 fn an_index_at_rest_drops_its_deleted_tags_and_a_busy_one_is_left_alone() {
     let mut shape = small();
     (shape.settings.compact_fan_in, shape.settings.compact_slice_entries) = (6, 50);

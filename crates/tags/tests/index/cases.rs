@@ -105,6 +105,18 @@ fn a_rare_tag_and_a_huge_one_cost_about_what_the_rare_one_does() {
 }
 
 #[test]
+fn a_slice_of_long_values_is_short() {
+    block_on(async {
+        let mut subject =
+            Subject::new(Settings { compact_slice_entries: 10_000, ..Settings::default() }).await;
+        subject.toggle((1..=1000).map(|ino| (tag(&format!("a={ino:01000}")), ino))).await;
+        subject.compact_all().await;
+        let segments = &subject.catalog.files[0].body;
+        assert!(segments.len() > 10 && segments.iter().all(|segment| segment.entries <= 80));
+    });
+}
+
+#[test]
 fn a_value_that_one_file_in_a_thousand_has_takes_a_byte_and_a_half() {
     block_on(async {
         let (rng, mut subject) = (&mut SmallRng::seed_from_u64(1), Subject::new(Settings::default()).await);
