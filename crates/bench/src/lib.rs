@@ -7,6 +7,7 @@
 pub mod ceiling;
 mod client;
 mod clock;
+pub mod compact;
 mod crew;
 pub mod data;
 pub mod demo;
@@ -51,6 +52,8 @@ pub enum Bench {
     Directory(size::directory::Args),
     /// Break free space into 100 million pieces, and time failovers and mounts
     Fragments(size::fragments::Args),
+    /// Build a large tag index; then compact it, scan it and delete it, measuring from outside
+    Compact(Box<compact::Args>),
     /// Kill, pause and cut off processes under load, and check all that clients saw against the promises
     Faults(Box<faults::Args>),
     /// Check a record that `faults` kept
@@ -74,6 +77,7 @@ impl Bench {
             Bench::Data(args) => data::run(&args),
             Bench::Directory(args) => size::directory::run(&args),
             Bench::Fragments(args) => size::fragments::run(&args),
+            Bench::Compact(args) => compact::run(&args),
             Bench::Faults(args) => faults::run(&args),
             Bench::Judge(args) => faults::judge(&args),
             Bench::FaultsWorker => faults::worker::run(),

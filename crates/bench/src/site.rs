@@ -21,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(group = clap::ArgGroup::new("place").required(true))]
+#[command(mut_group("ClusterArgs", |group| group.conflicts_with_all(["mounts", "config"])))]
 pub struct SiteArgs {
     /// Bring a cluster up here, reopening the volume if there is one
     #[arg(long, group = "place", requires = "nodes", value_name = "D")]
@@ -44,7 +45,6 @@ pub struct SiteArgs {
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "The cluster in --dir")]
-#[group(conflicts_with_all = ["mounts", "config"])]
 pub struct ClusterArgs {
     /// How many servers stand for election [default: 3]
     #[arg(long, value_name = "N")]
@@ -71,6 +71,12 @@ pub enum Via {
 }
 
 impl SiteArgs {
+    /// A cluster in `dir`, with no mounts.
+    pub fn for_library(dir: &Path, nodes: u32, cluster: &ClusterArgs) -> Self {
+        let (dir, cluster) = (Some(dir.to_owned()), cluster.clone());
+        Self { dir, mounts: Vec::new(), config: None, nodes: Some(nodes), via: Some(Via::Library), cluster }
+    }
+
     pub fn node_count(&self) -> u32 {
         self.nodes.unwrap_or(self.mounts.len() as u32)
     }

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod changes;
+mod compact;
 mod deploying;
 mod durability;
 mod faults;
