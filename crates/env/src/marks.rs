@@ -79,6 +79,8 @@ pub enum Mark {
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,
+    /// A range was freed twice before it could be read, so the search tried some files one by one.
+    SearchFellBack,
     OrphanReaped,
     OrphansSwept,
     ChoresDropped,

@@ -98,7 +98,8 @@ settings! {
     /// fit, at one bit to a few bytes each, it reads that part of the index more than once.
     search_window_bytes: u64 = 16 * MIB,
     /// Beside exact tags, a range or prefix is tried on the inodes of this many files before the index is
-    /// read for it. That takes about as long as reading a million values would.
+    /// read for it. That takes about as long as reading a million values would. A search whose range keeps
+    /// being compacted away tries as many, and then ever more. 0: never.
     search_tried_files: u64 = 8 * KIB,
 
     /// The server's cache of pages.

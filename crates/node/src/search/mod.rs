@@ -218,10 +218,14 @@ impl Progress {
             core.env.mark(Mark::SearchRestarted);
             restarts = if matches.progress() > self.after { 0 } else { restarts + 1 };
             self.after = self.after.max(matches.progress());
-            if restarts > core.settings.search_restarts {
+            // The first restart asks for the same again, which is how damage is told from reuse.
+            if restarts > 1 && self.plan.falls_back() {
+                core.env.mark(Mark::SearchFellBack);
+            } else if restarts > core.settings.search_restarts {
                 return Err(Error::Retry);
+            } else {
+                broken = Some(matches);
             }
-            broken = Some(matches);
         }
     }
 

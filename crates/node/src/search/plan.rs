@@ -3,6 +3,10 @@
 //! The index is read for a whole range, however few files the rest of the query leaves. So the exact
 //! tags *lead*: the first few thousand files that have them are tried one by one. Only if there are
 //! more is the index asked for the whole filter, from there on.
+//!
+//! A range gives nothing until all of it has been read, and compaction may free it sooner every time.
+//! The search then *falls back* to trying files, all files if need be, and twice as many as the last
+//! time, before it asks again. So it can't be starved, and is soon fast again once it is left in peace.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +21,11 @@ type Overridden = (Condition, Vec<(Ino, bool)>);
 
 pub struct Plan {
     whole: Filter<Overridden>,
-    /// With how many more of its files are to be tried.
-    lead: Option<(Filter<Overridden>, u64)>,
+    /// The part of it that needs no range, which may be empty.
+    exact: Filter<Overridden>,
+    /// How many more of that part's files are to be tried, and how many after the next fall back.
+    to_try: u64,
+    next_time: u64,
 }
 
 impl Plan {
@@ -28,30 +35,39 @@ impl Plan {
             (condition, overrides)
         };
         let exact = Filter::all(filter.clone().into_conjuncts().into_iter().filter(Filter::is_exact));
-        let tried = state.settings.search_tried_files;
-        let leads = !filter.is_exact() && exact.is_anchored() && tried > 0;
+        let tried = if filter.is_exact() { 0 } else { state.settings.search_tried_files };
+        // Without a range, nothing is ever tried, and the overrides needn't be worked out twice.
+        let exact = if tried > 0 { exact } else { Filter::all([]) };
         Self {
-            lead: leads.then(|| (exact.map(&mut overridden), tried)),
+            to_try: if exact.is_anchored() { tried } else { 0 },
+            next_time: tried,
+            exact: exact.map(&mut overridden),
             whole: filter.clone().map(&mut overridden),
         }
     }
 
     pub fn for_the_index(&self) -> &Filter<Overridden> {
-        self.lead.as_ref().map_or(&self.whole, |(lead, _)| lead)
+        if self.to_try > 0 { &self.exact } else { &self.whole }
     }
 
     /// Whether the index gives only candidates. With no anchor, that is any number that it doesn't rule out.
     pub fn needs_trial(&self) -> bool {
-        self.lead.is_some() || !self.whole.is_anchored()
+        self.to_try > 0 || !self.whole.is_anchored()
     }
 
     /// Counts candidates that have been dealt with, and says whether the index is to be asked anew.
     pub fn moves_on(&mut self, candidates: usize) -> bool {
-        let has_had_enough = |(_, left): &mut (_, u64)| {
-            *left = left.saturating_sub(candidates as u64);
-            *left == 0
-        };
-        self.lead.take_if(has_had_enough).is_some()
+        let left = self.to_try.saturating_sub(candidates as u64);
+        std::mem::replace(&mut self.to_try, left) > 0 && left == 0
+    }
+
+    /// Gives up on the ranges for a while, if the index was being asked for any. Says whether it was.
+    pub fn falls_back(&mut self) -> bool {
+        if self.to_try > 0 {
+            return false;
+        }
+        (self.to_try, self.next_time) = (self.next_time, self.next_time.saturating_mul(2));
+        self.to_try > 0
     }
 }
 

@@ -6,6 +6,7 @@
 mod backlog;
 mod changes;
 mod checkpoints;
+mod compaction;
 mod crowds;
 mod failover;
 mod fencing;
