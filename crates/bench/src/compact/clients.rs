@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 use futures::executor::block_on;
 use shoal_env::Mark;
 use shoal_format::{Filter, Ino};
-use shoal_node::{Existing, New, Node, Query};
+use shoal_node::{Caller, Count, Existing, New, Node, Query};
 
-use super::files::{Digest, Files, name_of};
+use super::files::{Digest, Files, Scan, name_of};
 use crate::draw;
 
 const PAUSE: Duration = Duration::from_millis(10);
@@ -31,9 +31,14 @@ fn time(stop: &AtomicBool, mut call: impl AsyncFnMut(u64) -> Result<()>) -> Resu
     Ok(times)
 }
 
+pub fn scratch_file(node: &Node) -> Result<Ino> {
+    let name = format!("scratch-{:x}", rand::random::<u64>());
+    Ok(block_on(node.create(Ino::ROOT, name.as_bytes(), New::file(0o644)))?.ino)
+}
+
 /// Retags one file and syncs, so that there are always small compactions too.
 pub fn time_syncs(node: &Node, stop: &AtomicBool) -> Result<Times> {
-    let ino = block_on(node.create(Ino::ROOT, b"retagged", New::file(0o644)))?.ino;
+    let ino = scratch_file(node)?;
     time(stop, async |noise| {
         node.set_xattr(ino, b"user.tag.noise", noise.to_string().as_bytes(), Existing::Either).await?;
         Ok(node.sync().await?)
@@ -55,24 +60,45 @@ pub fn time_searches(node: &Node, files: &Files, stop: &AtomicBool) -> Result<Ti
 }
 
 /// Scans on a node that is made slow: it rests for `slowness` times as long as it works or waits, and takes
-/// its hits evenly over `least`. Gives how often the search restarted. Even the retry error is a failure.
-pub fn scan(node: &Node, filter: &str, expected: Digest, slowness: u32, least: Duration) -> Result<u64> {
-    let (began, mut found, mut last) = (Instant::now(), Digest::default(), Ino(0));
-    let mut search = node.search(Query { paths: false, ..Query::new(Filter::parse(filter)?) });
-    while let Some(batch) = slowly(search.next(), slowness)? {
-        for hit in batch {
-            ensure!(
-                std::mem::replace(&mut last, hit.ino) < hit.ino,
-                "`{filter}` gave {} out of order",
-                hit.ino
-            );
-            found.add(hit.ino);
+/// its hits evenly over `least`. Even the retry error is a failure.
+pub fn scan(node: &Node, scan: Scan, expected: Digest, slowness: u32, least: Duration) -> Result<String> {
+    let (began, mut found) = (Instant::now(), Digest::default());
+    let mut take = |last: &mut Option<u64>, batch: Vec<u64>| {
+        for number in batch {
+            ensure!(last.replace(number) < Some(number), "{scan:?} gave {number} out of order");
+            found.add(number);
         }
-        ensure!(found.count <= expected.count, "`{filter}` found too many files");
+        ensure!(found.count <= expected.count, "{scan:?} found too many");
         sleep(least.mul_f64(found.count as f64 / expected.count as f64).saturating_sub(began.elapsed()));
-    }
-    ensure!(found == expected, "`{filter}` found {found:?}, not {expected:?}");
-    Ok(node.env().marks().get(Mark::SearchRestarted))
+        Ok(())
+    };
+    let what = match &scan {
+        Scan::Search(filter) => {
+            let query = Query { paths: false, ..Query::new(Filter::parse(filter)?) };
+            let (mut search, mut last) = (node.search(query), None);
+            while let Some(hits) = slowly(search.next(), slowness)? {
+                take(&mut last, hits.iter().map(|hit| hit.ino.0).collect())?;
+            }
+            format!("`{filter}`")
+        }
+        Scan::Values(keys) => {
+            let number = |Count { name, files }| {
+                ensure!(files == 1, "{files} files have a unique value");
+                Ok(u64::from_str_radix(str::from_utf8(&name[1..17])?, 16)?)
+            };
+            for key in keys {
+                let (mut values, mut last) = (node.counts(Some(key.as_bytes()), Caller::ROOT), None);
+                while let Some(counts) = slowly(values.next(), slowness)? {
+                    take(&mut last, counts.into_iter().map(number).collect::<Result<_>>()?)?;
+                }
+            }
+            "the unique values".into()
+        }
+    };
+    ensure!(found == expected, "{scan:?} found {found:?}, not {expected:?}");
+    let [restarts, falls] = [Mark::SearchRestarted, Mark::SearchFellBack].map(|m| node.env().marks().get(m));
+    let (count, took) = (found.count, began.elapsed());
+    Ok(format!("{what} exactly, {count} in {took:.0?}, with {restarts} restarts and {falls} falls back"))
 }
 
 fn slowly<T>(work: impl Future<Output = T>, slowness: u32) -> T {
@@ -90,7 +116,7 @@ fn slowly<T>(work: impl Future<Output = T>, slowness: u32) -> T {
 pub fn rewrite(node: &Node, stop: &AtomicBool) -> Result<u64> {
     let mut data = vec![0; 1 << 20];
     draw::fill(&mut data, 1);
-    let ino = block_on(node.create(Ino::ROOT, b"rewritten", New::file(0o644)))?.ino;
+    let ino = scratch_file(node)?;
     let times = time(stop, async |noise| {
         Ok(node.write(ino, noise % 64 * data.len() as u64, &data).await.map(drop)?)
     })?;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::executor::block_on;
 use shoal_format::{Ino, Tag};
 use shoal_node::{New, Node};
@@ -35,7 +35,7 @@ pub struct Files {
     value_bytes: u64,
 }
 
-/// A set of inodes, in few enough bytes to be compared with a search's answer.
+/// A set of numbers, in few enough bytes to be compared with a search's answer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Digest {
     pub count: u64,
@@ -43,22 +43,53 @@ pub struct Digest {
 }
 
 impl Digest {
-    pub fn add(&mut self, ino: Ino) {
-        self.join(Digest { count: 1, sum: mix(ino.0) });
+    pub fn add(&mut self, number: u64) {
+        *self = self.and(Digest { count: 1, sum: mix(number) });
     }
 
-    fn join(&mut self, other: Digest) {
-        (self.count, self.sum) = (self.count + other.count, self.sum.wrapping_add(other.sum));
+    fn and(self, other: Digest) -> Digest {
+        Digest { count: self.count + other.count, sum: self.sum.wrapping_add(other.sum) }
     }
 }
 
-/// What the searches of [`Files::scans`] must find.
-pub type Expected = [Digest; 2];
+#[derive(Debug, Clone)]
+pub enum Scan {
+    /// The inodes that match a filter.
+    Search(String),
+    /// The values of these keys, in the index's order. Each stands for the number in it.
+    Values(Vec<String>),
+}
 
 impl Files {
-    /// A value that many files share, and every value of a unique tag.
-    pub fn scans(&self) -> &[&str] {
-        &["s0=0", "u0=x*"][..1 + usize::from(self.unique > 0)]
+    /// Each with what it must find, going by the directories.
+    pub fn scans(&self, nodes: &[Node]) -> Result<Vec<(Scan, Digest)>> {
+        let listed =
+            self.share(nodes, async |node, dir, files, [shared, all, values]: &mut [Digest; 3]| {
+                let (dir, mut last) = (node.lookup(Ino::ROOT, dir).await?.ino, None);
+                let mut files = files.peekable();
+                while files.peek().is_some() {
+                    let entries = node.read_dir(dir, last.as_deref(), 1000).await?;
+                    ensure!(
+                        !entries.is_empty(),
+                        "files are missing; give the flags that they were written with"
+                    );
+                    for ((name, entry), file) in entries.into_iter().zip(&mut files) {
+                        ensure!(name == name_of(file).as_bytes(), "file {file} is missing");
+                        if self.shared_value(file) == b"0" {
+                            shared.add(entry.ino.0);
+                        }
+                        all.add(entry.ino.0);
+                        (0..self.unique).for_each(|_| values.add(scramble(file)));
+                        last = Some(name);
+                    }
+                }
+                Ok(())
+            })?;
+        let total = |nth: usize| listed.iter().fold(Digest::default(), |sum, one| sum.and(one[nth]));
+        let keys: Vec<_> = (0..self.unique).map(|key| format!("u{key}")).collect();
+        let every_value = keys.join("=x* ") + "=x*";
+        let scans = [Scan::Search("s0=0".into()), Scan::Search(every_value), Scan::Values(keys)];
+        Ok(scans.into_iter().zip((0..if self.unique > 0 { 3 } else { 1 }).map(total)).collect())
     }
 
     /// One tag of a file: a unique one if there are any.
@@ -81,10 +112,10 @@ impl Files {
         value
     }
 
-    pub fn write(&self, nodes: &[Node]) -> Result<Expected> {
+    pub fn write(&self, nodes: &[Node]) -> Result<()> {
         let name = |kind, count| (0..count).map(move |key| format!("user.tag.{kind}{key}"));
         let names: Vec<_> = name('s', self.shared).chain(name('u', self.unique)).collect();
-        let written = self.share(nodes, async |node, dir, files, expected: &mut Expected| {
+        let written = self.share(nodes, async |node, dir, files, (): &mut ()| {
             let dir = node.create(Ino::ROOT, dir, New::directory(0o755)).await?.ino;
             for file in files {
                 let (shared, unique) = (self.shared_value(file), self.unique_value(file));
@@ -92,18 +123,11 @@ impl Files {
                 let xattrs: Vec<_> =
                     (0..).zip(&names).map(|(key, name)| (name.as_bytes(), value(key))).collect();
                 let new = New { xattrs: &xattrs, ..New::file(0o644) };
-                let ino = node.create(dir, name_of(file).as_bytes(), new).await?.ino;
-                let scans = expected.iter_mut().zip([shared == b"0", true]);
-                scans.filter(|(_, is_found)| *is_found).for_each(|(digest, _)| digest.add(ino));
+                node.create(dir, name_of(file).as_bytes(), new).await?;
             }
             Ok(())
-        })?;
-        let mut all = Expected::default();
-        written
-            .iter()
-            .flat_map(|one| one.iter().enumerate())
-            .for_each(|(scan, digest)| all[scan].join(*digest));
-        Ok(all)
+        });
+        written.map(drop)
     }
 
     /// All but one in ten.

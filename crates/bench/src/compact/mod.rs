@@ -17,12 +17,11 @@ use futures::executor::block_on;
 use rustix::process::Signal;
 use shoal_cluster::Config;
 use shoal_env::Threads;
-use shoal_format::Ino;
 use shoal_format::status::{Status, Tier};
-use shoal_node::{Existing, New, Node};
+use shoal_node::{Existing, Node};
 
 use self::clients::Times;
-use self::files::{Expected, Files};
+use self::files::Files;
 use crate::interrupt;
 use crate::site::{ClusterArgs, Site, SiteArgs, signal};
 
@@ -30,14 +29,14 @@ const LOOK: Duration = Duration::from_millis(50);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Bring a cluster up here, on a new volume
+    /// Bring a cluster up here, reopening the volume if there is one
     #[arg(long, value_name = "D")]
     dir: PathBuf,
     /// How many nodes write the files
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=256))]
     nodes: u32,
-    /// What to do once they are written
-    #[arg(long, value_delimiter = ',', default_value = "compact,scan,delete,check")]
+    /// What to do. Without `write`, give the flags that the files were written with
+    #[arg(long, value_delimiter = ',', default_value = "write,compact,scan,delete,check")]
     stages: Vec<Stage>,
     /// For how long syncs and searches are timed before the compaction, and after it
     #[arg(long, value_name = "S", default_value_t = 15)]
@@ -56,6 +55,8 @@ pub struct Args {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Stage {
+    /// Write the files, and wait for the tiers to settle
+    Write,
     /// Compact everything, under timed syncs and searches, and kill the leader half way
     Compact,
     /// Scan slowly while everything is compacted again and again, and another node writes
@@ -79,18 +80,19 @@ pub fn run(args: &Args) -> Result<()> {
     let site = Site::open(&SiteArgs::for_library(&args.dir, args.nodes, &args.cluster))?;
     let config = site.cluster().expect("it is our own").access().clone();
     let run = Run { args, site, operator: join(&config, "operator")?, config };
-    ensure!(run.status()?.inodes <= 1, "{} has files already; give a new directory", args.dir.display());
-
-    let began = Instant::now();
-    let expected = run.with_writers(|writers| args.files.write(writers))?;
-    let (status, took) = (run.settled()?, began.elapsed());
-    println!("written:    {} files in {took:.0?}; {}", args.files.files, describe(&status));
     let wants = |stage| args.stages.contains(&stage);
+    if wants(Stage::Write) {
+        ensure!(run.status()?.inodes <= 1, "{} has files already; give a new directory", args.dir.display());
+        let began = Instant::now();
+        run.with_writers(|writers| args.files.write(writers))?;
+        let (status, took) = (run.settled()?, began.elapsed());
+        println!("written:    {} files in {took:.0?}; {}", args.files.files, describe(&status));
+    }
     if wants(Stage::Compact) {
         run.compact()?;
     }
     if wants(Stage::Scan) {
-        run.scan(expected)?;
+        run.scan()?;
     }
     if wants(Stage::Delete) {
         run.delete()?;
@@ -225,21 +227,22 @@ impl Run<'_> {
         Ok([began..killed, resumed..ended])
     }
 
-    fn scan(&self, expected: Expected) -> Result<()> {
-        let (stop, began, least) =
-            (AtomicBool::new(false), Instant::now(), Duration::from_secs(self.args.scan_secs));
-        let (filters, slowness) = (self.args.files.scans(), self.args.slowness);
-        let retagged = block_on(self.operator.create(Ino::ROOT, b"operator", New::file(0o644)))?.ino;
+    fn scan(&self) -> Result<()> {
+        let (stop, least) = (AtomicBool::new(false), Duration::from_secs(self.args.scan_secs));
+        let (scans, slowness) =
+            (self.with_writers(|nodes| self.args.files.scans(nodes))?, self.args.slowness);
+        let retagged = clients::scratch_file(&self.operator)?;
+        println!("to scan:    {}", describe(&self.settled()?));
         thread::scope(|scope| {
             let _stopper = Stopper(&stop);
             let rewriter = self.start(scope, "rewriter", |node| clients::rewrite(node, &stop))?;
-            let start = |(filter, expected)| {
-                let scan = move |node: &Node| {
-                    Ok((clients::scan(node, filter, expected, slowness, least)?, began.elapsed()))
-                };
-                self.start(scope, "scanner", scan)
+            let start = |(scan, expected)| {
+                self.start(scope, "scanner", move |node| {
+                    clients::scan(node, scan, expected, slowness, least)
+                        .map(|how| println!("scanned:    {how}"))
+                })
             };
-            let scans = filters.iter().copied().zip(expected).map(start).collect::<Result<Vec<_>>>()?;
+            let scans = scans.into_iter().map(start).collect::<Result<Vec<_>>>()?;
             let mut compactions = 0;
             let is_over = || scans.iter().all(ScopedJoinHandle::is_finished);
             while !is_over() {
@@ -258,13 +261,7 @@ impl Run<'_> {
                 compactions += 1;
             }
             stop.store(true, Relaxed);
-            for ((filter, scan), expected) in filters.iter().zip(scans).zip(expected) {
-                let (restarts, took) = finish(scan)?;
-                println!(
-                    "scanned:    `{filter}` exactly, {} files in {took:.0?}, with {restarts} restarts",
-                    expected.count
-                );
-            }
+            scans.into_iter().try_for_each(finish)?;
             println!(
                 "meanwhile:  {compactions} compactions of everything, and {} written",
                 ByteSize(finish(rewriter)?)

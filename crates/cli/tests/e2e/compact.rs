@@ -27,7 +27,7 @@ fn the_benchmark_runs_every_stage_and_checks_its_answers() {
         --set rest_time=0s --set compact_slice_entries=4000 --set compact_entries_per_s=60000 \
         --set commit_item_bytes=1MiB --set merge_delay=0s --set compact_delay=10ms --set compact_fan_in=100",
     );
-    for line in ["compacted:", "`u0=x*` exactly, 40000 files", "deleted:", "clean"] {
+    for line in ["compacted:", "`u0=x*` exactly, 40000 ", "values exactly, 40000 ", "deleted:", "clean"] {
         assert!(report.contains(line), "{report}");
     }
 }
