@@ -87,7 +87,7 @@ impl Files {
             })?;
         let total = |nth: usize| listed.iter().fold(Digest::default(), |sum, one| sum.and(one[nth]));
         let keys: Vec<_> = (0..self.unique).map(|key| format!("u{key}")).collect();
-        let every_value = keys.join("=x* ") + "=x*";
+        let every_value = keys.join("=x* and ") + "=x*";
         let scans = [Scan::Search("s0=0".into()), Scan::Search(every_value), Scan::Values(keys)];
         Ok(scans.into_iter().zip((0..if self.unique > 0 { 3 } else { 1 }).map(total)).collect())
     }

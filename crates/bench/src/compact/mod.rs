@@ -190,8 +190,10 @@ impl Run<'_> {
         let pid = self.site.leader()?.pid;
         // Has the kernel forget the peak so far.
         std::fs::write(format!("/proc/{pid}/clear_refs"), "5")?;
-        let (before, idle, began) = (self.status()?, peak_memory(pid)?, Instant::now());
+        let idle = peak_memory(pid)?;
+        // This waits for any compaction that is under way.
         block_on(self.operator.compact_index())?;
+        let (before, began) = (self.status()?, Instant::now());
         let (mut left, mut saved, mut longest) = (u64::MAX, began, Duration::ZERO);
         let (mut most_bytes, mut most_chunks, mut most_files) = (0, 0, 0);
         let mut watch = |goal| {
