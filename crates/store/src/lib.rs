@@ -26,7 +26,7 @@ use shoal_env::{Env, Lane, Listener, Signal, Stream, Timings};
 use crate::connection::Connection;
 use crate::data::Data;
 use crate::gate::Gate;
-pub use crate::medium::{Files, Forgetful, Medium, Memory};
+pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
 use crate::state::State;
 

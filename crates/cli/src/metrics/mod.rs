@@ -63,7 +63,9 @@ pub fn store(page: &mut Page, store: &Store, dir: &Path) {
     page.counters("shoal_store_bytes", "Bytes read and written", "op", bytes);
     page.histogram("shoal_store_flush_seconds", "Flushes of the medium", store.flushes());
     page.mark("shoal_store_fenced_requests", "Requests refused because of a fence", Mark::FencedIoRefused);
-    if let Ok(host) = rustix::fs::statvfs(dir) {
+    if dir.is_dir()
+        && let Ok(host) = rustix::fs::statvfs(dir)
+    {
         let [size, free] = [host.f_blocks, host.f_bavail].map(|blocks| blocks * host.f_frsize);
         page.gauge("shoal_store_host_size_bytes", "The file system that holds the disk", size);
         page.gauge("shoal_store_host_free_bytes", "What is left of it", free);

@@ -22,13 +22,13 @@ use shoal_format::limits::SECTOR;
 
 use super::{Medium, parts, sys};
 
-const SIGNATURE: &str = "shoal-store 1 ";
+pub(super) const SIGNATURE: &str = "shoal-store 1 ";
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
 const CHUNK_BYTES: u64 = 1 << 40;
 /// Nearly all of it is a hole, which keeps the data aligned for large pages and stripes.
 const HEADER_BYTES: u64 = 2 << 20;
 /// A write this long is sent on to the disk at once, so that the next flush finds little left to do.
-const EAGER_BYTES: usize = 256 << 10;
+pub(super) const EAGER_BYTES: usize = 256 << 10;
 
 pub struct Files {
     path: PathBuf,
@@ -105,10 +105,9 @@ impl Files {
                     if writable {
                         file.sync_data()?;
                     }
-                    let mut stamp = [[0; 8]; 2];
-                    fill(stamp.as_flattened_mut(), 0, |buffer, offset| file.read_at(buffer, offset))?;
-                    let [count, complement] = stamp.map(u64::from_le_bytes);
-                    flushes = flushes.max(if count == !complement { count } else { 0 });
+                    let mut stamp = [0; 16];
+                    fill(&mut stamp, 0, |buffer, offset| file.read_at(buffer, offset))?;
+                    flushes = flushes.max(decode_count(&stamp));
                     Chunk::new(file).into()
                 }
             });
@@ -197,7 +196,7 @@ impl Medium for Files {
         let dirty: Vec<_> = chunks.filter(|chunk| chunk.dirty.swap(false, SeqCst)).collect();
         let count = self.flushes.load(SeqCst) + u64::from(!dirty.is_empty());
         for (position, chunk) in dirty.iter().enumerate() {
-            chunk.file.write_all_at([count, !count].map(u64::to_le_bytes).as_flattened(), 0)?;
+            chunk.file.write_all_at(&encode_count(count), 0)?;
             // So that the others' pages are written while we wait for the first's.
             if position > 0 {
                 sys::start_writeback(&chunk.file, 0, 0)?;
@@ -230,6 +229,16 @@ impl Medium for Files {
     }
 }
 
+pub(super) fn encode_count(count: u64) -> Vec<u8> {
+    [count, !count].map(u64::to_le_bytes).concat()
+}
+
+/// Zero if it is damaged.
+pub(super) fn decode_count(stamp: &[u8]) -> u64 {
+    let count = stamp.first_chunk().map_or(0, |count| u64::from_le_bytes(*count));
+    if stamp == encode_count(count) { count } else { 0 }
+}
+
 fn chunk_path(dir: &Path, index: u64) -> PathBuf {
     dir.join(format!("chunk-{index:04}"))
 }
@@ -238,7 +247,7 @@ fn private() -> OpenOptions {
     OpenOptions::new().write(true).mode(0o600).clone()
 }
 
-fn about(path: &Path, what: &str, error: io::Error) -> io::Error {
+pub(super) fn about(path: &Path, what: &str, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{what} {}: {error}", path.display()))
 }
 

@@ -1,5 +1,6 @@
 //! The store's seam to whatever holds its bytes.
 
+mod block;
 mod files;
 mod forgetful;
 mod memory;
@@ -8,6 +9,7 @@ mod sys;
 use std::io;
 use std::ops::Range;
 
+pub use block::BlockDevice;
 pub use files::Files;
 pub use forgetful::Forgetful;
 pub use memory::Memory;

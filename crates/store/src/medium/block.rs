@@ -1,0 +1,181 @@
+//! A disk on a block device, which it takes for itself.
+//!
+//! | At | Holds |
+//! |---|---|
+//! | 0 | One line: `shoal-store 1 SIZE`. Written last when the disk is made. |
+//! | 4 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
+//! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
+//! | 16 MiB | The disk. |
+//!
+//! The state goes to its first place and then to its second, so one of them is always whole.
+//!
+//! A used device isn't wiped, which could take hours, so beyond its start the disk holds anything at
+//! first. Nothing there passes a checksum of the new volume's.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use shoal_format::DiskAddr;
+use shoal_format::limits::SECTOR;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::files::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::{Medium, sys};
+
+const MIB: u64 = 1 << 20;
+const STATE_BYTES: u64 = 4 * MIB;
+const STATE_OFFSETS: [u64; 2] = [STATE_BYTES, 2 * STATE_BYTES];
+const HEADER_BYTES: u64 = 16 * MIB;
+
+pub struct BlockDevice {
+    file: File,
+    size: u64,
+    dirty: AtomicBool,
+    flushes: AtomicU64,
+}
+
+impl BlockDevice {
+    pub fn is_at(path: &Path) -> bool {
+        path.metadata().is_ok_and(|about| about.file_type().is_block_device())
+    }
+
+    /// Makes a disk of `size`, or of as much as fits, on a device whose first MiB is blank.
+    pub fn create(path: &Path, size: u64) -> io::Result<Self> {
+        let create = || {
+            let mut file = claim(path)?;
+            let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
+            let size = size.min(room).min(DiskAddr::MAX_DISK_SIZE) / SECTOR * SECTOR;
+            if size < HEADER_BYTES {
+                return Err(io::Error::new(ErrorKind::InvalidInput, "that would hold less than 16 MiB"));
+            }
+            // File systems and partition tables all put something there.
+            if read(&file, 0, MIB)?.iter().any(|&byte| byte != 0) {
+                let why = "it holds something already; if that can go, zero its first MiB";
+                return Err(io::Error::new(ErrorKind::AlreadyExists, why));
+            }
+            // An earlier store's state, and an earlier volume's labels.
+            file.write_all_at(&vec![0; 2 * HEADER_BYTES as usize], 0)?;
+            file.sync_data()?;
+            file.write_all_at(format!("{SIGNATURE}{size}\n").as_bytes(), 0)?;
+            Self::load(file)
+        };
+        create().map_err(|error| about(path, "can't make a store on", error))
+    }
+
+    /// Fails with [`ErrorKind::NotFound`] if there is no disk, and [`ErrorKind::ResourceBusy`] if it is in use.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        claim(path).and_then(Self::load).map_err(|error| about(path, "can't open the store on", error))
+    }
+
+    fn load(mut file: File) -> io::Result<Self> {
+        // A store that was killed leaves writes in the page cache, which clients can read.
+        file.sync_data()?;
+        sys::expect_random_reads(&file);
+        let first = read(&file, 0, SECTOR)?;
+        if !first.starts_with(b"shoal-store ") {
+            return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk"));
+        }
+        let (line, end) = (String::from_utf8_lossy(&first), file.seek(SeekFrom::End(0))?);
+        let size = line.strip_prefix(SIGNATURE).and_then(|rest| rest.lines().next()?.parse().ok());
+        let size: u64 = size.filter(|size| *size <= end.saturating_sub(HEADER_BYTES)).ok_or_else(|| {
+            io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
+        })?;
+        let flushes = decode_count(&read(&file, SECTOR, 16)?).into();
+        let device = Self { file, size, dirty: false.into(), flushes };
+        // The next save spoils the first copy for a moment, so the second must be as good.
+        if let Some(state) = device.state_at(STATE_OFFSETS[0])? {
+            device.save_state_at(STATE_OFFSETS[1], &state)?;
+        }
+        Ok(device)
+    }
+
+    /// `None` unless it is whole.
+    fn state_at(&self, offset: u64) -> io::Result<Option<Vec<u8>>> {
+        let mut head = [[0; 8]; 2];
+        let state = self
+            .file
+            .read_exact_at(head.as_flattened_mut(), offset)
+            .and_then(|()| read(&self.file, offset + 16, u64::from_le_bytes(head[0]).min(STATE_BYTES)));
+        match state {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(None),
+            state => Ok(Some(state?).filter(|state| xxh3_64(state) == u64::from_le_bytes(head[1]))),
+        }
+    }
+
+    fn save_state_at(&self, offset: u64, state: &[u8]) -> io::Result<()> {
+        let head = [state.len() as u64, xxh3_64(state)].map(u64::to_le_bytes);
+        let mut bytes = [head.as_flattened(), state].concat();
+        if bytes.len() as u64 > STATE_BYTES {
+            return Err(io::Error::other("the record of who is fenced has outgrown its place"));
+        }
+        // Part of a sector can't be written without reading it, which may fail.
+        bytes.resize(bytes.len().next_multiple_of(SECTOR as usize), 0);
+        self.file.write_all_at(&bytes, offset)?;
+        self.file.sync_data()
+    }
+}
+
+impl Medium for BlockDevice {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, HEADER_BYTES + offset)
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        sys::read_cached(&self.file, buffer, HEADER_BYTES + offset).is_ok_and(|count| count == buffer.len())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(data, HEADER_BYTES + offset)?;
+        // After the write, or a flush in between would clear the mark and miss the data.
+        self.dirty.store(true, SeqCst);
+        if data.len() >= EAGER_BYTES {
+            sys::start_writeback(&self.file, HEADER_BYTES + offset, data.len() as u64)?;
+        }
+        Ok(())
+    }
+
+    fn discard(&self, offset: u64, len: u64) -> io::Result<()> {
+        match sys::punch_hole(&self.file, HEADER_BYTES + offset, len) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(()),
+            punched => punched,
+        }
+    }
+
+    fn flush(&self) -> io::Result<u64> {
+        if self.dirty.swap(false, SeqCst) {
+            self.file.write_all_at(&encode_count(self.flushes.load(SeqCst) + 1), SECTOR)?;
+            self.file.sync_data()?;
+            self.flushes.fetch_add(1, SeqCst);
+        }
+        Ok(self.flushes.load(SeqCst))
+    }
+
+    fn stretch_at(&self, offset: u64) -> io::Result<(u64, bool)> {
+        Ok((self.size - offset, true))
+    }
+
+    fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
+        STATE_OFFSETS.into_iter().find_map(|offset| self.state_at(offset).transpose()).transpose()
+    }
+
+    fn save_state(&self, state: &[u8]) -> io::Result<()> {
+        STATE_OFFSETS.into_iter().try_for_each(|offset| self.save_state_at(offset, state))
+    }
+}
+
+/// The kernel refuses this while the device is mounted, or claimed by anybody else on this machine.
+fn claim(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).custom_flags(libc::O_EXCL).open(path)
+}
+
+fn read(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
