@@ -49,7 +49,7 @@ impl Trust {
 #[derive(Args)]
 #[command(next_help_heading = "The cluster")]
 pub struct Reach {
-    /// A store's address; name each of the volume's
+    /// A store's address, or rbd:POOL/IMAGE; name each of the volume's
     #[arg(long = "store", value_name = "HOST:PORT", value_delimiter = ',')]
     stores: Vec<String>,
     #[command(flatten)]

@@ -1,15 +1,15 @@
 //! `shoal store`: serves one disk over NBD.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
-use shoal_env::{RealHost, Threads};
-use shoal_store::{Files, Forgetful, Medium};
+use shoal_env::{Env, RealHost, Threads};
+use shoal_store::{BlockDevice, Files, Forgetful, Medium};
 
 use crate::daemon::{self, Daemon, listen};
 use crate::metrics;
@@ -17,10 +17,10 @@ use crate::reach::Trust;
 
 #[derive(Args)]
 pub struct Store {
-    /// The directory that holds the disk
-    #[arg(long, value_name = "DIR")]
+    /// The directory that holds the disk, or a block device
+    #[arg(long, value_name = "PATH")]
     disk: PathBuf,
-    /// Make a disk of this size if there is none. It takes up only what is written
+    /// Make a disk of this size if there is none. It takes up only what is written; on a device, at most all of that
     #[arg(long)]
     size: Option<ByteSize>,
     /// Don't serve, but make a disk of this size
@@ -31,7 +31,7 @@ pub struct Store {
     /// For tests: being killed loses what wasn't flushed
     #[arg(long)]
     power_loss: bool,
-    /// Don't serve, but declare that the disk was put back to an earlier state on purpose
+    /// Don't serve, but declare that the disk was put back to an earlier state on purpose. It may be rbd:POOL/IMAGE
     #[arg(long)]
     accept_rollback: bool,
     #[command(flatten)]
@@ -43,22 +43,25 @@ pub struct Store {
 impl Store {
     pub fn run(self) -> Result<()> {
         if let Some(size) = self.create {
-            Files::create(&self.disk, size.0)?;
+            let size = ByteSize(match BlockDevice::is_at(&self.disk) {
+                true => BlockDevice::create(&self.disk, size.0)?.size(),
+                false => Files::create(&self.disk, size.0)?.size(),
+            });
             return crate::print(&format!("Made a disk of {size} in {}\n", self.disk.display()));
         }
         if self.accept_rollback {
             let env = RealHost::start(Threads::NODE, None)?;
-            return Ok(shoal_store::Store::accept_rollback(&env, &Files::open(&self.disk)?)?);
+            if let Some(image) = self.disk.to_str().filter(|disk| shoal_disk::is_rbd(disk)) {
+                return Ok(shoal_disk::accept_rbd_rollback(&env, image)?);
+            }
+            return Ok(shoal_store::Store::accept_rollback(&env, &*self.medium(None, &env)?)?);
         }
         let config = self.trust.config()?;
         let mut daemon = Daemon::start("store", &self.daemon)?;
         let (env, _) = config.connect(Threads::serving())?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
-            let files = self.files()?;
-            let medium: Arc<dyn Medium> =
-                if self.power_loss { Arc::new(Forgetful::new(files, env.random())) } else { Arc::new(files) };
-            let store = shoal_store::Store::new(&env, medium).await;
+            let store = shoal_store::Store::new(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
             let (metered, dir) = (store.clone(), self.disk.clone());
             let _metrics =
@@ -69,11 +72,27 @@ impl Store {
         })
     }
 
-    fn files(&self) -> Result<Files> {
-        match (Files::open(&self.disk), self.size) {
-            (Err(error), Some(size)) if error.kind() == ErrorKind::NotFound => {
-                Ok(Files::create(&self.disk, size.0)?)
-            }
+    /// With a `size`, makes one if there is none.
+    fn medium(&self, size: Option<ByteSize>, env: &Env) -> Result<Arc<dyn Medium>> {
+        fn shared(medium: impl Medium + 'static, seed: Option<u64>) -> Arc<dyn Medium> {
+            if let Some(seed) = seed { Arc::new(Forgetful::new(medium, seed)) } else { Arc::new(medium) }
+        }
+        let (path, seed) = (&*self.disk, self.power_loss.then(|| env.random()));
+        Ok(if BlockDevice::is_at(path) {
+            shared(self.or_make(BlockDevice::open(path), BlockDevice::create, size)?, seed)
+        } else {
+            shared(self.or_make(Files::open(path), Files::create, size)?, seed)
+        })
+    }
+
+    fn or_make<M>(
+        &self,
+        opened: io::Result<M>,
+        make: fn(&Path, u64) -> io::Result<M>,
+        size: Option<ByteSize>,
+    ) -> Result<M> {
+        match (opened, size) {
+            (Err(error), Some(size)) if error.kind() == ErrorKind::NotFound => Ok(make(&self.disk, size.0)?),
             (Err(error), None) if error.kind() == ErrorKind::NotFound => {
                 bail!(
                     "there is no disk in {}; put it back, or give --size to make a new one",

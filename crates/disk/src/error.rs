@@ -5,7 +5,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("can't reach the store at {disk}: {why}; check the address, and that `shoal store` is running")]
+    #[error("can't reach the store at {disk}: {why}; check the address, and that it is running")]
     Unreachable { disk: String, why: String },
     /// This incarnation or term may do no more I/O.
     #[error("fenced at the disk")]

@@ -1,8 +1,12 @@
 //! The shared disk: what Shoal asks of one, the back ends that give it, and blocks on top.
 
 mod added;
+mod address;
+mod bounds;
 mod error;
 mod nbd;
+#[cfg_attr(not(feature = "ceph"), path = "rbd/absent.rs")]
+mod rbd;
 pub mod recover;
 mod volume;
 mod writer;
@@ -13,8 +17,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_format::{Incarnation, Term};
 
+pub use address::{device, devices, is_rbd};
 pub use error::{Error, Result};
-pub use nbd::{device, device_over, devices};
+pub use nbd::device_over;
+#[cfg(feature = "ceph")]
+#[doc(hidden)]
+pub use rbd::a_name_in_each_group;
+pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Traffic};
 pub use volume::{Caching, Volume, read_label};
 pub use writer::{Area, BlockWriter, Packing, Space, Writes};

@@ -24,7 +24,7 @@ pub async fn traffic(leader: &Leader) -> Vec<Option<Traffic>> {
         .prompt_volume
         .disks()
         .map(|disk| leader.env.timeout(leader.settings.heartbeat, disk.traffic()));
-    join_all(asked).await.into_iter().map(|answer| answer.ok()?.ok()?).collect()
+    join_all(asked).await.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
 }
 
 pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {

@@ -7,7 +7,6 @@ mod calls;
 mod dial;
 mod link;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -25,6 +24,8 @@ use shoal_format::{Incarnation, Term, codec};
 use self::calls::Call;
 use self::dial::Dialler;
 use self::link::Link;
+use crate::address::Neighbours;
+use crate::bounds::Bounds;
 use crate::{Access, Device, Disk, Error, Lead, Result, Traffic};
 
 /// Incarnations in one request. Each takes ten bytes at most.
@@ -39,10 +40,6 @@ pub fn device(env: &Env, address: &str) -> Arc<dyn Device> {
     })
 }
 
-pub fn devices(env: &Env, addresses: &[String]) -> Vec<Arc<dyn Device>> {
-    addresses.iter().map(|address| device(env, address)).collect()
-}
-
 /// The store at the far end of the streams that `connect` makes.
 pub fn device_over(
     env: &Env,
@@ -51,7 +48,7 @@ pub fn device_over(
 ) -> Arc<dyn Device> {
     let store =
         Store { env: env.clone(), name: name.into(), connect: Box::new(connect), seen: Mutex::default() };
-    Arc::new(NbdDevice { store: Arc::new(store), neighbours: Mutex::default() })
+    Arc::new(NbdDevice { store: Arc::new(store), neighbours: Neighbours::default() })
 }
 
 /// What all the disks opened from one device share.
@@ -76,8 +73,7 @@ impl Store {
 
 struct NbdDevice {
     store: Arc<Store>,
-    /// Kept for what they have seen.
-    neighbours: Mutex<BTreeMap<String, Arc<dyn Device>>>,
+    neighbours: Neighbours,
 }
 
 #[async_trait]
@@ -99,15 +95,13 @@ impl Device for NbdDevice {
     }
 
     fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
-        let mut neighbours = self.neighbours.lock();
-        Some(neighbours.entry(address.into()).or_insert_with(|| device(&self.store.env, address)).clone())
+        Some(self.neighbours.at(&self.store.env, address))
     }
 }
 
 struct NbdDisk {
     store: Arc<Store>,
-    access: Access,
-    size: u64,
+    bounds: Bounds,
     data: Link,
     control: Link,
     end: Arc<OnceLock<Error>>,
@@ -117,31 +111,12 @@ impl NbdDisk {
     fn new(dialler: Dialler, access: Access, (stream, welcome): (Stream, Welcome)) -> Self {
         let (store, end) = (dialler.store.clone(), Arc::new(OnceLock::new()));
         Self {
-            access,
-            size: welcome.size,
+            bounds: Bounds { disk: store.name.clone(), size: welcome.size, access },
             data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
             control: Link::start(Dialler::new(&store, access), None, link::CONTROL_PATIENCE, &end),
             store,
             end,
         }
-    }
-
-    fn check_range(&self, offset: u64, len: u64) -> Result<()> {
-        match offset.checked_add(len) {
-            Some(end) if end <= self.size => Ok(()),
-            _ => Err(self.store.failed(format!("{len} bytes at {offset} are beyond its end"))),
-        }
-    }
-
-    /// A change that the store refused would end the link, so a caller's mistake stops here.
-    fn check_change(&self, offset: u64, len: u64) -> Result<()> {
-        if self.access == Access::Observer {
-            return Err(self.store.failed("it is open for reading only"));
-        }
-        if !(offset | len).is_multiple_of(SECTOR) {
-            return Err(self.store.failed(format!("{len} bytes at {offset} are not whole sectors")));
-        }
-        self.check_range(offset, len)
     }
 
     async fn ask(&self, control: Control) -> Result<Answer> {
@@ -157,7 +132,7 @@ fn pieces(len: u64, most: u32) -> impl Iterator<Item = (u64, u32)> {
 #[async_trait]
 impl Disk for NbdDisk {
     fn size(&self) -> u64 {
-        self.size
+        self.bounds.size
     }
 
     fn failure(&self) -> Option<Error> {
@@ -165,7 +140,7 @@ impl Disk for NbdDisk {
     }
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
-        self.check_range(offset, len as u64)?;
+        self.bounds.check_range(offset, len as u64)?;
         let read = |(start, len)| self.data.call(Call::new(command::READ, offset + start, len));
         if (1..=MAX_REQUEST as usize).contains(&len) {
             return read((0, len as u32)).await;
@@ -174,7 +149,7 @@ impl Disk for NbdDisk {
     }
 
     async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
-        self.check_change(offset, data.len() as u64)?;
+        self.bounds.check_change(offset, data.len() as u64)?;
         let writes = pieces(data.len() as u64, MAX_REQUEST).map(|(start, len)| {
             self.data.call(Call::write(offset + start, vec![data.split_to(len as usize)]))
         });
@@ -186,7 +161,7 @@ impl Disk for NbdDisk {
         if !(1..=MAX_REQUEST.into()).contains(&len) {
             return self.write(offset, parts.concat().into()).await;
         }
-        self.check_change(offset, len)?;
+        self.bounds.check_change(offset, len)?;
         self.data.call(Call::write(offset, parts)).await.map(drop)
     }
 
@@ -195,7 +170,7 @@ impl Disk for NbdDisk {
     }
 
     async fn discard(&self, offset: u64, len: u64) -> Result<()> {
-        self.check_change(offset, len)?;
+        self.bounds.check_change(offset, len)?;
         let discards = pieces(len / SECTOR, u32::MAX).map(|(start, sectors)| {
             self.data.call(Call::new(command::DISCARD, offset + start * SECTOR, sectors))
         });

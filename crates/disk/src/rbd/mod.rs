@@ -1,0 +1,341 @@
+//! An image in Ceph's RADOS Block Device, as a disk. `docs/ceph.md` is for its operators.
+//!
+//! Ceph fences a *client*, by its address. So each disk that is open for a leader or a node has a client of
+//! its own, which the `record` lists, and which is put on the `blocklist` when that access ends. A device has
+//! one more, which can't write the image and is never fenced. It serves observers, and all calls about the lead.
+
+mod blocklist;
+mod exit;
+mod image;
+mod rados;
+mod record;
+mod stamp;
+mod sys;
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use shoal_env::{Env, Lane, Mark, Signal};
+use shoal_format::limits::SECTOR;
+use shoal_format::{Incarnation, Term};
+use tokio::sync::OnceCell;
+
+pub use self::blocklist::a_name_in_each_group;
+use self::image::{Image, Request};
+use self::record::Record;
+use self::stamp::HEADER_BYTES;
+use crate::address::{Neighbours, RBD};
+use crate::bounds::Bounds;
+use crate::{Access, Device, Disk, Error, Lead, Result, Traffic};
+
+/// Long enough for Ceph to get over the death of an OSD.
+const OPEN_TIME: Duration = Duration::from_secs(15);
+/// How often a leader raises the stamp. A rollback to a moment this near to a crash goes unnoticed.
+const STAMP_TIME: Duration = Duration::from_millis(250);
+/// librbd sends a request for each object in a discard, all at once.
+const DISCARD_BYTES: u64 = 256 << 20;
+
+/// `rbd:POOL/IMAGE`, and perhaps `:id=USER` and `:conf=FILE`, as QEMU has it.
+struct Address {
+    pool: String,
+    image: String,
+    user: Option<String>,
+    file: Option<String>,
+}
+
+impl Address {
+    fn parse(text: &str) -> io::Result<Self> {
+        let wrong = || io::Error::other("name an image as rbd:POOL/IMAGE[:id=USER][:conf=FILE]");
+        let mut parts = text.strip_prefix(RBD).ok_or_else(wrong)?.split(':');
+        let (pool, image) = parts.next().and_then(|name| name.split_once('/')).ok_or_else(wrong)?;
+        let mut address = Self { pool: pool.into(), image: image.into(), user: None, file: None };
+        for option in parts {
+            match option.split_once('=') {
+                Some(("id", user)) => address.user = Some(user.into()),
+                Some(("conf", file)) => address.file = Some(file.into()),
+                _ => return Err(wrong()),
+            }
+        }
+        Ok(address)
+    }
+}
+
+/// As Ceph says it.
+fn fenced() -> io::Error {
+    io::Error::from_raw_os_error(sys::BLOCKLISTED)
+}
+
+pub fn device(env: &Env, address: &str) -> Arc<dyn Device> {
+    let (record, neighbours) = Default::default();
+    Arc::new(RbdDevice { env: env.clone(), name: address.into(), record, neighbours })
+}
+
+struct RbdDevice {
+    env: Env,
+    name: String,
+    record: OnceCell<Arc<Record>>,
+    neighbours: Neighbours,
+}
+
+impl RbdDevice {
+    async fn record(&self) -> io::Result<Arc<Record>> {
+        let connect = || {
+            let (env, name) = (self.env.clone(), self.name.clone());
+            self.env.blocking(move || {
+                Ok(Arc::new(Record::new(&env, Image::open(&Address::parse(&name)?, false)?)))
+            })
+        };
+        self.record.get_or_try_init(connect).await.cloned()
+    }
+
+    async fn connect(&self, access: Access) -> io::Result<Arc<dyn Disk>> {
+        let (env, name, record) = (self.env.clone(), self.name.clone(), self.record().await?);
+        let opening = self.env.blocking(move || {
+            stamp::verify(&record)?;
+            let mut image = record.image.clone();
+            if access != Access::Observer {
+                image = Arc::new(Image::open(&Address::parse(&name)?, true)?);
+                if image.id != record.image.id {
+                    return Err(io::Error::other("another image has taken its name"));
+                }
+                record.list(&image.pool().client.address()?, access)?;
+            }
+            let (end, changes, landed, stamping) = Default::default();
+            let bounds = Bounds {
+                disk: name,
+                size: image.size.saturating_sub(HEADER_BYTES) / SECTOR * SECTOR,
+                access,
+            };
+            Ok(Shared { env, bounds, record, image, end, changes, landed, stamping })
+        });
+        Ok(Arc::new(RbdDisk(Arc::new(opening.await?))))
+    }
+
+    fn error(&self, error: io::Error) -> Error {
+        match error.kind() {
+            ErrorKind::TimedOut => Error::Unreachable { disk: self.name.clone(), why: error.to_string() },
+            _ => convert(&self.env, &self.name, &error),
+        }
+    }
+}
+
+fn convert(env: &Env, disk: &str, error: &io::Error) -> Error {
+    if error.raw_os_error() != Some(sys::BLOCKLISTED) {
+        return Error::Failed { disk: disk.into(), why: error.to_string() };
+    }
+    env.mark(Mark::FencedIoRefused);
+    Error::Fenced
+}
+
+#[async_trait]
+impl Device for RbdDevice {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        let opened = self.env.timeout(OPEN_TIME, self.connect(access)).await;
+        opened.unwrap_or_else(|late| Err(late.into())).map_err(|error| self.error(error))
+    }
+
+    async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        loop {
+            match self.open(access).await {
+                Err(error @ Error::Unreachable { .. }) => tracing::warn!("waiting: {error}"),
+                opened => return opened,
+            }
+        }
+    }
+
+    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+        Some(self.neighbours.at(&self.env, address))
+    }
+}
+
+/// Declares that an image was put back to an earlier state, or copied, on purpose. It can then be used
+/// again, as a new disk: no client that knew the old one is let in. Blocks.
+pub fn accept_rollback(env: &Env, address: &str) -> Result<()> {
+    let accept = || {
+        let record = Record::new(env, Image::open(&Address::parse(address)?, false)?);
+        stamp::read(&record.image)?;
+        record.start_anew(|| stamp::read(&record.image))
+    };
+    accept().map_err(|error| convert(env, address, &error))
+}
+
+struct RbdDisk(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    bounds: Bounds,
+    record: Arc<Record>,
+    image: Arc<Image>,
+    end: OnceLock<Error>,
+    changes: Mutex<Changes>,
+    landed: Signal,
+    stamping: AtomicBool,
+}
+
+/// Writes and discards, numbered as they start.
+#[derive(Default)]
+struct Changes {
+    started: u64,
+    under_way: BTreeSet<u64>,
+    /// How many had started by the last flush.
+    flushed: u64,
+}
+
+impl Shared {
+    fn check(&self) -> Result<()> {
+        self.end.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// The libraries wait out whatever can pass, so any error is for good.
+    fn fail(&self, error: &io::Error) -> Error {
+        self.end.get_or_init(|| convert(&self.env, &self.bounds.disk, error)).clone()
+    }
+
+    fn term(&self) -> Result<Term> {
+        match self.bounds.access {
+            Access::Leader(term) => Ok(term),
+            _ => Err(self.bounds.refuse("only the leader may do that")),
+        }
+    }
+}
+
+impl RbdDisk {
+    async fn ask<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Record) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.0.check()?;
+        let record = self.0.record.clone();
+        self.0.env.blocking(move || work(&record)).await.map_err(|error| self.0.fail(&error))
+    }
+
+    async fn change(&self, offset: u64, request: Request) -> Result<()> {
+        self.0.check()?;
+        let (shared, (done, outcome)) = (self.0.clone(), oneshot::channel());
+        let number = {
+            let mut changes = shared.changes.lock();
+            changes.started += 1;
+            let number = changes.started;
+            changes.under_way.insert(number);
+            number
+        };
+        self.0.image.start(HEADER_BYTES + offset, request, move |result| {
+            // The failure first: if the caller has gone, the next flush must tell of it.
+            let result = result.map(drop).map_err(|error| shared.fail(&error));
+            shared.changes.lock().under_way.remove(&number);
+            shared.landed.raise();
+            let _ = done.send(result);
+        });
+        outcome.await.expect("every request is answered")
+    }
+
+    fn raise_stamp(&self, term: Term) -> impl Future<Output = Result<()>> + use<> {
+        let (disk, image) = (Self(self.0.clone()), self.0.image.clone());
+        async move { disk.ask(move |record| stamp::raise(record, &image, term)).await }
+    }
+}
+
+#[async_trait]
+impl Disk for RbdDisk {
+    fn size(&self) -> u64 {
+        self.0.bounds.size
+    }
+
+    fn failure(&self) -> Option<Error> {
+        self.0.end.get().cloned()
+    }
+
+    async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.0.bounds.check_range(offset, len as u64)?;
+        self.0.check()?;
+        if len == 0 {
+            return Ok(Bytes::new());
+        }
+        let (done, outcome) = oneshot::channel();
+        self.0.image.start(HEADER_BYTES + offset, Request::Read(len), |result| drop(done.send(result)));
+        outcome.await.expect("every request is answered").map_err(|error| match error.raw_os_error() {
+            Some(libc::EIO) => Error::BadSector { disk: self.0.bounds.disk.clone(), offset, len: len as u64 },
+            _ => self.0.fail(&error),
+        })
+    }
+
+    async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.0.bounds.check_change(offset, data.len() as u64)?;
+        self.change(offset, Request::Write(data)).await
+    }
+
+    /// Ceph answers a write only when it is durable, so this just waits for those that were abandoned.
+    async fn flush(&self) -> Result<()> {
+        let Shared { changes, landed, .. } = &*self.0;
+        let (started, is_idle) = {
+            let changes = &mut *changes.lock();
+            (changes.started, std::mem::replace(&mut changes.flushed, changes.started) == changes.started)
+        };
+        landed.when(|| changes.lock().under_way.first().is_none_or(|first| *first > started)).await;
+        // With no write to tell us, we have to ask whether we are fenced.
+        if is_idle { self.read(0, 1).await.map(drop) } else { self.0.check() }
+    }
+
+    async fn discard(&self, offset: u64, len: u64) -> Result<()> {
+        self.0.bounds.check_change(offset, len)?;
+        for start in (0..len).step_by(DISCARD_BYTES as usize) {
+            self.change(offset + start, Request::Discard(DISCARD_BYTES.min(len - start))).await?;
+        }
+        Ok(())
+    }
+
+    /// Ceph keeps its own counts. Whoever asks also wants to know that it answers.
+    async fn traffic(&self) -> Result<Option<Traffic>> {
+        self.lead().await.map(|_| None)
+    }
+
+    async fn lead(&self) -> Result<Lead> {
+        self.ask(|record| Ok(record.read()?.0)).await
+    }
+
+    async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {
+        let (address, seen) = (address.to_owned(), seen.cloned());
+        self.ask(move |record| record.take_lead(term, &address, seen.as_ref())).await
+    }
+
+    async fn confirm_lead(&self) -> Result<()> {
+        let term = self.0.term()?;
+        // On the side, since the stamp does queue behind writes. If it fails, so does the next call.
+        if !self.0.stamping.swap(true, SeqCst) {
+            let (shared, raising) = (self.0.clone(), self.raise_stamp(term));
+            self.0.env.detach(Lane::Prompt, async move {
+                let _ = raising.await;
+                shared.env.sleep(STAMP_TIME).await;
+                shared.stamping.store(false, SeqCst);
+            });
+        }
+        self.ask(move |record| record.confirm_lead(term)).await
+    }
+
+    async fn resign(&self) -> Result<()> {
+        let term = self.0.term()?;
+        self.raise_stamp(term).await?;
+        self.ask(move |record| record.resign(term)).await
+    }
+
+    async fn admit(&self, nodes: &[Incarnation]) -> Result<()> {
+        let (term, nodes) = (self.0.term()?, nodes.to_vec());
+        self.ask(move |record| record.admit(term, &nodes)).await
+    }
+
+    async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {
+        let (term, nodes) = (self.0.term()?, nodes.to_vec());
+        self.ask(move |record| record.fence(term, &nodes)).await
+    }
+}

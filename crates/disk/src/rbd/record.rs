@@ -1,0 +1,239 @@
+//! Who leads and who may do I/O, as the keys of the object `shoal.ID` beside the image. Every call blocks.
+//!
+//! | Key | Holds |
+//! |---|---|
+//! | `lead/term`, `lead/beat`, `lead/address` | The [`Lead`]. The beat is random, and changes whenever the others do. |
+//! | `lead/history` | Drawn with the first term, and again when a rollback is accepted. |
+//! | `lead/stamp` | A count that the image has reached: see `stamp`. |
+//! | `node/N` | That the incarnation is admitted, and not fenced. |
+//! | `fenced` | The incarnations that ever were, as ranges. |
+//! | `client/ADDRESS` | The [`Access`] for which that client has the image open. |
+//!
+//! Values are `postcard`, and absent when they are zero or empty. Each change is one RADOS operation, which
+//! compares some keys before it sets others: a leader's compare the term. A client is *listed* before its
+//! first I/O, by an operation that compares its access. So whoever has taken that access away finds all who
+//! had it. They stay listed until they are shut out, so a fence that is cut short is finished by the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use rangemap::RangeInclusiveSet;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shoal_env::Env;
+use shoal_format::{Incarnation, Term, codec};
+
+use super::image::Image;
+use super::rados::Change;
+use super::{blocklist, fenced};
+use crate::{Access, Lead};
+
+const TERM: &str = "lead/term";
+const BEAT: &str = "lead/beat";
+const ADDRESS: &str = "lead/address";
+const HISTORY: &str = "lead/history";
+const STAMP: &str = "lead/stamp";
+const FENCED: &str = "fenced";
+const NODE: &str = "node/";
+const CLIENT: &str = "client/";
+
+/// A stamp that no image reaches.
+const ROLLED_BACK: u64 = u64::MAX;
+/// Far less than any leader's timeout.
+const BEAT_TIME: Duration = Duration::from_millis(50);
+
+pub struct Record {
+    env: Env,
+    /// Read-only, and so never fenced.
+    pub image: Arc<Image>,
+    object: String,
+    history: OnceLock<u64>,
+    /// The highest stamp that this process has found in the image.
+    pub furthest: AtomicU64,
+}
+
+type Keys = BTreeMap<String, Vec<u8>>;
+
+fn pair<T: Serialize + Default + PartialEq>(key: impl Into<String>, value: T) -> (String, Vec<u8>) {
+    (key.into(), if value == T::default() { Vec::new() } else { codec::encode(&value) })
+}
+
+fn value<T: DeserializeOwned + Default>(keys: &Keys, key: &str) -> io::Result<T> {
+    keys.get(key).map_or(Ok(T::default()), |bytes| decode(bytes))
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    codec::decode(bytes, "record of who is fenced").map_err(io::Error::other)
+}
+
+fn admission(node: Incarnation, admitted: bool) -> (String, Vec<u8>) {
+    pair(format!("{NODE}{}", node.0), admitted)
+}
+
+impl Record {
+    pub fn new(env: &Env, image: Image) -> Self {
+        let object = format!("shoal.{}", image.id);
+        Self {
+            env: env.clone(),
+            image: Arc::new(image),
+            object,
+            history: OnceLock::new(),
+            furthest: 0.into(),
+        }
+    }
+
+    fn keys(&self, prefix: &str) -> io::Result<Keys> {
+        self.image.pool().keys(&self.object, prefix)
+    }
+
+    fn change(&self, provided: Vec<(String, Vec<u8>)>, set: Vec<(String, Vec<u8>)>) -> io::Result<bool> {
+        self.image.pool().change(&self.object, &Change { provided, set })
+    }
+
+    fn change_as_leader(&self, term: Term, set: Vec<(String, Vec<u8>)>) -> io::Result<()> {
+        if self.change(vec![pair(TERM, term)], set)? { Ok(()) } else { Err(fenced()) }
+    }
+
+    /// The lead, and the stamp.
+    pub fn read(&self) -> io::Result<(Lead, u64)> {
+        let known = self.history.get();
+        let keys = self.keys("lead/")?;
+        match value(&keys, HISTORY)? {
+            history if known.is_some_and(|known| *known != history) => {
+                return Err(io::Error::other("it was rolled back, or replaced, since this process began"));
+            }
+            0 => {}
+            history => _ = self.history.set(history),
+        }
+        let lead =
+            Lead { term: value(&keys, TERM)?, beat: value(&keys, BEAT)?, address: value(&keys, ADDRESS)? };
+        Ok((lead, value(&keys, STAMP)?))
+    }
+
+    /// Lists a client, if it may have that access.
+    pub fn list(&self, address: &str, access: Access) -> io::Result<()> {
+        let provided = match access {
+            Access::Observer => return Ok(()),
+            Access::Leader(term) => pair(TERM, term),
+            Access::Node(node) => admission(node, true),
+        };
+        let listed =
+            self.change(vec![provided], vec![(format!("{CLIENT}{address}"), codec::encode(&access))])?;
+        if listed { Ok(()) } else { Err(fenced()) }
+    }
+
+    pub fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> io::Result<bool> {
+        loop {
+            let (lead, _) = self.read()?;
+            if lead.term == term && seen.is_none() {
+                break;
+            }
+            if lead.term >= term || seen.is_some_and(|seen| *seen != lead) {
+                return Ok(false);
+            }
+            let mut provided = vec![pair(TERM, lead.term)];
+            provided.extend(seen.map(|seen| pair(BEAT, seen.beat)));
+            let mut set = vec![pair(TERM, term), self.beat(), pair(ADDRESS, Some(address))];
+            set.extend((lead.term == Term(0)).then(|| pair(HISTORY, self.env.random() | 1)));
+            if self.change(provided, set)? {
+                break;
+            }
+        }
+        // This takes about as long as a standby waits. If we were silent meanwhile it would take over,
+        // and be silent in its turn.
+        let (fencing, ended) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                while ended.recv_timeout(BEAT_TIME) == Err(mpsc::RecvTimeoutError::Timeout)
+                    && self.confirm_lead(term).is_ok()
+                {}
+            });
+            let _fencing = fencing;
+            self.shut_out(|access| matches!(access, Access::Leader(earlier) if earlier < term))
+        })?;
+        Ok(true)
+    }
+
+    fn beat(&self) -> (String, Vec<u8>) {
+        pair(BEAT, self.env.random())
+    }
+
+    pub fn confirm_lead(&self, term: Term) -> io::Result<()> {
+        self.change_as_leader(term, vec![self.beat()])
+    }
+
+    pub fn resign(&self, term: Term) -> io::Result<()> {
+        self.change_as_leader(term, vec![self.beat(), pair(ADDRESS, None::<&str>)])
+    }
+
+    pub fn note_stamp(&self, term: Term, stamp: u64) -> io::Result<()> {
+        self.change_as_leader(term, vec![pair(STAMP, stamp)])
+    }
+
+    /// Unless one has been accepted meanwhile.
+    pub fn note_rollback(&self) -> io::Result<()> {
+        let history = pair(HISTORY, self.history.get().copied().unwrap_or(0));
+        self.change(vec![history], vec![pair(STAMP, ROLLED_BACK)]).map(drop)
+    }
+
+    pub fn admit(&self, term: Term, nodes: &[Incarnation]) -> io::Result<()> {
+        self.change_members(term, |fenced| {
+            nodes.iter().filter(|node| !fenced.contains(&node.0)).map(|node| admission(*node, true)).collect()
+        })
+    }
+
+    pub fn fence(&self, term: Term, nodes: &[Incarnation]) -> io::Result<()> {
+        self.change_members(term, |mut fenced| {
+            fenced.extend(nodes.iter().map(|node| node.0..=node.0));
+            nodes.iter().map(|node| admission(*node, false)).chain([pair(FENCED, fenced)]).collect()
+        })?;
+        self.shut_out(|access| matches!(access, Access::Node(node) if nodes.contains(&node)))
+    }
+
+    /// Starts again if another fence comes between the look and the change, or an admission could undo it.
+    fn change_members(
+        &self,
+        term: Term,
+        set: impl Fn(RangeInclusiveSet<u64>) -> Vec<(String, Vec<u8>)>,
+    ) -> io::Result<()> {
+        loop {
+            let before: RangeInclusiveSet<u64> = value(&self.keys(FENCED)?, FENCED)?;
+            if self.change(vec![pair(TERM, term), pair(FENCED, before.clone())], set(before))? {
+                return Ok(());
+            }
+            if self.read()?.0.term != term {
+                return Err(fenced());
+            }
+        }
+    }
+
+    fn shut_out(&self, is_victim: impl Fn(Access) -> bool) -> io::Result<()> {
+        let mut victims = Vec::new();
+        for (key, access) in self.keys(CLIENT)? {
+            victims.extend(is_victim(decode(&access)?).then_some(key));
+        }
+        if !victims.is_empty() {
+            blocklist::shut_out(
+                &self.image,
+                &Vec::from_iter(victims.iter().map(|key| &key[CLIENT.len()..])),
+            )?;
+            self.change(Vec::new(), victims.into_iter().map(|key| (key, Vec::new())).collect())?;
+        }
+        Ok(())
+    }
+
+    /// Shuts everybody out, and forgets the incarnations, whose numbers the volume will give out again.
+    pub fn start_anew(&self, stamp: impl FnOnce() -> io::Result<u64>) -> io::Result<()> {
+        // Until the last step the image counts as rolled back, so that nobody comes in meanwhile.
+        let term = self.read()?.0.term.next();
+        let lead = [pair(TERM, term), self.beat(), pair(ADDRESS, None::<&str>), pair(STAMP, ROLLED_BACK)];
+        self.change(Vec::new(), lead.into())?;
+        let nodes = self.keys(NODE)?.into_keys().chain([FENCED.into()]);
+        self.change_as_leader(term, nodes.map(|key| (key, Vec::new())).collect())?;
+        self.shut_out(|_| true)?;
+        self.change_as_leader(term, vec![pair(HISTORY, self.env.random() | 1), pair(STAMP, stamp()?)])
+    }
+}
