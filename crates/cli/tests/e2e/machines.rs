@@ -39,6 +39,33 @@ fn a_cluster_is_put_together_by_hand() {
 }
 
 #[test]
+fn a_store_serves_a_block_device_that_was_used_before() {
+    let scratch = Scratch::new();
+    // The device goes when its last user does.
+    let device = scratch.ok("head -c 128M /dev/urandom > used; mkdir at; losetup --find --show used");
+    let (device, _held) = (device.trim(), fs::File::open(device.trim()).unwrap());
+    scratch.ok(&format!("losetup --detach {device}; ln -s {device} a"));
+    scratch.refuses("shoal store --disk a --create 1PiB", 1, "holds something");
+    scratch.ok("dd if=/dev/zero of=a bs=1M count=1");
+    assert!(scratch.ok("shoal store --disk a --create 1PiB").contains("112"));
+
+    for (round, script) in
+        ["seq 1000000 > at/file; sync at/file", "seq 1000000 | cmp - at/file"].iter().enumerate()
+    {
+        let (_store, address) = store(&scratch, "a", "--no-tls --power-loss");
+        let flags = format!("--no-tls --store {address}");
+        if round == 0 {
+            scratch.ok(&format!("shoal mkfs {flags}"));
+        }
+        let mut server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
+        let mut node = scratch.daemon("node", &format!("mount at {flags}"));
+        scratch.ok(script);
+        assert!(node.stop() && server.stop());
+        assert_eq!(scratch.json(&format!("shoal check --json {flags}"))["files"], 1);
+    }
+}
+
+#[test]
 fn qemu_reads_a_disk_with_the_keys_and_not_without() {
     let cluster = Scratch::up("--servers 1 --size 128MiB");
     cluster.ok("for i in $(seq 2000); do echo a needle; done > D/mnt/0/file; sync D/mnt/0/file");

@@ -1,46 +1,72 @@
-//! What the `Disk` trait promises, asked of each way to reach a store.
+//! What the `Disk` trait promises, asked of each back end and each way to reach it.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::poll;
 use shoal_disk::{Access, Device, Disk, Error, Lead};
 use shoal_env::{Env, Keys, Mark};
 use shoal_format::{Incarnation, Term};
-use shoal_store::{Files, Forgetful, Medium, Memory};
+use shoal_store::{BlockDevice, Files, Forgetful, Medium, Memory};
 
 use crate::rig::*;
 
+/// The tests of `any_disk` need only a way to reach one. The others hold up a store's medium.
 macro_rules! suite {
-    ($($test:ident),* $(,)?) => {
+    (any_disk: $($test:ident),*; stores: $($tapping:ident),*;) => {
         $(mod $test {
             use super::*;
 
-            #[test]
-            fn directly() {
-                run(None, async |env| {
-                    let medium = Tapped::new(Arc::new(Memory::new(SIZE)));
-                    $test(env, &*serve(env, medium.clone()).await.store.device(), &medium).await;
-                });
-            }
+            on_stores!(async |env: &Env, device: &dyn Device, medium: &Tapped| $test(env, device, medium.size()).await);
 
+            #[cfg(feature = "ceph")]
             #[test]
-            fn over_a_socket() {
-                let dir = tempfile::tempdir().unwrap();
-                let medium = Forgetful::new(Files::create(dir.path(), SIZE).unwrap(), 1);
-                over_socket(None, Arc::new(medium), $test);
-            }
-
-            #[test]
-            fn over_tls() {
-                let dir = tempfile::tempdir().unwrap();
-                let medium = Files::create(dir.path(), SIZE).unwrap();
-                over_socket(Some(Keys::generate(dir.path()).unwrap()), Arc::new(medium), $test);
+            fn on_ceph() {
+                let address = format!("rbd:{}", crate::ceph::image("rbd"));
+                run(None, async |env| $test(env, &*shoal_disk::device(env, &address), crate::ceph::IMAGE_SIZE).await);
             }
         })*
+        $(mod $tapping {
+            use super::*;
+
+            on_stores!($tapping);
+        })*
+    };
+}
+
+macro_rules! on_stores {
+    ($test:expr) => {
+        #[test]
+        fn directly() {
+            run(None, async |env| {
+                let medium = Tapped::new(Arc::new(Memory::new(SIZE)));
+                $test(env, &*serve(env, medium.clone()).await.store.device(), &medium).await;
+            });
+        }
+
+        #[test]
+        fn over_a_socket() {
+            let dir = tempfile::tempdir().unwrap();
+            let medium = Forgetful::new(Files::create(dir.path(), SIZE).unwrap(), 1);
+            over_socket(None, Arc::new(medium), $test);
+        }
+
+        #[test]
+        fn over_tls() {
+            let dir = tempfile::tempdir().unwrap();
+            let medium = Files::create(dir.path(), SIZE).unwrap();
+            over_socket(Some(Keys::generate(dir.path()).unwrap()), Arc::new(medium), $test);
+        }
+
+        #[test]
+        fn on_a_block_device() {
+            let device = Loop::new(2 << 30);
+            over_socket(None, Arc::new(BlockDevice::create(&device.0, 1 << 30).unwrap()), $test);
+        }
     };
 }
 
@@ -53,26 +79,30 @@ fn over_socket(keys: Option<Keys>, medium: Arc<dyn Medium>, test: impl AsyncFn(&
 }
 
 suite! {
-    reads_what_was_written_anywhere,
-    refuses_what_is_not_allowed,
-    one_of_many_rivals_takes_the_lead,
-    a_confirmation_foils_a_takeover,
-    a_fence_is_for_good,
-    a_fence_waits_for_a_write_under_way,
-    a_takeover_waits_for_a_write_under_way,
-    the_lead_never_waits_for_the_disk,
-    a_flush_waits_for_abandoned_writes,
-    flushes_share_a_round,
-    only_large_writes_wait_for_room,
+    any_disk:
+        reads_what_was_written_anywhere,
+        refuses_what_is_not_allowed,
+        one_of_many_rivals_takes_the_lead,
+        a_confirmation_foils_a_takeover,
+        a_fence_is_for_good,
+        nothing_lands_after_a_fence_or_a_takeover,
+        nobody_slips_in_during_a_fence;
+    stores:
+        a_fence_waits_for_a_write_under_way,
+        a_takeover_waits_for_a_write_under_way,
+        the_lead_never_waits_for_the_disk,
+        a_flush_waits_for_abandoned_writes,
+        flushes_share_a_round,
+        only_large_writes_wait_for_room;
 }
 
-async fn reads_what_was_written_anywhere(_: &Env, device: &dyn Device, _: &Tapped) {
+async fn reads_what_was_written_anywhere(_: &Env, device: &dyn Device, size: u64) {
     let (leader, observer) = (lead(device, 1).await, device.open(Access::Observer).await.unwrap());
-    assert_eq!(observer.size(), SIZE);
+    assert_eq!(observer.size(), size);
     let data: Bytes = (0..5 * MIB + SECTOR).map(|i| (i % 251) as u8).collect();
     let len = data.len() as u64;
-    // At the start, across two chunk files, and up to the last byte of 2 PiB.
-    for offset in [SECTOR, (17 << 40) - 2 * MIB - SECTOR, SIZE - len] {
+    // At the start, across two chunk files or objects, and up to the last byte.
+    for offset in [SECTOR, size / 128 * 17 - 2 * MIB - SECTOR, size - len] {
         assert_eq!(fill_at(&*observer, offset).await, 0);
         leader.write(offset, data.clone()).await.unwrap();
         for _ in 0..2 {
@@ -86,12 +116,12 @@ async fn reads_what_was_written_anywhere(_: &Env, device: &dyn Device, _: &Tappe
         expected[SECTOR as usize..(len - SECTOR) as usize].fill(0);
         assert!(observer.read(offset, data.len()).await.unwrap() == expected);
     }
-    assert!(observer.read(SIZE, 0).await.unwrap().is_empty());
-    leader.discard(0, SIZE).await.unwrap();
-    assert_eq!(fill_at(&*observer, SIZE - SECTOR).await, 0);
+    assert!(observer.read(size, 0).await.unwrap().is_empty());
+    leader.discard(0, size).await.unwrap();
+    assert_eq!(fill_at(&*observer, size - SECTOR).await, 0);
 }
 
-async fn refuses_what_is_not_allowed(_: &Env, device: &dyn Device, _: &Tapped) {
+async fn refuses_what_is_not_allowed(_: &Env, device: &dyn Device, size: u64) {
     let (leader, observer) = (lead(device, 2).await, device.open(Access::Observer).await.unwrap());
     let node = join(device, &*leader, 1).await;
     for access in [Access::Leader(Term(1)), Access::Leader(Term(3)), Access::Node(Incarnation(2))] {
@@ -105,14 +135,14 @@ async fn refuses_what_is_not_allowed(_: &Env, device: &dyn Device, _: &Tapped) {
         node.confirm_lead().await,
         node.resign().await,
         node.write(1, sectors(1, 1)).await,
-        node.write(SIZE, sectors(1, 1)).await,
+        node.write(size, sectors(1, 1)).await,
         node.read(u64::MAX, 2).await.map(drop),
     ];
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Failed { .. }))), "{outcomes:?}");
     assert_eq!(fill_at(&*node, 0).await, 0);
 }
 
-async fn one_of_many_rivals_takes_the_lead(_: &Env, device: &dyn Device, _: &Tapped) {
+async fn one_of_many_rivals_takes_the_lead(_: &Env, device: &dyn Device, _: u64) {
     let rivals = try_join_all((0..8).map(|_| device.open(Access::Observer))).await.unwrap();
     assert_eq!(rivals[0].lead().await.unwrap(), Lead::default());
     for term in (1..10).map(Term) {
@@ -127,7 +157,7 @@ async fn one_of_many_rivals_takes_the_lead(_: &Env, device: &dyn Device, _: &Tap
     assert!(!rivals[0].take_lead(Term(3), "late", None).await.unwrap());
 }
 
-async fn a_confirmation_foils_a_takeover(_: &Env, device: &dyn Device, _: &Tapped) {
+async fn a_confirmation_foils_a_takeover(_: &Env, device: &dyn Device, _: u64) {
     let (leader, standby) = (lead(device, 1).await, device.open(Access::Observer).await.unwrap());
     let seen = standby.lead().await.unwrap();
     assert_eq!(seen.address.as_deref(), Some("here"));
@@ -142,7 +172,7 @@ async fn a_confirmation_foils_a_takeover(_: &Env, device: &dyn Device, _: &Tappe
     assert_eq!(leader.confirm_lead().await, Err(Error::Fenced));
 }
 
-async fn a_fence_is_for_good(env: &Env, device: &dyn Device, _: &Tapped) {
+async fn a_fence_is_for_good(env: &Env, device: &dyn Device, _: u64) {
     let leader = lead(device, 1).await;
     let nodes = join_all((0..4).map(|node| join(device, &*leader, node))).await;
     // Admissions outlast the leader that made them.
@@ -156,6 +186,51 @@ async fn a_fence_is_for_good(env: &Env, device: &dyn Device, _: &Tapped) {
     assert_eq!(env.marks().get(Mark::FencedIoRefused), 3);
     assert_eq!(device.open(Access::Node(Incarnation(0))).await.err(), Some(Error::Fenced));
     assert_eq!(fill_at(&*nodes[3], 0).await, 0);
+}
+
+/// Victims write as fast as they can, all over the disk.
+async fn nothing_lands_after_a_fence_or_a_takeover(env: &Env, device: &dyn Device, size: u64) {
+    let (old, standby) = (lead(device, 1).await, device.open(Access::Observer).await.unwrap());
+    let node = join(device, &*old, 1).await;
+    let places = || (0..32).map(|place| place * (size / 32));
+    let race = async |victim: &dyn Disk, shut_out: BoxFuture<'_, ()>| {
+        let landed = AtomicU64::new(0);
+        let write = async |place| {
+            for fill in (1..=255).cycle() {
+                victim.write(place, sectors(fill, 1)).await?;
+                landed.fetch_add(1, SeqCst);
+            }
+            Ok(())
+        };
+        let contents = || join_all(places().map(|place| fill_at(&*standby, place)));
+        let watch = async {
+            until(env, async || landed.load(SeqCst) > 100).await;
+            shut_out.await;
+            contents().await
+        };
+        let (ends, then) = futures::join!(join_all(places().map(write)), watch);
+        assert!(ends.iter().all(|end| *end == Err(Error::Fenced)), "{ends:?}");
+        assert_eq!(contents().await, then);
+    };
+    race(&*node, Box::pin(async { old.fence(&[Incarnation(1)]).await.unwrap() })).await;
+    race(&*old, Box::pin(async { assert!(standby.take_lead(Term(2), "there", None).await.unwrap()) })).await;
+}
+
+/// Each node is admitted again, and opens the disk, just as it is fenced.
+async fn nobody_slips_in_during_a_fence(env: &Env, device: &dyn Device, _: u64) {
+    let leader = lead(device, 1).await;
+    let race = async |node| {
+        let who = [Incarnation(node)];
+        leader.admit(&who).await.unwrap();
+        let fence = async {
+            env.sleep(Duration::from_micros(node.pow(5))).await;
+            futures::try_join!(leader.admit(&who), leader.fence(&who), leader.admit(&who)).unwrap();
+        };
+        let (opened, ()) = futures::join!(device.open(Access::Node(who[0])), fence);
+        assert_eq!(async { opened?.write(0, sectors(1, 1)).await }.await, Err(Error::Fenced));
+        assert_eq!(device.open(Access::Node(who[0])).await.err(), Some(Error::Fenced));
+    };
+    join_all((0..16).map(race)).await;
 }
 
 /// The victim has one write that has passed the check and not landed, and another behind it.
@@ -214,7 +289,7 @@ async fn the_lead_never_waits_for_the_disk(env: &Env, device: &dyn Device, mediu
     leader.confirm_lead().await.unwrap();
     assert_ne!(leader.lead().await.unwrap().beat, before.beat);
     // Nor do reads wait for writes.
-    assert_eq!(fill_at(&*leader, SIZE / 2).await, 0);
+    assert_eq!(fill_at(&*leader, leader.size() / 2).await, 0);
     valves.iter().for_each(|valve| valve.release());
     stuck.await.unwrap();
 }

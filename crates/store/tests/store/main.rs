@@ -1,5 +1,7 @@
 //! The store and its client, together.
 
+#[cfg(feature = "ceph")]
+mod ceph;
 mod conformance;
 mod faults;
 mod media;

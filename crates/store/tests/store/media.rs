@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use shoal_disk::Access;
 use shoal_format::Term;
-use shoal_store::{Files, Forgetful, Medium, Memory, Store};
+use shoal_store::{BlockDevice, Files, Forgetful, Medium, Memory, Store};
 
 use crate::rig::*;
 
@@ -47,8 +47,12 @@ fn files_count_flushes_across_restarts() {
 
 /// A program that another test is starting holds our descriptors, and so our lock, for a moment.
 fn reopen(dir: &Path) -> Files {
+    once_free(|| Files::open(dir))
+}
+
+fn once_free<M>(open: impl Fn() -> std::io::Result<M>) -> M {
     loop {
-        match Files::open(dir) {
+        match open() {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => std::thread::yield_now(),
             opened => return opened.unwrap(),
         }
@@ -159,4 +163,25 @@ fn so_does_the_death_of_a_forgetful_store() {
         survivors(&reopen(dir.path()))
     });
     assert_eq!(BTreeSet::from_iter(fates), [vec![1], vec![2], vec![1, 2]].into());
+}
+
+#[test]
+fn a_block_device_keeps_its_count_and_state_and_has_one_user() {
+    let device = Loop::new(80 * MIB);
+    let kind = |opened: std::io::Result<BlockDevice>| opened.err().map(|error| error.kind());
+    let medium = once_free(|| BlockDevice::create(&device.0, SIZE));
+    assert_eq!((medium.size(), medium.load_state().unwrap()), (64 * MIB, None));
+    assert_eq!(kind(BlockDevice::open(&device.0)), Some(ErrorKind::ResourceBusy));
+    medium.write(0, &sectors(1, 1)).unwrap();
+    assert_eq!([medium.flush().unwrap(), medium.flush().unwrap()], [1; 2]);
+    medium.save_state(b"older").unwrap();
+    medium.save_state(b"newer").unwrap();
+    drop(medium);
+
+    // As a crash while saving would leave it: first the second copy, and in the next boot the first.
+    for torn in [8 * MIB, 4 * MIB] {
+        fs::File::options().write(true).open(&device.0).unwrap().write_all_at(b"?", torn + 17).unwrap();
+        let medium = once_free(|| BlockDevice::open(&device.0));
+        assert_eq!((medium.flush().unwrap(), medium.load_state().unwrap().unwrap()), (1, b"newer".into()));
+    }
 }

@@ -1,6 +1,8 @@
 //! A store whose medium and network a test can hold up, break and swap.
 
 use std::io;
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -57,6 +59,31 @@ pub fn abandon(call: impl Future) {
 pub async fn until(env: &Env, mut holds: impl AsyncFnMut() -> bool) {
     while !holds().await {
         env.sleep(Duration::from_millis(2)).await;
+    }
+}
+
+/// What a script that must succeed prints.
+#[track_caller]
+pub fn shell(script: &str) -> String {
+    let output = Command::new("sh").args(["-ec", script]).output().unwrap();
+    assert!(output.status.success(), "`{script}`: {output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+/// A block device on a sparse file, for as long as this lives. It takes root.
+pub struct Loop(pub PathBuf);
+
+impl Loop {
+    pub fn new(size: u64) -> Self {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(size).unwrap();
+        Self(shell(&format!("losetup --find --show {}", file.path().display())).into())
+    }
+}
+
+impl Drop for Loop {
+    fn drop(&mut self) {
+        let _ = Command::new("losetup").arg("--detach").arg(&self.0).status();
     }
 }
 

@@ -1,0 +1,163 @@
+//! What only Ceph can get wrong. These tests, and the suite's `on_ceph`, run under `bench/ceph run`.
+
+use std::pin::pin;
+use std::process::Command;
+use std::time::Duration;
+
+use futures::poll;
+use shoal_disk::{Access, Device, Error};
+use shoal_format::{Incarnation, Term};
+
+use crate::rig::*;
+
+pub const IMAGE_SIZE: u64 = 1 << 30;
+const OBJECT: u64 = 4 * MIB;
+
+/// Makes an image for a disk of [`IMAGE_SIZE`], and gives its name.
+pub fn image(pool: &str) -> String {
+    let name = format!("{pool}/{:x}", rand::random::<u64>());
+    assert!(std::env::var_os("CEPH_DIR").is_some(), "run this under `bench/ceph run`");
+    shell(&format!("rbd create --image-feature layering --size {}B {name}", IMAGE_SIZE + OBJECT));
+    name
+}
+
+async fn refusal(device: &dyn Device) -> String {
+    device.open(Access::Observer).await.err().expect("it is refused").to_string()
+}
+
+/// Paused for as long as this lives.
+struct Paused(String);
+
+impl Paused {
+    fn osd(id: &str) -> Self {
+        let pid = shell(&format!("cat $CEPH_DIR/osd.{id}.pid"));
+        shell(&format!(
+            "kill -STOP {pid}; while grep -q '^State:.[^T]' /proc/{pid}/task/*/status; do :; done"
+        ));
+        Self(pid)
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        let _ = Command::new("sh").args(["-c", &format!("kill -CONT {}", self.0)]).status();
+    }
+}
+
+/// The victim's write waits at an OSD that hasn't heard of the fence, and has nothing to do with the record.
+#[test]
+fn a_fence_waits_for_an_osd_that_has_not_heard() {
+    shell("ceph osd pool create single 16 && ceph osd pool set single size 1 --yes-i-really-mean-it");
+    let name = image("single");
+    let id = shell(&format!("rbd info {name} | sed -n 's/^.id: //p'"));
+    let home =
+        |object: String| shell(&format!("ceph osd map single {object} | sed 's/.*p\\([0-9]*\\))$/\\1/'"));
+    let record = home(format!("shoal.{id}"));
+    let mut objects =
+        (0..).map(|number| (number * OBJECT, home(format!("rbd_data.{id}.{:016x}", number + 1))));
+    let (offset, deaf) = objects.find(|(_, osd)| *osd != record).unwrap();
+    run(None, async |env| {
+        let device = shoal_disk::device(env, &format!("rbd:{name}"));
+        let leader = lead(&*device, 1).await;
+        let node = join(&*device, &*leader, 1).await;
+        node.write(offset, sectors(1, 1)).await.unwrap();
+        let clients = shell(&format!("rados -p single listomapkeys shoal.{id} | sed -n 's,^client/,,p'"));
+
+        let paused = Paused::osd(&deaf);
+        let (mut write, mut fence) =
+            (pin!(node.write(offset, sectors(2, 1))), pin!(leader.fence(&[Incarnation(1)])));
+        assert!(poll!(&mut write).is_pending() && poll!(&mut fence).is_pending());
+        until(env, async || clients.lines().any(|client| shell("ceph osd blocklist ls").contains(client)))
+            .await;
+        let waited = env.timeout(Duration::from_secs(1), &mut fence).await;
+        assert!(waited.is_err(), "it returned while a write could still land");
+        drop(paused);
+        fence.await.unwrap();
+        let fill = fill_at(&*leader, offset).await;
+        assert_eq!(write.await, if fill == 2 { Ok(()) } else { Err(Error::Fenced) });
+        assert_eq!(fill_at(&*leader, offset).await, fill);
+    });
+}
+
+/// No other test would notice if a fence left out a few.
+#[test]
+fn a_fence_asks_every_placement_group() {
+    shell("ceph osd pool create uneven 7");
+    let names = shoal_disk::a_name_in_each_group(7).join(" ");
+    let groups = format!("for name in {names}; do ceph osd map uneven $name & done");
+    assert_eq!(shell(&format!("{groups} | grep -o '([0-9]*[.][0-9a-f]*)' | sort -u | wc -l")), "7");
+}
+
+#[test]
+fn a_flush_waits_for_abandoned_writes() {
+    let name = image("rbd");
+    run(None, async |env| {
+        let device = shoal_disk::device(env, &format!("rbd:{name}"));
+        let (leader, observer) = (lead(&*device, 1).await, device.open(Access::Observer).await.unwrap());
+        abandon(leader.write(0, sectors(1, 16 << 10)));
+        leader.flush().await.unwrap();
+        assert_eq!(fill_at(&*observer, 64 * MIB - SECTOR).await, 1);
+    });
+}
+
+#[test]
+fn an_image_that_was_rolled_back_is_refused_until_that_is_accepted() {
+    let name = image("rbd");
+    run(None, async |env| {
+        let device = || shoal_disk::device(env, &format!("rbd:{name}"));
+        let old = device();
+        let leader = lead(&*old, 1).await;
+        let (node, standby) = (join(&*old, &*leader, 1).await, old.open(Access::Observer).await.unwrap());
+        leader.fence(&[Incarnation(2)]).await.unwrap();
+        node.write(0, sectors(1, 1)).await.unwrap();
+        leader.resign().await.unwrap();
+        shell(&format!("rbd snap create {name}@then"));
+        node.write(0, sectors(2, 1)).await.unwrap();
+        leader.resign().await.unwrap();
+        shell(&format!("rbd snap rollback {name}@then"));
+
+        // By a leader that is running, and by those who never knew better.
+        until(env, async || leader.confirm_lead().await.is_err()).await;
+        assert!(leader.failure().unwrap().to_string().contains("rolled back"));
+        assert!(refusal(&*device()).await.contains("rolled back"));
+
+        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+        assert_eq!(node.write(0, sectors(3, 1)).await, Err(Error::Fenced));
+        assert!(matches!(standby.lead().await, Err(Error::Failed { .. })));
+        let new = device();
+        let leader = lead(&*new, 9).await;
+        assert_eq!(fill_at(&*join(&*new, &*leader, 2).await, 0).await, 1);
+    });
+}
+
+#[test]
+fn an_image_that_comes_back_empty_or_without_its_record_is_refused() {
+    let (name, other) = (image("rbd"), image("rbd"));
+    run(None, async |env| {
+        let device = |name: &str| shoal_disk::device(env, &format!("rbd:{name}"));
+        let old = device(&name);
+        lead(&*old, 1).await.resign().await.unwrap();
+        shell(&format!("rbd cp {name} {name}-copy; rbd mv {name} {name}-moved; rbd mv {other} {name}"));
+        assert!(refusal(&*device(&format!("{name}-copy"))).await.contains("is a copy"));
+        let error = old.open(Access::Leader(Term(1))).await.err().unwrap();
+        assert!(error.to_string().contains("another image"), "{error}");
+    });
+}
+
+#[test]
+fn an_image_that_cannot_be_shared_is_refused() {
+    let cases = [
+        ("rbd feature enable $1 exclusive-lock", "one writer at a time"),
+        ("rbd config image set $1 rbd_cache true", "rbd_cache must be false"),
+        ("rbd bench --io-type write --io-size 4K --io-total 4K $1", "didn't write"),
+        ("rbd rm $1", "can't open the image"),
+    ];
+    for (spoil, reason) in cases {
+        let name = image("rbd");
+        shell(&spoil.replace("$1", &name));
+        run(None, async |env| {
+            let said = refusal(&*shoal_disk::device(env, &format!("rbd:{name}"))).await;
+            assert!(said.contains(reason), "{said}");
+        });
+    }
+}
