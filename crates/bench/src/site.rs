@@ -55,6 +55,9 @@ pub struct ClusterArgs {
     /// The size of a new volume [default: 2PiB]
     #[arg(long)]
     size: Option<ByteSize>,
+    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE
+    #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size"])]
+    outside: Vec<String>,
     /// Neither authenticate nor encrypt connections
     #[arg(long)]
     no_tls: bool,
@@ -68,6 +71,12 @@ pub struct ClusterArgs {
 pub enum Via {
     Mount,
     Library,
+}
+
+impl ClusterArgs {
+    pub fn has_outside_disks(&self) -> bool {
+        !self.outside.is_empty()
+    }
 }
 
 impl SiteArgs {
@@ -204,6 +213,7 @@ fn bring_up(dir: &Path, args: &SiteArgs, usual: Plan) -> Result<Cluster> {
         servers: asked.servers.unwrap_or(usual.servers),
         stores: asked.stores.unwrap_or(usual.stores),
         size: asked.size.map_or(usual.size, |size| size.0),
+        outside: asked.outside.clone(),
         tls: !asked.no_tls,
         settings: asked.settings.clone(),
         ..usual

@@ -9,13 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use futures::executor::block_on;
-use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_check::{Limits, Progress, Report};
-use shoal_cluster::Config;
-use shoal_disk::Access;
-use shoal_env::Threads;
+use shoal_check::{Progress, Report};
 
 use crate::reach::Reach;
 use crate::{Exit, print, print_json};
@@ -38,7 +33,7 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let report = with_bar(|progress| match &self.dir {
             Some(dir) => shoal_cluster::check_with(dir, progress),
-            None => self.reach.config().and_then(|config| check_stores(&config, progress)),
+            None => self.reach.config().and_then(|config| config.check(progress)),
         });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report)?) };
@@ -62,23 +57,6 @@ fn with_bar<T>(check: impl FnOnce(&Progress) -> T) -> T {
         });
         let _running = running;
         check(progress)
-    })
-}
-
-/// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
-fn check_stores(config: &Config, progress: &Progress) -> Result<Report> {
-    const IN_USE: &str = "the volume is in use; stop its servers first";
-    let (env, devices) = config.connect(Threads::whole_machine())?;
-    block_on(async {
-        let leads = async || {
-            try_join_all(devices.iter().map(async |it| it.open(Access::Observer).await?.lead().await)).await
-        };
-        let before = leads().await?;
-        // If the volume can't be opened, the checker says why.
-        ensure!(shoal_check::in_use(&env, &devices, &config.settings).await != Ok(true), IN_USE);
-        let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
-        ensure!(leads().await? == before, IN_USE);
-        Ok(report?)
     })
 }
 

@@ -26,6 +26,9 @@ pub struct Up {
     /// The size of a new volume. It takes up only what is written
     #[arg(long, default_value_t = ByteSize(Plan::default().size))]
     size: ByteSize,
+    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE
+    #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size", "power_loss"])]
+    outside: Vec<String>,
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
     no_tls: bool,
@@ -45,13 +48,25 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let Up { dir, nodes, servers, stores, size, no_tls, no_metrics, json_logs, power_loss, settings } =
-            self;
+        let Up {
+            dir,
+            nodes,
+            servers,
+            stores,
+            size,
+            outside,
+            no_tls,
+            no_metrics,
+            json_logs,
+            power_loss,
+            settings,
+        } = self;
         let plan = Plan {
             nodes,
             servers,
             stores,
             size: size.0,
+            outside,
             tls: !no_tls,
             power_loss,
             settings,

@@ -128,6 +128,11 @@ impl Cluster {
         self.dir.join("mnt").join(index.to_string())
     }
 
+    /// See [`Plan::outside`].
+    pub fn has_outside_disks(&self) -> bool {
+        !self.manifest.outside.is_empty()
+    }
+
     pub fn access(&self) -> &Config {
         &self.access
     }
@@ -202,6 +207,9 @@ pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
     ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
     for store in cluster.manifest.named(Role::Store) {
         cluster.await_death(store)?;
+    }
+    if cluster.has_outside_disks() {
+        return cluster.access.check(progress);
     }
     let env = RealHost::start(Threads::whole_machine(), None)?;
     block_on(async {

@@ -71,6 +71,9 @@ pub struct Manifest {
     pub formatted: bool,
     pub program: PathBuf,
     pub stores: usize,
+    /// The addresses of disks that somebody else runs. A cluster has those or stores of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outside: Vec<String>,
     pub servers: usize,
     pub nodes: usize,
     /// For the processes that are started from now on.
@@ -198,7 +201,11 @@ impl Manifest {
         let Options { tls, settings, .. } = &self.options;
         let pairs = settings.iter().filter_map(|assignment| assignment.split_once('='));
         Written {
-            stores: self.named(Role::Store).filter_map(|name| self.address(name)).collect(),
+            stores: self
+                .named(Role::Store)
+                .filter_map(|name| self.address(name))
+                .chain(self.outside.clone())
+                .collect(),
             keys: tls.then(|| KEYS.into()),
             tls: Some(*tls),
             settings: pairs.map(|(name, value)| (name.to_owned(), value.into())).collect(),

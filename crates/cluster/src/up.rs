@@ -29,6 +29,8 @@ pub struct Plan {
     pub stores: usize,
     /// Likewise. Of all the stores together.
     pub size: u64,
+    /// Likewise. Disks that somebody else runs, such as `rbd:POOL/IMAGE`, in place of any stores.
+    pub outside: Vec<String>,
     pub tls: bool,
     /// Whether killing a store loses what it hadn't flushed.
     pub power_loss: bool,
@@ -47,6 +49,7 @@ impl Default for Plan {
             servers: 3,
             stores: 1,
             size: 2 << 50,
+            outside: Vec::new(),
             tls: true,
             power_loss: false,
             own_groups: false,
@@ -109,11 +112,12 @@ impl Cluster {
 
     /// Stops whatever the plan has no place for. Gives the new manifest, and whether anything still runs.
     fn make_way(dir: &Path, plan: &Plan) -> Result<(Manifest, bool)> {
-        let manifest = |formatted, stores, site| {
+        let new = if plan.outside.is_empty() { (plan.stores, Vec::new()) } else { (0, plan.outside.clone()) };
+        let manifest = |formatted, (stores, outside), site| {
             // The processes run in `/`.
             let program = plan.program.canonicalize().unwrap_or_else(|_| plan.program.clone());
             let (servers, nodes, options) = (plan.servers, plan.nodes, plan.options());
-            Manifest { formatted, program, stores, servers, nodes, watch: plan.watch, options, site }
+            Manifest { formatted, program, stores, outside, servers, nodes, watch: plan.watch, options, site }
         };
         let Some(old) = Manifest::load(dir)? else {
             let shown = dir.display();
@@ -121,20 +125,25 @@ impl Cluster {
                 Manifest::is_vacant(dir)?,
                 "{shown} is not empty and holds no cluster; name another directory"
             );
-            return Ok((manifest(false, plan.stores, Site::choose(dir, None)?), false));
+            return Ok((manifest(false, new, Site::choose(dir, None)?), false));
         };
         let old = Self::new(dir.to_owned(), old)?;
-        let Manifest { formatted, stores, site, .. } = old.manifest;
+        let Manifest { formatted, stores, outside, site, .. } = old.manifest.clone();
         if !formatted {
             old.stop_all()?;
             match fs::remove_dir_all(dir.join("store")) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     bail!("can't remove a half-made volume: {error}")
                 }
-                _ => return Ok((manifest(false, plan.stores, Site::choose(dir, None)?), false)),
+                _ => return Ok((manifest(false, new, Site::choose(dir, None)?), false)),
             }
         }
 
+        ensure!(
+            plan.outside.is_empty() || plan.outside == outside,
+            "the volume in {} is on other disks; name none, or another directory",
+            dir.display()
+        );
         let running = old.is_running();
         if running && old.manifest.options != plan.options() {
             bail!("the cluster is running with other options; repeat those, or `shoal down` first");
@@ -146,10 +155,10 @@ impl Cluster {
         old.stop_nodes(plan.nodes)?;
         old.stop(old.manifest.named(Role::Server).skip(plan.servers))?;
         if running {
-            return Ok((manifest(true, stores, site), true));
+            return Ok((manifest(true, (stores, outside), site), true));
         }
         old.manifest.names().try_for_each(|name| old.await_death(name))?;
-        Ok((manifest(true, stores, Site::choose(dir, Some(site))?), false))
+        Ok((manifest(true, (stores, outside), Site::choose(dir, Some(site))?), false))
     }
 
     fn launch(&mut self, plan: &Plan) -> Result<()> {

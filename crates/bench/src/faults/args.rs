@@ -20,6 +20,9 @@ pub struct Args {
     /// Fill the volume, and empty it again, every half minute. Give a small --size
     #[arg(long)]
     pub fill: bool,
+    /// The --store is on the Ceph that `bench/ceph` runs in DIR; its daemons get the stores' faults
+    #[arg(long, value_name = "DIR", requires = "dir")]
+    pub ceph: Option<PathBuf>,
     /// Decides the order of the faults, and what clients choose to do
     #[arg(long, value_name = "X", default_value_t = 1)]
     pub seed: u64,

@@ -37,17 +37,25 @@ pub struct Firewall {
 pub struct Cut<'a>(&'a Firewall, String);
 
 impl Firewall {
-    /// Moves this thread, and all that it starts from now on, off the machine's network.
-    pub fn new() -> Result<Self> {
-        unshare(CloneFlags::CLONE_NEWNET).context("can't make a network namespace, which takes root")?;
-        run(Command::new("ip").args(["-batch", "-"]), "link set lo up\n")?;
+    /// Moves this thread, and all that it starts from now on, off the machine's network. It `stays`
+    /// only on a network that leads nowhere.
+    pub fn new(stays: bool) -> Result<Self> {
+        if stays {
+            let links = Command::new("ip").args(["-oneline", "link", "show", "up"]).output()?.stdout;
+            let is_alone = String::from_utf8_lossy(&links).lines().count() == 1;
+            ensure!(is_alone, "this network isn't private; use `bench/ceph run`");
+            nft("add table ip shoal\ndelete table ip shoal")?;
+        } else {
+            unshare(CloneFlags::CLONE_NEWNET).context("can't make a network namespace, which takes root")?;
+            run(Command::new("ip").args(["-batch", "-"]), "link set lo up\n")?;
+        }
         nft(RULES)?;
         Ok(Self { cuts: Mutex::default() })
     }
 
     /// Whether [`Self::new`] would work.
-    pub fn probe() -> Result<()> {
-        std::thread::spawn(|| Self::new().map(drop)).join().expect("a panic is a bug")
+    pub fn probe(stays: bool) -> Result<()> {
+        std::thread::spawn(move || Self::new(stays).map(drop)).join().expect("a panic is a bug")
     }
 
     pub fn meet(&self, processes: &[Process]) -> Result<()> {
@@ -86,6 +94,12 @@ impl Drop for Cut<'_> {
         if let Err(error) = healed {
             eprintln!("shoal: can't heal a partition: {error:#}");
         }
+    }
+}
+
+impl Drop for Firewall {
+    fn drop(&mut self) {
+        let _ = nft("delete table ip shoal");
     }
 }
 

@@ -12,10 +12,13 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_cluster::{Cluster, Process, Role};
 
+use super::ceph::Ceph;
+
 const ROUND: Duration = Duration::from_millis(200);
 
 pub struct Keeper {
     pub cluster: Cluster,
+    ceph: Option<Ceph>,
     state: Mutex<State>,
 }
 
@@ -47,8 +50,20 @@ impl<F: FnMut()> Drop for Undo<F> {
 }
 
 impl Keeper {
-    pub fn new(cluster: Cluster) -> Arc<Self> {
-        Arc::new(Self { cluster, state: Mutex::default() })
+    pub fn new(cluster: Cluster, ceph: Option<Ceph>) -> Arc<Self> {
+        Arc::new(Self { cluster, ceph, state: Mutex::default() })
+    }
+
+    pub fn ps(&self) -> Vec<Process> {
+        self.ceph.iter().flat_map(Ceph::ps).chain(self.cluster.ps()).collect()
+    }
+
+    /// It isn't ours to leave dead, and the checker needs it.
+    pub fn restore_ceph(&self) {
+        // It fails if a restart is under way.
+        self.ceph
+            .iter()
+            .for_each(|ceph| ceph.ps().iter().for_each(|daemon| drop(ceph.restart(&daemon.name))));
     }
 
     /// With a signal that ends them. They stay dead until it is undone.
@@ -78,14 +93,16 @@ impl Keeper {
 
     pub fn run(self: &Arc<Self>, stop: &AtomicBool) {
         while !stop.load(Relaxed) {
-            self.cluster.ps().into_iter().filter(|process| !process.alive).for_each(|dead| self.revive(dead));
+            self.ps().into_iter().filter(|process| !process.alive).for_each(|dead| self.revive(dead));
             thread::sleep(ROUND);
         }
     }
 
     fn revive(self: &Arc<Self>, Process { name, pid, role, .. }: Process) {
         let mut state = self.state.lock();
-        if state.explained.insert(name.clone(), pid) != Some(pid) {
+        // Whether Ceph's daemons die is not ours to judge.
+        let is_cephs = role == Role::Store && self.ceph.is_some();
+        if state.explained.insert(name.clone(), pid) != Some(pid) && !is_cephs {
             match self.last_words(&name) {
                 words if role == Role::Node && words.contains("mount it afresh") => state.deaths.fenced += 1,
                 words => state.deaths.crashes.push(format!("{name} died by itself: {words}")),
@@ -97,7 +114,10 @@ impl Keeper {
             let keeper = self.clone();
             thread::spawn(move || {
                 // It fails if the process is killed again before it is ready. The next round sees to that.
-                drop(keeper.cluster.restart(&name));
+                drop(match &keeper.ceph {
+                    Some(ceph) if is_cephs => ceph.restart(&name),
+                    _ => keeper.cluster.restart(&name),
+                });
                 keeper.state.lock().restarting.remove(&(name, pid));
             });
         }

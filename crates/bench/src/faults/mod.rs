@@ -7,6 +7,7 @@
 
 mod args;
 mod calls;
+mod ceph;
 mod client;
 mod firewall;
 mod item;
@@ -33,6 +34,7 @@ use crate::interrupt;
 use crate::site::{Site, Via};
 pub use args::{Args, JudgeArgs};
 use calls::Place;
+use ceph::Ceph;
 use firewall::Firewall;
 use keeper::Keeper;
 use nemesis::Nemesis;
@@ -65,8 +67,12 @@ pub fn judge(args: &JudgeArgs) -> Result<()> {
 fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     let is_running = Cluster::open(dir).is_ok_and(|cluster| cluster.ps().iter().any(|process| process.alive));
     ensure!(!is_running, "a cluster is running in {}; stop it with `shoal down`", dir.display());
-    let firewall = match Firewall::probe() {
-        Ok(()) => Some(Firewall::new()?),
+    let ceph = args.ceph.as_deref().map(Ceph::open).transpose()?;
+    // From a network of our own, no disk that somebody else runs could be reached.
+    let stays =
+        args.site.cluster.has_outside_disks() || Cluster::open(dir).is_ok_and(|it| it.has_outside_disks());
+    let firewall = match Firewall::probe(stays) {
+        Ok(()) => Some(Firewall::new(stays)?),
         Err(error) => {
             eprintln!("shoal: there will be no partitions: {error:#}");
             None
@@ -74,7 +80,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     };
     let plan = Plan { power_loss: true, own_groups: firewall.is_some(), ..Plan::default() };
     let site = Site::open_with(&args.site, plan)?;
-    let keeper = Keeper::new(Cluster::open(dir)?);
+    let keeper = Keeper::new(Cluster::open(dir)?, ceph);
     firewall.iter().try_for_each(|firewall| firewall.meet(&keeper.cluster.ps()))?;
 
     let job = job(args, format!("faults{}", rand::random::<u32>()), Clock::starting_in(Duration::ZERO), dir)?;
@@ -91,6 +97,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
         ended
     });
     drop(workers);
+    keeper.restore_ceph();
     interrupt::check()?;
     site.close()?;
 

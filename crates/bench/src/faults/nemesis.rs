@@ -193,10 +193,10 @@ impl<'a> Nemesis<'a> {
     fn choose(&self, who: Who, random: &mut SmallRng) -> Vec<Process> {
         let cluster = &self.keeper.cluster;
         let deadline = self.clock.now() + cluster.access().settings.lease;
-        let mut all = cluster.ps();
+        let mut all = self.keeper.ps();
         while who == Who::Leader && !all.iter().any(|process| process.leader) && self.clock.now() < deadline {
             thread::sleep(Duration::from_millis(20));
-            all = cluster.ps();
+            all = self.keeper.ps();
         }
         all.retain(|process| match who {
             Who::Nodes | Who::MostNodes | Who::AllNodes => process.role == Role::Node,
