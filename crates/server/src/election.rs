@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Error, Lead, Result, Volume};
+use shoal_disk::{Access, Error, Lead, Result, Volume};
 use shoal_env::{Env, Signal};
 use shoal_format::Term;
 
@@ -37,6 +37,15 @@ pub async fn win(server: &Server, volume: &Volume, address: &str) -> Result<Term
 async fn take_other_disks(volume: &Volume, term: Term, address: &str) -> Result<Term> {
     let taken = try_join_all(volume.disks().skip(1).map(|disk| disk.take_lead(term, address, None))).await?;
     if taken.contains(&false) { Err(Error::Fenced) } else { Ok(term) }
+}
+
+/// For a server that was stopped before it served. It may have won a moment ago, and not even have heard.
+pub async fn withdraw(observer: &Volume, address: &str) -> Result<()> {
+    let lead = observer.arbiter().lead().await?;
+    if lead.address.as_deref() == Some(address) {
+        observer.reopen(Access::Leader(lead.term), 0).await?.arbiter().resign().await?;
+    }
+    Ok(())
 }
 
 /// Shows standbys that the leader is alive, and the leader that it still leads.

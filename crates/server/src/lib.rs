@@ -128,8 +128,14 @@ impl Server {
             };
             let leader = tokio::select! {
                 biased;
-                () = &mut stop => return Ok(()),
-                leader = elected => leader,
+                () = &mut stop => None,
+                leader = elected => Some(leader),
+            };
+            let Some(leader) = leader else {
+                // Only a courtesy: without it, standbys take over a little later.
+                let patience = self.settings.leader_timeout.min(self.settings.lease);
+                let _ = self.env.timeout(patience, election::withdraw(&observer, &address)).await;
+                return Ok(());
             };
             let ending = match leader {
                 Ok(leader) => leader.lead(&mut *listener, &mut stop).await,

@@ -9,6 +9,7 @@ use shoal_format::accounts::Standing;
 use shoal_format::superblock::SIGNPOST_OFFSETS;
 use shoal_format::wire::Order;
 use shoal_format::{DiskAddr, Incarnation};
+use shoal_sim::Process;
 use shoal_sim::model::Op;
 use shoal_store::{Medium, Memory};
 
@@ -282,6 +283,27 @@ fn a_damaged_signpost_is_repaired_from_its_twin_and_two_are_not_taken_for_none()
         assert!(read().await.is_err());
         SIGNPOST_OFFSETS.iter().for_each(|offset| medium.write(*offset, &good).unwrap());
         medium.flush().unwrap();
+    });
+}
+
+#[test]
+fn a_server_that_is_stopped_as_it_takes_over_passes_the_lead_on() {
+    let settings = Settings { leader_timeout: 100 * SECOND, ..small().settings };
+    play(0..5, Shape { settings, ..small() }, async |cluster, [node]| {
+        cluster.start(Machine::Server(2));
+        let first = cluster.leader().await;
+        cluster.stop(first.machine);
+        let is_winner = |it: &Arc<Process>| it.machine != first.machine && it.count(Mark::ElectionWon) > 0;
+        while !cluster.processes().iter().any(is_winner) {
+            cluster.world.sleep(SECOND / 100_000).await;
+        }
+        let (second, began) =
+            (cluster.processes().into_iter().find(is_winner).unwrap(), cluster.world.elapsed());
+        cluster.stop(second.machine);
+        tagged_file(&node, "file").await;
+        node.sync().await.unwrap();
+        // By the simulation's clock.
+        assert!(second.count(Mark::TookLead) == 0 && cluster.world.elapsed() - began < 10 * SECOND);
     });
 }
 
