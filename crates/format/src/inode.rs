@@ -50,18 +50,8 @@ pub struct Inode {
 /// The bytes of an inode. Times are differences from `ctime`, which are mostly small or zero.
 #[derive(Serialize, Deserialize)]
 struct Stored<'a> {
-    file_type: FileType,
-    mode: u16,
-    uid: u32,
-    gid: u32,
-    nlink: u32,
-    rdev: u32,
-    sectors: u64,
-    trimming: bool,
-    spilled_names: u32,
-    parent: Ino,
-    #[serde(serialize_with = "as_bytes")]
-    name: &'a [u8],
+    #[serde(borrow)]
+    head: Head<'a>,
     #[serde(serialize_with = "as_bytes")]
     xattrs: &'a [u8],
     ctime: i128,
@@ -70,6 +60,29 @@ struct Stored<'a> {
     size: u64,
     #[serde(serialize_with = "as_bytes")]
     inline: &'a [u8],
+}
+
+/// What an inode's bytes start with, which is all that finding its path takes.
+#[derive(Serialize, Deserialize)]
+pub struct Head<'a> {
+    pub file_type: FileType,
+    mode: u16,
+    uid: u32,
+    gid: u32,
+    pub nlink: u32,
+    rdev: u32,
+    sectors: u64,
+    trimming: bool,
+    spilled_names: u32,
+    pub parent: Ino,
+    #[serde(serialize_with = "as_bytes")]
+    pub name: &'a [u8],
+}
+
+impl<'a> Head<'a> {
+    pub fn decode(inode: &'a [u8]) -> Result<Self, Malformed> {
+        Ok(codec::decode_front(inode, "inode")?.0)
+    }
 }
 
 fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -109,7 +122,7 @@ impl Inode {
     }
 
     pub fn with_encoded<T>(&self, use_bytes: impl FnOnce(&[u8]) -> T) -> T {
-        let stored = Stored {
+        let head = Head {
             file_type: self.file_type,
             mode: self.mode,
             uid: self.uid,
@@ -121,6 +134,9 @@ impl Inode {
             spilled_names: self.spilled_names,
             parent: self.parent,
             name: &self.name,
+        };
+        let stored = Stored {
+            head,
             xattrs: &self.xattrs.0,
             ctime: self.ctime.0,
             mtime_before: self.ctime.0.wrapping_sub(self.mtime.0),
@@ -134,23 +150,23 @@ impl Inode {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let stored: Stored = codec::decode(bytes, "inode")?;
         Ok(Self {
-            file_type: stored.file_type,
-            mode: stored.mode,
-            uid: stored.uid,
-            gid: stored.gid,
-            nlink: stored.nlink,
-            rdev: stored.rdev,
+            file_type: stored.head.file_type,
+            mode: stored.head.mode,
+            uid: stored.head.uid,
+            gid: stored.head.gid,
+            nlink: stored.head.nlink,
+            rdev: stored.head.rdev,
             size: stored.size,
-            sectors: stored.sectors,
+            sectors: stored.head.sectors,
             atime: Timestamp(stored.ctime.wrapping_sub(stored.atime_before)),
             mtime: Timestamp(stored.ctime.wrapping_sub(stored.mtime_before)),
             ctime: Timestamp(stored.ctime),
-            trimming: stored.trimming,
-            parent: stored.parent,
-            name: SmallVec::from_slice(stored.name),
+            trimming: stored.head.trimming,
+            parent: stored.head.parent,
+            name: SmallVec::from_slice(stored.head.name),
             inline: SmallVec::from_slice(stored.inline),
             xattrs: InlineXattrs::decode(stored.xattrs)?,
-            spilled_names: stored.spilled_names,
+            spilled_names: stored.head.spilled_names,
         })
     }
 }

@@ -191,7 +191,8 @@ impl Reader {
         let here = self.index / RESTART_EVERY;
         let (mut low, mut high) = (here, self.page.count.div_ceil(RESTART_EVERY));
         while low + 1 < high {
-            let middle = low.midpoint(high);
+            // Past the first entry this is one of a series of keys, and the next is mostly near.
+            let middle = if low == here && self.index > 0 { low + 1 } else { low.midpoint(high) };
             *(if self.page.restart_key(middle)? <= key { &mut low } else { &mut high }) = middle;
         }
         if low > here {

@@ -18,7 +18,7 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_env::{Lane, Task, frame_onto};
+use shoal_env::{Lane, Task, TimedOut, frame_onto};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino, Tag, codec};
@@ -43,8 +43,12 @@ enum Ask {
 
 #[derive(Serialize, Deserialize)]
 enum Told {
-    /// Each inode number is the difference from the one before.
-    Hits(Vec<(u64, Bytes)>),
+    Hits {
+        /// Each is the difference from the one before.
+        inodes: Vec<u64>,
+        /// Each ends in NUL. There are none unless they were asked for.
+        paths: Bytes,
+    },
     Counts(Vec<Count>),
     /// Nothing yet.
     Working,
@@ -67,16 +71,29 @@ pub struct Conversation {
     seat: Option<Seat>,
 }
 
-/// Work that may take long between answers. It goes on between `ioctl`s, until it is one answer ahead.
+/// Work that computes for a while, and must not hold up what is waited for. It goes on between
+/// `ioctl`s, until it is one answer ahead.
 struct Slow {
-    answers: mpsc::Receiver<Result<Told, Error>>,
+    /// Framed, and with whether it is the last.
+    answers: mpsc::Receiver<(Bytes, bool)>,
     _task: Task<()>,
 }
 
 impl Slow {
     fn start(node: &Node, work: impl Stream<Item = Result<Told, Error>> + Send + 'static) -> Self {
         let (sender, answers) = mpsc::channel(0);
-        Self { answers, _task: node.env().start(Lane::Bulk, work.map(Ok).forward(sender).map(drop)) }
+        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(|told| Ok(frame(told, false)));
+        Self { answers, _task: node.env().start(Lane::Bulk, work.forward(sender).map(drop)) }
+    }
+}
+
+/// The bytes of an answer, and whether nothing will follow them.
+fn frame(told: Result<Told, Error>, is_complete: bool) -> (Bytes, bool) {
+    let told = told.unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
+    match (frame_onto(&told, Vec::new()), told) {
+        (bytes, Told::Complete | Told::Status(_) | Told::Failed { .. }) => (bytes.into(), true),
+        (bytes, _) if is_complete => (frame_onto(&Told::Complete, bytes).into(), true),
+        (bytes, _) => (bytes.into(), false),
     }
 }
 
@@ -130,13 +147,6 @@ pub fn caller(request: &Request) -> impl FnOnce() -> Caller + use<> {
 }
 
 impl Conversation {
-    /// A long search computes for a while, and must not hold up what is waited for.
-    pub fn lane(&self) -> Lane {
-        let is_long =
-            self.unsent.is_empty() && self.search.as_ref().is_some_and(|search| !search.is_awaited());
-        if is_long { Lane::Bulk } else { Lane::Prompt }
-    }
-
     /// Gives what the `ioctl` copies out.
     pub async fn handle(
         &mut self,
@@ -170,20 +180,16 @@ impl Conversation {
             self.asked.extend(contents(packet).filter(|_| self.asked.len() < MAX_ASK).ok_or(BAD)?);
             return Ok(Vec::new());
         }
-        let told = if !self.asked.is_empty() {
+        if !self.asked.is_empty() {
+            (self.search, self.slow, self.unsent) = Default::default();
             match codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)? {
-                Ask::Status => Some(node.status().await.map(|status| Told::Status(Box::new(status)))),
+                Ask::Status => {
+                    self.unsent =
+                        frame(node.status().await.map(|status| Told::Status(Box::new(status))), true).0
+                }
                 Ask::Search { filter, under, paths, limit, after } => {
                     let query = Query { filter, under, paths, limit, caller: caller() };
-                    if query.is_steady() {
-                        self.search = Some(node.search_after(query, after));
-                    } else {
-                        let hits = stream::try_unfold(node.search_after(query, after), async |mut search| {
-                            Ok(search.next().await?.map(|hits| (Told::hits(hits), search)))
-                        });
-                        self.slow = Some(Slow::start(node, hits));
-                    }
-                    Some(self.next(node).await)
+                    self.search = Some(node.search_after(query, after))
                 }
                 Ask::Counts { key } => {
                     let counts =
@@ -191,41 +197,49 @@ impl Conversation {
                             Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                         });
                     self.slow = Some(Slow::start(node, counts));
-                    Some(self.next(node).await)
                 }
             }
-        } else if self.unsent.is_empty() {
-            Some(self.next(node).await)
-        } else {
-            None
-        };
-        if let Some(told) = told {
-            let told = told
-                .unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
-            self.slow.take_if(|_| matches!(told, Told::Complete | Told::Failed { .. }));
-            let has_hits = matches!(told, Told::Hits(_));
-            let is_over = self.search.take_if(|search| !has_hits || search.is_complete()).is_some();
-            let all = [told].into_iter().chain((has_hits && is_over).then_some(Told::Complete));
-            self.unsent = all.fold(Vec::new(), |bytes, told| frame_onto(&told, bytes)).into();
+        }
+        if self.unsent.is_empty() {
+            let (answer, is_last) = self.next(node).await;
+            self.unsent = answer;
+            if is_last {
+                (self.search, self.slow) = (None, None);
+            }
         }
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
     }
 
-    async fn next(&mut self, node: &Node) -> Result<Told, Error> {
-        if let Some(slow) = &mut self.slow {
-            let answer = node.env().timeout(PATIENCE, slow.answers.next()).await;
-            return answer.map_or(Ok(Told::Working), |answer| answer.unwrap_or(Ok(Told::Complete)));
+    async fn next(&mut self, node: &Node) -> (Bytes, bool) {
+        if let Some(search) = self.search.take_if(|search| !search.is_awaited()) {
+            let hits = stream::try_unfold(search, async |mut search| {
+                let hits = search.next().await?;
+                shoal_env::yield_now().await;
+                Ok(hits.map(|hits| (Told::hits(&hits), search)))
+            });
+            self.slow = Some(Slow::start(node, hits));
         }
-        let search = self.search.as_mut().ok_or(Error::Invalid("nothing was asked"))?;
-        Ok(search.next().await?.map_or(Told::Complete, Told::hits))
+        if let Some(search) = &mut self.search {
+            let told = search.step().await.map(|hits| hits.as_deref().map_or(Told::Complete, Told::hits));
+            return frame(told, search.is_complete());
+        }
+        let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked")), true) };
+        match node.env().timeout(PATIENCE, slow.answers.next()).await {
+            Ok(answer) => answer.unwrap_or_else(|| frame(Err(Error::Left), true)),
+            Err(TimedOut) => frame(Ok(Told::Working), false),
+        }
     }
 }
 
 impl Told {
-    fn hits(hits: Vec<Hit>) -> Self {
-        let mut previous = 0;
-        let relative = |hit: Hit| (hit.ino.0 - std::mem::replace(&mut previous, hit.ino.0), hit.path.into());
-        Self::Hits(hits.into_iter().map(relative).collect())
+    fn hits(hits: &[Hit]) -> Self {
+        let (mut previous, mut paths) = (0, Vec::new());
+        let inodes = hits.iter().map(|hit| hit.ino.0 - std::mem::replace(&mut previous, hit.ino.0)).collect();
+        for hit in hits.iter().take_while(|hit| !hit.path.is_empty()) {
+            paths.extend_from_slice(&hit.path);
+            paths.push(0);
+        }
+        Self::Hits { inodes, paths: paths.into() }
     }
 }
 
@@ -334,12 +348,13 @@ pub fn query_after(
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
     Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit, after })?.into_answers().map(|told| {
-        let (Told::Hits(hits), mut ino) = (told?, 0u64) else { return Ok(Vec::new()) };
-        let absolute = |(gap, path): (u64, Bytes)| {
+        let Told::Hits { inodes, paths } = told? else { return Ok(Vec::new()) };
+        let (mut ino, mut paths) = (0u64, paths.split(|&byte| byte == 0));
+        let absolute = |gap| {
             ino = ino.wrapping_add(gap);
-            Hit { ino: Ino(ino), path: path.into() }
+            Hit { ino: Ino(ino), path: paths.next().map_or(Vec::new(), <[u8]>::to_vec) }
         };
-        Ok(hits.into_iter().map(absolute).collect())
+        Ok(inodes.into_iter().map(absolute).collect())
     }))
 }
 

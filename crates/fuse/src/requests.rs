@@ -663,14 +663,13 @@ impl Filesystem for Requests {
         };
         let (packet, caller, node) = (packet.to_vec(), control::caller(request), self.0.node.clone());
         let (seats, uid) = (self.0.seats.clone(), request.uid().unwrap_or(u32::MAX));
-        let lane = dir.try_lock().map_or(Lane::Bulk, |dir| dir.conversation.lane());
         let answer = async move {
             match dir.lock().await.conversation.handle(&node, (&seats, uid), command, &packet, caller).await {
                 Ok(packet) => reply.ioctl(0, &packet),
                 Err(error) => reply.error(errno(&error)),
             }
         };
-        if lane == Lane::Prompt { self.run(answer) } else { self.0.node.env().detach(lane, answer) }
+        self.run(answer)
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {

@@ -4,6 +4,7 @@
 //! ends, its *horizon*, it can answer for any inode with no I/O. For a range or a prefix there is
 //! only one list at a time, which a [`Sweep`] makes of all the bodies.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use futures::future::{join_all, try_join_all};
@@ -11,6 +12,7 @@ use shoal_disk::{Result, Volume};
 use shoal_format::catalog::Position;
 use shoal_format::filter::Condition;
 use shoal_format::postings::Posting;
+use shoal_format::tag::Change;
 use shoal_format::wire::Sources;
 use shoal_format::{Ino, Malformed, Tag};
 
@@ -162,16 +164,22 @@ impl Stream {
     pub fn among(&self, files: Vec<Ino>) -> Result<Vec<Ino>> {
         let mut sums = vec![0; files.len()];
         for body in &self.bodies {
-            let mut entries = body.entries();
-            for (sum, &ino) in sums.iter_mut().zip(&files) {
-                entries = &entries[count_below(entries, ino)..];
-                *sum +=
-                    entries.first().filter(|entry| entry.0 == ino).map_or(0, |(_, change)| change.weight());
+            // Each side leaps to the other, so stretches that they don't share cost next to nothing.
+            let (mut entries, mut at) = (body.entries(), 0);
+            while let ([(next, change), later @ ..], Some(&ino)) = (entries, files.get(at)) {
+                match ino.cmp(next) {
+                    Ordering::Less => at += gallop(&files[at..], |ino| ino < next),
+                    Ordering::Greater => entries = &entries[count_below(entries, ino)..],
+                    Ordering::Equal => {
+                        sums[at] += change.weight();
+                        (entries, at) = (later, at + 1);
+                    }
+                }
             }
         }
-        let mut kept = Vec::with_capacity(files.len());
+        let (mut kept, has_overrides) = (Vec::new(), !self.overrides.is_empty());
         for (ino, sum) in files.into_iter().zip(sums) {
-            if self.overridden(ino).unwrap_or(is_set(sum)?) {
+            if has_overrides.then(|| self.overridden(ino)).flatten().unwrap_or(is_set(sum)?) {
                 kept.push(ino);
             }
         }
@@ -185,6 +193,10 @@ impl Stream {
 
 /// The files that have a tag, given all their entries for it, in any order.
 pub fn files_of(entries: &mut [Posting]) -> Result<Vec<Ino>> {
+    // Nearly always, a stretch of inodes has its entries in one body, and none was removed.
+    if entries.is_sorted_by(|a, b| a.0 < b.0) && entries.iter().all(|entry| entry.1 == Change::Added) {
+        return Ok(entries.iter().map(|(ino, _)| *ino).collect());
+    }
     entries.sort_by_key(|(ino, _)| *ino);
     let mut files = Vec::with_capacity(entries.len());
     for same in entries.chunk_by(|a, b| a.0 == b.0) {
@@ -203,13 +215,17 @@ fn is_set(sum: i64) -> Result<bool, Malformed> {
     }
 }
 
-/// Gallops, so that it costs little when the answer is small.
 fn count_below(entries: &[Posting], ino: Ino) -> usize {
+    gallop(entries, |entry| entry.0 < ino)
+}
+
+/// A partition point that costs little when it is near the start.
+fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
     let mut reach = 1;
-    while reach < entries.len() && entries[reach - 1].0 < ino {
+    while reach < sorted.len() && is_before(&sorted[reach - 1]) {
         reach *= 4;
     }
-    entries[..reach.min(entries.len())].partition_point(|entry| entry.0 < ino)
+    reach / 4 + sorted[reach / 4..reach.min(sorted.len())].partition_point(is_before)
 }
 
 pub fn up_to(entries: &[Posting], to: Ino) -> &[Posting] {

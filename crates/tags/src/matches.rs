@@ -18,6 +18,8 @@ use crate::clause::{Clause, Stream};
 
 /// For how many of the leading clause's files the others are read ahead.
 const LOOK_AHEAD: usize = 64;
+/// The steps after which a caller gets control back, with or without matches. They take some 10 ms.
+const TURN: u64 = 2048;
 /// How many inode numbers are settled at once, when all are candidates.
 const STRIDE: u64 = 4096;
 
@@ -44,6 +46,7 @@ pub struct Matches {
     ready: VecDeque<Ino>,
     /// Leaves are cached for the leading clause's files up to here.
     warm: Ino,
+    steps: u64,
     /// Given once all that was found before it has been.
     failure: Option<Error>,
 }
@@ -60,7 +63,7 @@ impl Matches {
         });
         let (end, from) = ((!filter.is_anchored()).then_some(end), after.0.checked_add(1).map(Ino));
         let mut matches =
-            Self { filter, streams, end, from, ready: VecDeque::new(), warm: after, failure: None };
+            Self { filter, streams, end, from, ready: VecDeque::new(), warm: after, steps: 0, failure: None };
         matches.leap();
         matches
     }
@@ -73,10 +76,16 @@ impl Matches {
     /// Up to `most` more, ascending, and none only at the end. It gives what it has rather than wait
     /// for the disk. An error skips nothing: start anew after [`Matches::progress`].
     pub async fn next_batch(&mut self, most: usize) -> Result<Vec<Ino>> {
-        self.gather(most, || false).await
+        loop {
+            let batch = self.gather(most, || false).await?;
+            if !batch.is_empty() || self.is_finished() {
+                return Ok(batch);
+            }
+        }
     }
 
-    /// The same, but it does wait for the disk for as long as the caller is patient.
+    /// The same, but it does wait for the disk for as long as the caller is patient. And it gives
+    /// none rather than compute for long.
     pub async fn gather(&mut self, most: usize, mut is_patient: impl FnMut() -> bool) -> Result<Vec<Ino>> {
         while let Some(from) = self.from.filter(|_| self.ready.len() < most && self.failure.is_none()) {
             if from > self.warm && self.streams.iter().any(Stream::must_read) {
@@ -88,11 +97,19 @@ impl Matches {
             // Set first, since a step that is dropped half way leaves the streams in no state to go on.
             self.failure = Some(Error::Volume("a search was resumed after it was abandoned".into()));
             self.failure = self.step(from).await.err();
+            self.steps += 1;
+            if self.steps.is_multiple_of(TURN) {
+                break;
+            }
         }
         match &self.failure {
             Some(error) if self.ready.is_empty() => Err(error.clone()),
             _ => Ok(self.ready.drain(..most.min(self.ready.len())).collect()),
         }
+    }
+
+    pub fn has_taken_long(&self) -> bool {
+        self.steps >= TURN
     }
 
     pub fn is_finished(&self) -> bool {

@@ -43,7 +43,7 @@ pub async fn get_in_leaves(
         .map(|group| descend(volume, group.to_vec(), Some(0), caching));
     let found: Vec<_> =
         stream::iter(groups.collect::<Vec<_>>()).buffered(2 * pages::BATCH).try_collect().await?;
-    Ok(found.concat())
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// The leaves that hold `keys`, from the first, as far as cached pages tell and up to `most`.

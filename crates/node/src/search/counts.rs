@@ -5,6 +5,7 @@
 //! would give them, which takes each file's inode.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -16,10 +17,12 @@ use shoal_format::wire::Sought;
 use shoal_format::{Ino, Ptr, postings, tag};
 use shoal_tags::Terms;
 
-use super::LARGEST_BATCH;
-use super::paths::Sieve;
+use super::sieve::Sieve;
 use super::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
+
+/// The entries that are counted before other tasks get a turn.
+const BATCH: usize = 8 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
@@ -72,12 +75,9 @@ impl Counts {
         while let Some(rest) = self.rest.clone() {
             let mut batch = Batch { counts: self.open.iter().cloned().collect(), ..Batch::default() };
             let walked = self.walk(&mut batch, rest.clone(), suspect.take()).await?;
-            let inos =
-                |batch: &Batch| batch.unsifted.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
-            batch.unsifted.sort_unstable();
             if !batch.unsifted.is_empty() {
+                let inos = Vec::from_iter(BTreeSet::from_iter(batch.unsifted.iter().map(|(ino, _)| *ino)));
                 let sieve = Sieve { caller: &self.caller, under: None, trial: None, paths: false };
-                let inos: Vec<Ino> = inos(&batch);
                 let hits = sieve.sift(&core, &inos).await?;
                 let is_seen =
                     |(ino, _): &&(Ino, usize)| hits.binary_search_by_key(ino, |hit| hit.ino).is_ok();
@@ -131,7 +131,7 @@ impl Counts {
 
     async fn gather(&self, batch: &mut Batch, mut terms: Terms) -> shoal_disk::Result<Walked> {
         let mut entries = 0;
-        while entries < LARGEST_BATCH {
+        while entries < BATCH {
             let Some(mut piece) = terms.next().await? else { return Ok(Walked::All) };
             let (key, value) = tag::split(piece.tag);
             let name = if self.by_value { Cow::Owned(tag::unescape(value)) } else { key.into() };

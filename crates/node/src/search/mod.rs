@@ -8,6 +8,7 @@
 mod counts;
 mod paths;
 mod plan;
+mod sieve;
 mod snapshot;
 
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
 pub use self::counts::{Count, Counts};
-use self::paths::Sieve;
 use self::plan::Plan;
+use self::sieve::Sieve;
 use self::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
@@ -32,7 +33,7 @@ const FIRST_BATCH: usize = 256;
 const SHORT_ANSWER: u64 = 1024;
 /// Each batch costs a dozen round trips for its paths, so it waits this long to be filled.
 const GATHERING: Duration = Duration::from_millis(15);
-const LARGEST_BATCH: usize = 8 << 10;
+const LARGEST_BATCH: usize = 32 << 10;
 
 #[derive(Debug, Clone)]
 pub struct Query {
@@ -56,12 +57,6 @@ impl Query {
     pub fn tags(tags: impl IntoIterator<Item = Tag>) -> Self {
         Self::new(Filter::tags(tags))
     }
-
-    /// Whether the work for each hit is small and sure, as it is for an AND of tags. Otherwise there
-    /// may be much computing between one hit and the next.
-    pub fn is_steady(&self) -> bool {
-        self.under.is_none() && self.filter.is_anchored() && self.filter.is_exact()
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -77,6 +72,7 @@ struct Progress {
     node: Node,
     query: Query,
     plan: Plan,
+    /// Whether the work for each hit is small and sure, as it mostly is for exact tags.
     is_steady: bool,
     matches: Option<Matches>,
     snapshots: Snapshots,
@@ -103,7 +99,7 @@ impl Node {
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
         Search(Arc::new(Mutex::new(Progress {
             node: self.clone(),
-            is_steady: query.is_steady(),
+            is_steady: query.under.is_none() && query.filter.is_anchored() && query.filter.is_exact(),
             query,
             plan,
             matches: None,
@@ -121,6 +117,16 @@ impl Search {
     /// The next hits, or `None` once the answer is complete. After [`Error::Retry`] it can be called
     /// again, and goes on where it stopped.
     pub async fn next(&mut self) -> Result<Option<Vec<Hit>>> {
+        loop {
+            match self.step().await? {
+                Some(none) if none.is_empty() => shoal_env::yield_now().await,
+                batch => return Ok(batch),
+            }
+        }
+    }
+
+    /// The same, but gives no hits rather than go on for long without any.
+    pub async fn step(&mut self) -> Result<Option<Vec<Hit>>> {
         let shared = self.0.clone();
         let finding = async move {
             let progress = &mut *shared.lock().await;
@@ -142,10 +148,7 @@ impl Search {
 
     /// Whether [`Search::next`] is known to have no more.
     pub fn is_complete(&self) -> bool {
-        self.0.try_lock().is_some_and(|progress| {
-            progress.found.is_none()
-                && (progress.left == 0 || progress.matches.as_ref().is_some_and(Matches::is_finished))
-        })
+        self.0.try_lock().is_some_and(|progress| progress.found.is_none() && progress.left == 0)
     }
 
     /// The first hits are what somebody is waiting for, and take a dozen round trips and little else.
@@ -166,33 +169,26 @@ impl Progress {
             1..=MAX_QUERY_TAGS => {}
             _ => return Err(Error::Invalid("a search has too many tags")),
         }
-        while self.left > 0 {
-            let (inos, passed) = self.next_matches().await?;
-            if inos.is_empty() {
-                break;
-            }
-            let Query { filter, under, paths, caller, .. } = &self.query;
-            let trial = self.plan.needs_trial().then_some(filter);
-            let mut hits =
-                Sieve { caller, under: *under, trial, paths: *paths }.sift(&self.node.core, &inos).await?;
-            (self.after, self.matches) = passed;
-            if self.plan.moves_on(inos.len()) {
-                self.matches.take_if(|matches| !matches.is_finished());
-            }
-            hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
-            self.batch = (2 * self.batch).min(LARGEST_BATCH);
-            self.left -= hits.len() as u64;
-            if !hits.is_empty() {
-                return Ok(Some(hits));
-            }
+        if self.left == 0 {
+            return Ok(None);
         }
-        self.left = 0;
-        Ok(None)
+        let (inos, after, matches) = self.next_matches().await?;
+        let Query { filter, under, paths, caller, .. } = &self.query;
+        let sieve =
+            Sieve { caller, under: *under, trial: self.plan.needs_trial().then_some(filter), paths: *paths };
+        let mut hits = sieve.sift(&self.node.core, &inos).await?;
+        hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
+
+        self.left = if matches.is_finished() { 0 } else { self.left - hits.len() as u64 };
+        self.is_steady &= !hits.is_empty() && !matches.has_taken_long();
+        self.batch = (2 * self.batch).min(LARGEST_BATCH);
+        (self.after, self.matches) = (after, (!self.plan.moves_on(inos.len())).then_some(matches));
+        Ok(Some(hits).filter(|hits| !hits.is_empty() || self.left > 0))
     }
 
     /// The next matches, and where the search stands once they are dealt with. Until then it stands
     /// where it stood, so an error or a cancellation loses nothing.
-    async fn next_matches(&mut self) -> Result<(Vec<Ino>, (Ino, Option<Matches>))> {
+    async fn next_matches(&mut self) -> Result<(Vec<Ino>, Ino, Matches)> {
         let core = self.node.core.clone();
         let (mut restarts, mut suspect, mut broken) = (0, None, None);
         loop {
@@ -209,8 +205,8 @@ impl Progress {
             let is_patient = || core.env.now() < *until.get_or_insert(core.env.now() + GATHERING);
             match matches.gather(most, is_patient).await {
                 Ok(inos) => {
-                    let after = inos.last().copied().unwrap_or(self.after);
-                    return Ok((inos, (after, Some(matches))));
+                    let after = inos.last().copied().unwrap_or(matches.progress());
+                    return Ok((inos, after, matches));
                 }
                 Err(Mismatch(ptr)) => suspect = Some(ptr),
                 Err(error) => return Err(error.into()),

@@ -1,24 +1,23 @@
 //! From inode numbers to paths, by the inodes' ways back to their names.
 //!
 //! A batch is read a level at a time, all in one view of the volume, so each path is one that the
-//! file really had at one moment. What this node has changed but not committed is laid over it.
+//! file really had at one moment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
-use shoal_disk::Error::Mismatch;
-use shoal_env::Mark;
-use shoal_format::inode::{FileType, Inode};
+use shoal_format::inode::{FileType, Head, Inode};
 use shoal_format::key::range;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Reply, View};
-use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Malformed, Tag};
+use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag};
 use shoal_tree::Layers;
-use tracing::error;
+use smallvec::SmallVec;
 
 use super::Hit;
+use super::sieve::Sieve;
 use crate::fs::ACCESS_ACL;
-use crate::state::{Core, State};
+use crate::state::Core;
 use crate::{Caller, Error, Result};
 
 /// Inodes this close are located as one range.
@@ -30,101 +29,37 @@ type Seen = std::collections::HashSet<Ino, FixedState>;
 const TOP_DIRECTORIES: usize = 8;
 
 /// Only looked up, never iterated. `None` is a file that is gone.
-type Inodes = std::collections::HashMap<Ino, Option<Inode>, FixedState>;
+pub type Inodes = std::collections::HashMap<Ino, Option<Known>, FixedState>;
 
-/// What only a file's inode, and those above it, can tell.
-pub struct Sieve<'a> {
-    pub caller: &'a Caller,
-    pub under: Option<Ino>,
-    /// To be tried on the tags in the inode.
-    pub trial: Option<&'a Filter>,
-    pub paths: bool,
+/// What is kept of an inode that has a name. A long answer has millions, so it is no more than is needed.
+pub struct Known {
+    pub parent: Ino,
+    name: SmallVec<[u8; 32]>,
+    has_other_names: bool,
+    /// Only if the sieve has to judge it.
+    whole: Option<Box<Inode>>,
 }
 
-impl Sieve<'_> {
-    /// The hits among `inos`, which are sorted.
-    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<Vec<Hit>> {
-        if self.paths || self.caller.uid != 0 || self.under.is_some() || self.trial.is_some() {
-            resolve(core, inos, self).await
-        } else {
-            Ok(inos.iter().map(|&ino| Hit { ino, path: Vec::new() }).collect())
-        }
+impl Known {
+    pub fn decode(value: Option<&[u8]>, sieve: &Sieve) -> Result<Option<Self>> {
+        let Some(value) = value else { return Ok(None) };
+        let Head { file_type, nlink, parent, name, .. } = Head::decode(value)?;
+        let is_judged = sieve.caller.uid != 0 || sieve.trial.is_some();
+        let whole = is_judged.then(|| Inode::decode(value).map(Box::new)).transpose()?;
+        let has_other_names = nlink > 1 && file_type != FileType::Directory;
+        Ok((nlink > 0).then(|| Self { parent, name: SmallVec::from_slice(name), has_other_names, whole }))
+    }
+
+    pub fn has_spilled(&self) -> bool {
+        self.whole.as_ref().is_some_and(|inode| inode.spilled_names > 0)
     }
 }
 
-/// The hits among `inos` that still exist, and that the caller may know of.
-async fn resolve(core: &Core, inos: &[Ino], sieve: &Sieve<'_>) -> Result<Vec<Hit>> {
-    let mut patching = true;
-    let mut suspect = None;
-    for _ in 0..=core.settings.search_restarts {
-        // Taken before the view, so that whatever has left the open set by then is in the view.
-        let patched = if patching { core.with(|state| uncommitted(state, inos)) } else { Ok(None) }?;
-        // Attributes that have spilled are not in the patch.
-        let has_spilled = |inodes: &Inodes| {
-            inos.iter().any(|ino| inodes.get(ino).into_iter().flatten().any(|inode| inode.spilled_names > 0))
-        };
-        let patched = patched.filter(|inodes| sieve.trial.is_none() || !has_spilled(inodes));
-        if patched.is_none() {
-            core.sync().await?;
-        }
-        let is_patched = patched.as_ref().is_some_and(|inodes| !inodes.is_empty());
-        let mut batch = Batch {
-            core,
-            sieve,
-            view: None,
-            inodes: patched.unwrap_or_default(),
-            acls: BTreeMap::new(),
-            dirs: Default::default(),
-            inside: Seen::default(),
-        };
-        match batch.resolve(inos).await {
-            // A directory that our patch leads to is no longer in the view.
-            Err(Error::Stale) if is_patched => patching = false,
-            Err(Error::Stale) => return Err(Malformed("chain of directories").into()),
-            // Only a merge frees pages.
-            Err(Error::Disk(Mismatch(ptr))) => {
-                let main = batch.view.map(|view| view.main.through);
-                if suspect.replace(main) == Some(main) {
-                    error!("the page at {ptr:?} is damaged; run `shoal check`");
-                    return Err(Mismatch(ptr).into());
-                }
-                core.refresh().await?;
-            }
-            Err(Error::Retry) => {}
-            done => return done,
-        }
-        core.env.mark(Mark::SearchRestarted);
-    }
-    Err(Error::Retry)
-}
-
-/// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.
-///
-/// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
-/// haven't changed.
-fn uncommitted(state: &State, inos: &[Ino]) -> Result<Option<Inodes>> {
-    state.check_alive()?;
-    if state.items.uncommitted().any(|changes| changes.reshapes) {
-        return Ok(None);
-    }
-    let mut inodes = Inodes::default();
-    for mut ino in inos.iter().copied() {
-        while !inodes.contains_key(&ino)
-            && let Some(value) = state.items.changed(&Key::inode(ino))
-        {
-            let inode = value.as_deref().map(Inode::decode).transpose()?.filter(|inode| inode.nlink > 0);
-            let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
-            inodes.insert(std::mem::replace(&mut ino, parent), inode);
-        }
-    }
-    Ok(Some(inodes))
-}
-
-struct Batch<'a> {
+pub struct Batch<'a> {
     core: &'a Core,
     sieve: &'a Sieve<'a>,
     /// Fixed by the first read.
-    view: Option<View>,
+    pub view: Option<View>,
     inodes: Inodes,
     /// Those that didn't fit their inodes.
     acls: BTreeMap<Ino, bytes::Bytes>,
@@ -134,16 +69,23 @@ struct Batch<'a> {
     inside: Seen,
 }
 
-impl Batch<'_> {
-    async fn resolve(&mut self, inos: &[Ino]) -> Result<Vec<Hit>> {
+impl<'a> Batch<'a> {
+    /// `inodes` are laid over the view.
+    pub fn new(core: &'a Core, sieve: &'a Sieve<'a>, inodes: Inodes) -> Self {
+        let (view, acls, dirs, inside) = Default::default();
+        Self { core, sieve, view, inodes, acls, dirs, inside }
+    }
+
+    pub async fn resolve(&mut self, inos: &[Ino]) -> Result<Vec<Hit>> {
         // Most paths start alike. Asking for the last batch's top directories along with the hits
         // saves a level's round trips for each of them.
-        let mut level = self.core.with(|state| std::mem::take(&mut state.top_directories));
+        let mut level = self.core.with(|state| state.top_directories.clone());
         level.push(Ino::ROOT);
         let dirs = level.iter().copied().collect();
         level.extend(inos);
         level.sort_unstable();
         level.dedup();
+        self.inodes.reserve(level.len() + level.len() / 8);
         self.load_with_ancestors(level, dirs).await?;
 
         let passed = match self.sieve.trial {
@@ -158,12 +100,12 @@ impl Batch<'_> {
             else {
                 continue;
             };
-            let (parent, has_other_names) = (inode.parent, inode.nlink > 1 && !inode.is_dir());
+            let (parent, has_other_names) = (inode.parent, inode.has_other_names);
+            let name = SmallVec::<[u8; 32]>::from_slice(&inode.name);
             self.enter(parent)?;
-            let name = &self.inodes[&ino].as_ref().expect("it was there a moment ago").name;
             let path = match self.path_of(parent) {
                 _ if ino == Ino::ROOT => self.sieve.under.is_none().then(|| b".".to_vec()),
-                Some(dir) => Some([dir, name].concat()),
+                Some(dir) => Some([dir, &name].concat()),
                 None if has_other_names => self.other_path(ino).await?,
                 None => None,
             };
@@ -184,7 +126,7 @@ impl Batch<'_> {
     async fn try_on(&mut self, filter: &Filter, inos: &[Ino]) -> Result<Vec<Ino>> {
         let names: BTreeSet<_> =
             filter.conditions().iter().map(|condition| [XATTR_PREFIX, condition.key()].concat()).collect();
-        let has_spilled = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(|inode| inode.spilled_names > 0);
+        let has_spilled = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(Known::has_spilled);
         let keys: Vec<_> = inos
             .iter()
             .filter(has_spilled)
@@ -192,7 +134,7 @@ impl Batch<'_> {
             .collect();
         let values = self.get(keys.clone(), &Seen::default()).await?;
         let passes = |ino: &Ino| {
-            let Some(inode) = &self.inodes[ino] else { return false };
+            let Some(Known { whole: Some(inode), .. }) = &self.inodes[ino] else { return false };
             let value = |name: &Vec<u8>| {
                 let spilled = || values[keys.binary_search(&Key::xattr(*ino, name)).ok()?].1.as_deref();
                 Tag::of_xattr(name, inode.xattrs.get(name).or_else(spilled)?)?.ok()
@@ -208,7 +150,8 @@ impl Batch<'_> {
         self.dirs[&dir].as_deref().filter(|_| self.sieve.under.is_none() || self.inside.contains(&dir))
     }
 
-    fn may(&self, wanted: u16, ino: Ino, inode: &Inode) -> bool {
+    fn may(&self, wanted: u16, ino: Ino, known: &Known) -> bool {
+        let Some(inode) = &known.whole else { return self.sieve.caller.uid == 0 };
         let acl = || inode.xattrs.get(ACCESS_ACL).or(self.acls.get(&ino).map(|acl| &acl[..]));
         self.sieve.caller.uid == 0 || self.sieve.caller.may(wanted, inode, acl())
     }
@@ -264,13 +207,11 @@ impl Batch<'_> {
             let missing =
                 level.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
             for (ino, value) in self.get(missing.collect(), &seen).await? {
-                self.inodes.insert(
-                    ino,
-                    value.as_deref().map(Inode::decode).transpose()?.filter(|inode| inode.nlink > 0),
-                );
+                self.inodes.insert(ino, Known::decode(value.as_deref(), self.sieve)?);
             }
             let loaded = || level.iter().filter_map(|ino| Some((*ino, self.inodes[ino].as_ref()?)));
-            let spilled = loaded().filter(|(_, inode)| self.sieve.caller.uid != 0 && inode.spilled_names > 0);
+            let judged = loaded().take_while(|_| self.sieve.caller.uid != 0);
+            let spilled = judged.filter(|(_, inode)| inode.has_spilled());
             let acls = spilled.map(|(ino, _)| Key::xattr(ino, ACCESS_ACL)).collect();
             let mut parents: Vec<Ino> = loaded().map(|(_, inode)| inode.parent).collect();
             parents.dedup();

@@ -1,0 +1,101 @@
+//! Turns the inode numbers that the index gives into hits.
+//!
+//! What this node has changed but not committed is laid over the view that [`paths`](super::paths) reads.
+//! If that view's pages are reused meanwhile, the batch is read again in a newer one.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shoal_disk::Error::Mismatch;
+use shoal_env::Mark;
+use shoal_format::{Filter, Ino, Key, Malformed};
+use tracing::error;
+
+use super::Hit;
+use super::paths::{Batch, Inodes, Known};
+use crate::state::{Core, State};
+use crate::{Caller, Error, Result};
+
+/// More files than this are read as several batches side by side, so that one is worked on while the
+/// others wait for their dozen round trips.
+const BATCH: usize = 2048;
+/// More would hold up this node's commits, with which a long search may share its thread.
+const AT_ONCE: usize = 4;
+
+/// What only a file's inode, and those above it, can tell.
+pub struct Sieve<'a> {
+    pub caller: &'a Caller,
+    pub under: Option<Ino>,
+    /// To be tried on the tags in the inode.
+    pub trial: Option<&'a Filter>,
+    pub paths: bool,
+}
+
+impl Sieve<'_> {
+    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<Vec<Hit>> {
+        if self.paths || self.caller.uid != 0 || self.under.is_some() || self.trial.is_some() {
+            let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
+            stream::iter(batches).buffered(AT_ONCE).try_concat().await
+        } else {
+            Ok(inos.iter().map(|&ino| Hit { ino, path: Vec::new() }).collect())
+        }
+    }
+}
+
+/// The hits among `inos` that still exist, and that the caller may know of.
+async fn resolve(core: &Core, inos: &[Ino], sieve: &Sieve<'_>) -> Result<Vec<Hit>> {
+    let mut patching = true;
+    let mut suspect = None;
+    for _ in 0..=core.settings.search_restarts {
+        // Taken before the view, so that whatever has left the open set by then is in the view.
+        let patched = if patching { core.with(|state| uncommitted(state, inos, sieve)) } else { Ok(None) }?;
+        // Attributes that have spilled are not in the patch.
+        let has_spilled = |inodes: &Inodes| {
+            inos.iter().any(|ino| inodes.get(ino).into_iter().flatten().any(Known::has_spilled))
+        };
+        let patched = patched.filter(|inodes| sieve.trial.is_none() || !has_spilled(inodes));
+        if patched.is_none() {
+            core.sync().await?;
+        }
+        let is_patched = patched.as_ref().is_some_and(|inodes| !inodes.is_empty());
+        let mut batch = Batch::new(core, sieve, patched.unwrap_or_default());
+        match batch.resolve(inos).await {
+            // A directory that our patch leads to is no longer in the view.
+            Err(Error::Stale) if is_patched => patching = false,
+            Err(Error::Stale) => return Err(Malformed("chain of directories").into()),
+            // Only a merge frees pages.
+            Err(Error::Disk(Mismatch(ptr))) => {
+                let main = batch.view.map(|view| view.main.through);
+                if suspect.replace(main) == Some(main) {
+                    error!("the page at {ptr:?} is damaged; run `shoal check`");
+                    return Err(Mismatch(ptr).into());
+                }
+                core.refresh().await?;
+            }
+            Err(Error::Retry) => {}
+            done => return done,
+        }
+        core.env.mark(Mark::SearchRestarted);
+    }
+    Err(Error::Retry)
+}
+
+/// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.
+///
+/// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
+/// haven't changed.
+fn uncommitted(state: &State, inos: &[Ino], sieve: &Sieve) -> Result<Option<Inodes>> {
+    state.check_alive()?;
+    if state.items.uncommitted().any(|changes| changes.reshapes) {
+        return Ok(None);
+    }
+    let mut inodes = Inodes::default();
+    for mut ino in inos.iter().copied() {
+        while !inodes.contains_key(&ino)
+            && let Some(value) = state.items.changed(&Key::inode(ino))
+        {
+            let inode = Known::decode(value.as_deref(), sieve)?;
+            let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
+            inodes.insert(std::mem::replace(&mut ino, parent), inode);
+        }
+    }
+    Ok(Some(inodes))
+}
