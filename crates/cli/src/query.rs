@@ -100,7 +100,8 @@ fn looks_like_a_query(text: &[u8]) -> bool {
         && (words.peek().is_none()
             || words.any(|word| is_joint(word) || word.iter().any(|byte| b"=<>(".contains(byte))));
     joins_a_condition
-        || key.iter().any(|byte| b"<>!(".contains(byte))
+        || key.starts_with(b"(")
+        || key.iter().any(|byte| b"<>!".contains(byte))
         || !text.contains(&b'=') && text.contains(&b' ')
 }
 

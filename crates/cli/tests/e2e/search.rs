@@ -83,6 +83,7 @@ fn a_query_is_told_from_an_exact_tag() {
         ("'k=ab '", ""),
         ("'k=salt and pepper'", ""),
         ("k=", ""),
+        ("'size(m)=3'", ""),
         ("--exact k=1..4", ""),
         ("--exact 'k=ab or'", ""),
         ("--query 'k=a*'", "ab star words"),
