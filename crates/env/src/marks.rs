@@ -81,6 +81,8 @@ pub enum Mark {
     SearchRestarted,
     /// A range was freed twice before it could be read, so the search tried some files one by one.
     SearchFellBack,
+    /// A search began by trying files one by one, to put off reading a range.
+    SearchLed,
     OrphanReaped,
     OrphansSwept,
     ChoresDropped,

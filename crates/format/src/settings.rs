@@ -97,9 +97,9 @@ settings! {
     /// What one search may hold of the files that its ranges and prefixes match. With more of them than
     /// fit, at one bit to a few bytes each, it reads that part of the index more than once.
     search_window_bytes: u64 = 16 * MIB,
-    /// Beside exact tags, a range or prefix is tried on the inodes of this many files before the index is
-    /// read for it. That takes about as long as reading a million values would. A search whose range keeps
-    /// being compacted away tries as many, and then ever more. 0: never.
+    /// A range or prefix that has more entries than this, or stands beside exact tags, is tried on the inodes
+    /// of this many files before the index is read for it. A search whose range keeps being compacted away
+    /// tries as many, and then ever more. 0: never.
     search_tried_files: u64 = 8 * KIB,
 
     /// The server's cache of pages.

@@ -21,7 +21,7 @@ pub use clause::Clause;
 pub use compact::{Sliced, compact_slice};
 pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};
-pub use terms::{Piece, Terms};
+pub use terms::{Piece, Terms, is_wide};
 pub use write::{Written, write_chunk};
 
 use shoal_format::Malformed;

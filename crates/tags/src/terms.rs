@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use shoal_disk::{Result, Volume};
 use shoal_format::Ino;
 use shoal_format::catalog::{Part, Position};
+use shoal_format::filter::Condition;
 use shoal_format::postings::Posting;
 
 use crate::clause::{files_of, up_to};
@@ -67,6 +68,26 @@ impl Terms {
         }
         Ok(Some(Piece { tag: &self.taken[0].0, through, entries: &mut self.entries }))
     }
+}
+
+/// Whether more than `most` entries lie where a condition's do. It reads little more than that many.
+pub async fn is_wide(
+    volume: &Volume,
+    condition: &Condition,
+    bodies: &[Vec<Part>],
+    most: u64,
+) -> Result<bool> {
+    let mut entries = 0;
+    for stretch in condition.stretches() {
+        let mut terms = Terms::open(volume, bodies.to_vec(), stretch).await?;
+        while let Some(piece) = terms.next().await? {
+            entries += piece.entries() as u64;
+            if entries > most {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 impl Piece<'_> {

@@ -41,7 +41,7 @@ const fn paths(name: &'static str, query: &'static str, limit: Option<u64>) -> C
 pub const RARE: Case = paths("rare-paths", "STATION", None);
 
 /// A station has 100 files, the first survey an eighth of all, and the first instrument over a fifth.
-pub const ALL: [Case; 15] = [
+pub const ALL: [Case; 17] = [
     RARE,
     paths("rare-and-huge-paths", "STATION and instrument=probe-00", None),
     paths("rare-and-range-paths", "STATION and cast=RUN-*", None),
@@ -50,6 +50,8 @@ pub const ALL: [Case; 15] = [
     inodes("rare-not-huge-inodes", "STATION and not instrument=probe-00"),
     paths("first-of-and", "SURVEY and instrument=probe-07", Some(1000)),
     paths("first-of-prefix", "survey=RUN-001*", Some(1000)),
+    paths("first-of-unique", "has cast", Some(1000)),
+    paths("narrow-and-wide-paths", "cast=RUN-0001-000001* and has station", None),
     inodes("huge-and-huge-none", "survey=RUN-0000 and survey=RUN-0001"),
     inodes("huge-and-huge-few", "survey=RUN-0000 and instrument=probe-49"),
     inodes("stream-survey-inodes", "survey=RUN-0000"),

@@ -172,6 +172,7 @@ impl Progress {
         if self.left == 0 {
             return Ok(None);
         }
+        self.plan.choose(&self.node.core).await?;
         let (inos, after, matches) = self.next_matches().await?;
         let Query { filter, under, paths, caller, .. } = &self.query;
         let sieve =

@@ -1,53 +1,79 @@
 //! What a search asks the index, and what it tries on the candidates' inodes instead.
 //!
-//! The index is read for a whole range, however few files the rest of the query leaves. So the exact
-//! tags *lead*: the first few thousand files that have them are tried one by one. Only if there are
-//! more is the index asked for the whole filter, from there on.
+//! The index is read for the whole of a range or prefix before that gives its first file, however few
+//! the rest of the query leaves. So the cheap conditions *lead*: the first few thousand files that meet
+//! them are tried one by one. Only if there are more is the index asked for the whole filter, from there on.
 //!
-//! A range gives nothing until all of it has been read, and compaction may free it sooner every time.
-//! The search then *falls back* to trying files, all files if need be, and twice as many as the last
-//! time, before it asks again. So it can't be starved, and is soon fast again once it is left in peace.
+//! Exact tags are cheap. Failing those, so is a range with few entries. Failing that, any file is a candidate.
+//!
+//! Compaction may also free a range, every time, before all of it has been read. The search then *falls
+//! back* to trying files, all files if need be, and twice as many as the last time, before it asks again.
+//! So it can't be starved, and is soon fast again once it is left in peace.
 
 use std::collections::BTreeMap;
 
+use futures::future::try_join_all;
+use shoal_disk::Error::Mismatch;
+use shoal_env::Mark;
 use shoal_format::filter::Condition;
 use shoal_format::tag::Change;
+use shoal_format::wire::Sources;
 use shoal_format::{Filter, Ino};
+use shoal_tags::is_wide;
 
-use crate::state::State;
+use super::snapshot::Snapshots;
+use crate::Result;
+use crate::state::{Core, State};
 
 /// A condition, and whether the files that this node had changed but not committed met it at the start.
 type Overridden = (Condition, Vec<(Ino, bool)>);
 
 pub struct Plan {
     whole: Filter<Overridden>,
-    /// The part of it that needs no range, which may be empty.
-    exact: Filter<Overridden>,
-    /// How many more of that part's files are to be tried, and how many after the next fall back.
+    is_chosen: bool,
+    /// Some of the whole's conjuncts, or none.
+    lead: Filter<Overridden>,
+    /// How many more of the lead's files are to be tried, and how many after the next fall back.
     to_try: u64,
     next_time: u64,
 }
 
 impl Plan {
     pub fn new(state: &State, filter: &Filter) -> Self {
-        let mut overridden = |condition| {
+        let whole = filter.clone().map(&mut |condition| {
             let overrides = overrides(state, &condition);
             (condition, overrides)
-        };
-        let exact = Filter::all(filter.clone().into_conjuncts().into_iter().filter(Filter::is_exact));
+        });
         let tried = if filter.is_exact() { 0 } else { state.settings.search_tried_files };
-        // Without a range, nothing is ever tried, and the overrides needn't be worked out twice.
-        let exact = if tried > 0 { exact } else { Filter::all([]) };
-        Self {
-            to_try: if exact.is_anchored() { tried } else { 0 },
-            next_time: tried,
-            exact: exact.map(&mut overridden),
-            whole: filter.clone().map(&mut overridden),
+        Self { whole, is_chosen: tried == 0, lead: Filter::all([]), to_try: 0, next_time: tried }
+    }
+
+    /// Chooses the lead, the first time. Any choice gives the same answer.
+    pub async fn choose(&mut self, core: &Core) -> Result<()> {
+        if self.is_chosen {
+            return Ok(());
         }
+        let mut costly = ranges(&self.whole);
+        if !self.without(&costly).is_anchored() {
+            costly = wide_among(core, costly).await?;
+        }
+        if !costly.is_empty() {
+            core.env.mark(Mark::SearchLed);
+            (self.lead, self.to_try) = (self.without(&costly), self.next_time);
+        }
+        self.is_chosen = true;
+        Ok(())
+    }
+
+    /// A filter that holds for all that the whole does, and has none of these conditions.
+    fn without(&self, costly: &[&Condition]) -> Filter<Overridden> {
+        let is_cheap =
+            |part: &Filter<Overridden>| part.conditions().iter().all(|(it, _)| !costly.contains(&it));
+        Filter::all(self.whole.clone().into_conjuncts().into_iter().filter(is_cheap))
     }
 
     pub fn for_the_index(&self) -> &Filter<Overridden> {
-        if self.to_try > 0 { &self.exact } else { &self.whole }
+        if self.to_try > 0 { &self.lead } else { &self.whole }
     }
 
     /// Whether the index gives only candidates. With no anchor, that is any number that it doesn't rule out.
@@ -63,12 +89,34 @@ impl Plan {
 
     /// Gives up on the ranges for a while, if the index was being asked for any. Says whether it was.
     pub fn falls_back(&mut self) -> bool {
-        if self.to_try > 0 {
+        if self.next_time == 0 || ranges(self.for_the_index()).is_empty() {
             return false;
         }
+        self.lead = self.without(&ranges(&self.whole));
         (self.to_try, self.next_time) = (self.next_time, self.next_time.saturating_mul(2));
-        self.to_try > 0
+        true
     }
+}
+
+/// Prefixes too.
+fn ranges(filter: &Filter<Overridden>) -> Vec<&Condition> {
+    let conditions = filter.conditions().into_iter().map(|(condition, _)| condition);
+    conditions.filter(|condition| !matches!(condition, Condition::Exact(_))).collect()
+}
+
+/// Those that have more entries than we would try files.
+async fn wide_among<'a>(core: &Core, ranges: Vec<&'a Condition>) -> Result<Vec<&'a Condition>> {
+    let sought = ranges.iter().map(|range| range.sought()).collect();
+    let (sources, _) = Snapshots::default().take(core, sought, None).await?;
+    let weigh = |(range, sources): (&'a Condition, Sources)| async move {
+        match is_wide(&core.volume, range, &sources.bodies, core.settings.search_tried_files).await {
+            // A guess will do, and the search itself knows what to make of a bad block.
+            Ok(true) | Err(Mismatch(_)) => Ok(Some(range)),
+            narrow => narrow.map(|_| None),
+        }
+    };
+    let weighed: Vec<_> = ranges.into_iter().zip(sources).map(weigh).collect();
+    Ok(try_join_all(weighed).await?.into_iter().flatten().collect())
 }
 
 fn overrides(state: &State, condition: &Condition) -> Vec<(Ino, bool)> {

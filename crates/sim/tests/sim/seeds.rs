@@ -33,4 +33,5 @@ fn seeds_with_any_queries_keep_every_promise() {
     let batch = Batch::run(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, threads, |_, _| {});
     assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
     assert!(batch.seeds_with.get(Mark::SearchRestarted) > 20);
+    assert!(batch.seeds_with.get(Mark::SearchLed) > 20);
 }
