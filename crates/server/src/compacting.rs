@@ -159,7 +159,7 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
 
 /// Does one slice of each job, side by side, and publishes them in order until one has failed.
 pub async fn compact(leader: &Arc<Leader>, jobs: &[Job], settings: &Settings) -> Result<()> {
-    let Leader { env, volume, .. } = &**leader;
+    let Leader { env, index_volume: volume, .. } = &**leader;
     let started = env.now();
     let loans: Vec<_> = jobs.iter().map(|_| Arc::new(Loan::new(leader, Need::Compacting))).collect();
     let start = |(job, loan): (&Job, &Arc<Loan>)| {

@@ -38,6 +38,8 @@ pub struct Leader {
     pub journal_volume: Volume,
     /// And again, for the reads that a node is waiting for.
     pub prompt_volume: Volume,
+    /// And for compactions, which wait for each read, and flush several times a second.
+    pub index_volume: Volume,
     pub term: Term,
     pub address: String,
     pub pulse: Arc<Pulse>,
@@ -112,7 +114,7 @@ impl Leader {
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
         let treasury = Treasury::new(&state.accounts, settings, env.now());
         let beside = || volume.open_beside(Access::Leader(term));
-        let (journal_volume, prompt_volume) = futures::try_join!(beside(), beside())?;
+        let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
         let leader = Leader {
             server: server.clone(),
             env: env.clone(),
@@ -134,6 +136,7 @@ impl Leader {
             compacted: Signal::default(),
             journal_volume,
             prompt_volume,
+            index_volume,
             volume,
         };
         leader.announce_closed();

@@ -20,7 +20,7 @@ use crate::net_change;
 use crate::tournament::Tournament;
 use crate::write::{SegmentWriter, ledger_of};
 
-/// The leaves that all inputs together hold, read ahead. Each has 2 to 64 of them.
+/// The leaves that all inputs together hold, read ahead. Each has two reads of 2 to 64.
 const READ_AHEAD: usize = 512;
 /// The entries that are gathered, at least, before those that are settled are written.
 const BATCH: usize = 4096;
@@ -108,7 +108,7 @@ struct Inputs {
 
 impl Inputs {
     async fn open(volume: &Volume, inputs: &[Body]) -> Result<Self> {
-        let leaves = (READ_AHEAD / inputs.len().max(1)).clamp(2, 64);
+        let leaves = (READ_AHEAD / 2 / inputs.len().max(1)).clamp(2, 64);
         let lists = |body: &Body| {
             Lists::new(volume, body.iter().map(|segment| segment.part.clone()), Scope::All { leaves })
         };

@@ -2,9 +2,14 @@
 //!
 //! A cursor that goes from one leaf to the very next reads ahead, twice as far each time. One that
 //! leaps reads only where it lands. A bad leaf that was read ahead is an error only once it is reached.
+//!
+//! A scan also asks for its next leaves before it needs them. Whoever merges many scans would otherwise
+//! wait for a round trip to each in turn.
 
 use std::collections::VecDeque;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use shoal_disk::{Caching, Result, Volume};
 use shoal_format::page::{Page, Reader};
 use shoal_format::{Malformed, Ptr};
@@ -27,11 +32,17 @@ struct Path {
     above: Vec<Reader>,
     /// Leaves after the present one, in order.
     ahead: VecDeque<(Ptr, Page)>,
+    /// In a scan, the leaves after those.
+    coming: Option<Reading>,
+    is_scan: bool,
     /// How many leaves the next read takes, and the bounds on that.
     window: usize,
     least: usize,
     most: usize,
 }
+
+/// Neighbouring leaves that have been asked for. `Shared` lets other threads look at the cursor meanwhile.
+type Reading = (Vec<Ptr>, Shared<BoxFuture<'static, Vec<Result<Page>>>>);
 
 impl Cursor {
     /// At the first item that is not below `key`.
@@ -39,9 +50,10 @@ impl Cursor {
         Self::open(Path::new(volume, caching, 1, READ_AHEAD), root, key).await
     }
 
-    /// Likewise, for one pass over all that follows. It reads `leaves` at a time, and caches none.
+    /// Likewise, for one pass over all that follows. It reads `leaves` at a time, holds twice as many, and caches none.
     pub async fn scan(volume: &Volume, root: Ptr, key: &[u8], leaves: usize) -> Result<Self> {
-        Self::open(Path::new(volume, Caching::Skip, leaves, leaves), root, key).await
+        Self::open(Path { is_scan: true, ..Path::new(volume, Caching::Skip, leaves, leaves) }, root, key)
+            .await
     }
 
     async fn open(mut path: Path, root: Ptr, key: &[u8]) -> Result<Self> {
@@ -119,7 +131,17 @@ impl Cursor {
 impl Path {
     fn new(volume: &Volume, caching: Caching, least: usize, most: usize) -> Self {
         let (above, ahead) = (Vec::new(), VecDeque::new());
-        Self { volume: volume.clone(), caching, above, ahead, window: least, least, most }
+        Self {
+            volume: volume.clone(),
+            caching,
+            above,
+            ahead,
+            coming: None,
+            is_scan: false,
+            window: least,
+            least,
+            most,
+        }
     }
 
     fn leaf_end(&self) -> Option<&[u8]> {
@@ -145,20 +167,33 @@ impl Path {
                 return Ok(page);
             }
         }
-        if let Some(contents) = self.volume.cached(ptr) {
+        let coming = self.coming.take().filter(|(ptrs, _)| ptrs[0] == ptr);
+        if let (None, Some(contents)) = (&coming, self.volume.cached(ptr)) {
             return Ok(Page::decode(contents)?.at_level(Some(0))?);
         }
         let count = if is_next { self.window } else { self.least };
         self.window = (2 * count).min(self.most);
 
         let (mut ptrs, mut parent) = (vec![ptr], self.above.last().expect("there is a root").clone());
-        while ptrs.len() < count && parent.key().is_some() {
+        while ptrs.len() < count * (1 + usize::from(self.is_scan)) && parent.key().is_some() {
             ptrs.push(parent.child()?);
             parent.advance()?;
         }
-        let mut leaves = pages::read_many(&self.volume, &ptrs, Some(0), self.caching).await.into_iter();
+        let later = ptrs.split_off(count.min(ptrs.len()));
+        let (ptrs, reading) = coming.unwrap_or_else(|| self.ask_for(ptrs));
+        self.coming = (!later.is_empty()).then(|| self.ask_for(later));
+        let mut leaves = reading.await.into_iter();
         let leaf = leaves.next().expect("one for each pointer");
         self.ahead.extend(ptrs[1..].iter().zip(leaves).map_while(|(&ptr, page)| Some((ptr, page.ok()?))));
         leaf
+    }
+
+    fn ask_for(&self, ptrs: Vec<Ptr>) -> Reading {
+        let (volume, caching, wanted) = (self.volume.clone(), self.caching, ptrs.clone());
+        let reading =
+            async move { pages::read_many(&volume, &wanted, Some(0), caching).await }.boxed().shared();
+        // Polling is what sends the requests on their way.
+        reading.clone().now_or_never();
+        (ptrs, reading)
     }
 }
