@@ -288,6 +288,9 @@ fn new_cache(bytes: u64) -> Arc<BlockCache> {
     let mut options = OptionsBuilder::new();
     options.estimated_items_capacity((bytes / (16 << 10)).max(1) as usize).weight_capacity(bytes);
     options.shards((bytes >> 24).clamp(1, 64) as usize);
+    // The other half is for pages that have yet to be used again. By default they get a thirtieth, and
+    // what was read ahead is gone before its turn.
+    options.hot_allocation(0.5);
     let options = options.build().expect("both capacities are set");
     Arc::new(Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default()))
 }

@@ -98,6 +98,13 @@ fn a_rare_tag_and_a_huge_one_cost_about_what_the_rare_one_does() {
         let reads = subject.rig.reads();
         assert!(reads < 20 * 4, "{reads} reads, of over a thousand leaves");
 
+        subject.rig.empty_cache(1 << 16);
+        drain(subject.search(&[&huge], Ino(0)).await, usize::MAX).await.unwrap();
+        subject.rig.reads();
+        drain(subject.search(&[&huge, &rare], Ino(0)).await, 100).await.unwrap();
+        let again = subject.rig.reads();
+        assert!(again <= reads, "a full cache dropped what was read ahead: {again} reads, not {reads}");
+
         subject.rig.empty_cache(1 << 20);
         assert!(!subject.search(&[&huge], Ino(0)).await.next_batch(usize::MAX).await.unwrap().is_empty());
         assert!(subject.rig.reads() < 8, "the first results take one descent");
