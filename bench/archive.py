@@ -4,6 +4,7 @@
     bench/archive.py run SHOAL DIR FILES...      on one machine: fills to each size in turn, and measures there
     bench/archive.py mount SHOAL CONFIG          times mounting, up to the first read of an old file
     bench/archive.py stall SHOAL CONFIG SECS     syncs without a break; kill the leader meanwhile
+    bench/archive.py check SHOAL --config CONFIG times the checker, and takes its memory
     bench/archive.py memory PID                  records a server's memory, where no fill runs beside it
     bench/archive.py plot OUT.svg RECORD...      draws those, and what `shoal bench fill --json` printed on each machine
 """
@@ -60,6 +61,14 @@ def stall(shoal, config, secs, meanwhile=lambda: None):
     return {"stall_s": round(max(after - before for before, after in zip(times, times[1:])), 2)}
 
 
+def check(shoal, *where):
+    began, checker = time.monotonic(), subprocess.Popen([shoal, "check", "--json", *where], stdout=subprocess.PIPE)
+    report, (_, status, used) = checker.stdout.read(), os.wait4(checker.pid, 0)
+    assert status == 0, report
+    return {"check": json.loads(report), "check_s": round(time.monotonic() - began, 1),
+            "check_cpu_s": round(used.ru_utime + used.ru_stime, 1), "check_mib": used.ru_maxrss >> 10}
+
+
 def run(shoal, folder, *sizes):
     def ask(*words):
         return subprocess.run([shoal, *words, "--dir", folder], stdout=subprocess.PIPE, check=True).stdout
@@ -69,13 +78,12 @@ def run(shoal, folder, *sizes):
 
     for size in sizes:
         sys.stdout.buffer.write(ask("bench", "fill", "--files", size, "--nodes", "16", "--json"))
+        sys.stdout.buffer.write(ask("bench", "search", "--secs", "3", "--nodes", "8", "--json"))
         ask("up", "--nodes", "0")
         config = f"{folder}/shoal.toml"
         facts = mount(shoal, config) | stall(shoal, config, 6, kill_leader)
         ask("down")
-        began = time.monotonic()
-        facts["check"] = json.loads(ask("check", "--json"))
-        facts["check_s"] = round(time.monotonic() - began, 1)
+        facts |= check(shoal, "--dir", folder)
         facts["store_bytes"] = sum(file.stat().st_blocks * 512 for file in Path(folder).rglob("chunk-*"))
         print(json.dumps(facts), flush=True)
 
@@ -120,6 +128,6 @@ def plot(out, *records):
 
 
 if __name__ == "__main__":
-    facts = {"run": run, "mount": mount, "stall": stall, "memory": memory, "plot": plot}[sys.argv[1]](*sys.argv[2:])
+    facts = {"run": run, "mount": mount, "stall": stall, "check": check, "memory": memory, "plot": plot}[sys.argv[1]](*sys.argv[2:])
     if facts:
         print(json.dumps(facts))
