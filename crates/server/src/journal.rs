@@ -42,6 +42,8 @@ struct Queue {
     end: JournalPos,
     /// The extents that records have moved since a checkpoint was last due.
     extents: u64,
+    /// A checkpoint is due at once while `start` is before this.
+    wanted_start: JournalPos,
 }
 
 /// A record's place in the queue.
@@ -65,9 +67,8 @@ fn extents_moved(record: &Record) -> usize {
 
 impl Journal {
     pub fn new(label: &Label, ahead: Accounts, start: JournalPos, end: JournalPos) -> Self {
-        let (appended, durable) = Default::default();
-        let queue =
-            Queue { ahead, records: VecDeque::new(), promised: 0, appended, durable, start, end, extents: 0 };
+        let (records, promised, appended, durable, extents, wanted_start) = Default::default();
+        let queue = Queue { ahead, records, promised, appended, durable, start, end, extents, wanted_start };
         Self {
             queue: Mutex::new(queue),
             ring_bytes: label.journal_bytes,
@@ -140,10 +141,23 @@ impl Journal {
     /// journal but microseconds to replay, so `most_extents` of those are enough too.
     pub async fn checkpoint_due(&self, most_extents: u64) {
         let is_due = |queue: &Queue| {
-            queue.end.0 - queue.start.0 >= self.ring_bytes / 4 || queue.extents > most_extents
+            queue.end.0 - queue.start.0 >= self.ring_bytes / 4
+                || queue.extents > most_extents
+                || queue.start < queue.wanted_start
         };
         self.advanced.when(|| is_due(&self.queue.lock())).await;
         self.queue.lock().extents = 0;
+    }
+
+    /// Has a checkpoint made, unless a successor would have little to replay as it is. Commits go on meanwhile.
+    pub async fn shorten(&self) {
+        let wanted = JournalPos(self.queue.lock().end.0.saturating_sub(self.ring_bytes / 64));
+        self.queue.lock().wanted_start = wanted;
+        self.advanced.raise();
+        // Its end is noted too, or the checker would excuse a damaged superblock.
+        let ended =
+            |queue: &Queue| (queue.start >= wanted && !queue.ahead.checkpointing).then_some(queue.appended);
+        self.durable(self.advanced.until(|| ended(&self.queue.lock())).await).await;
     }
 
     /// Both superblocks now name a checkpoint that goes on from `start`.

@@ -6,9 +6,10 @@
 //!
 //! Mutexes nest only in this order: `roster`, `published`, the treasury's.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::{select_all, try_join_all};
+use futures::future::{select, select_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use shoal_disk::recover::{Recovered, recover_to_horizon};
 use shoal_disk::{Access, Result, Volume};
@@ -167,14 +168,26 @@ impl Elect {
         );
         let watching = env.start(Lane::Prompt, members::watch(leader.clone()));
 
+        let mut serving = Box::pin(async {
+            tokio::select! {
+                biased;
+                (failed, ..) = select_all(duties) => Err(failed.expect_err("duties end only by failing")),
+                lost_most_nodes = watching => lost_most_nodes.map(|()| Ending::SteppedAside),
+                never = shoal_env::serve(env, listener, |stream| session::secure(leader.clone(), stream)) => match never {},
+            }
+        });
         let ending = tokio::select! {
             biased;
             () = stop => Ending::Stopped,
-            (failed, ..) = select_all(duties) => return Err(failed.expect_err("duties end only by failing")),
-            lost_most_nodes = watching => lost_most_nodes.map(|()| Ending::SteppedAside)?,
-            never = shoal_env::serve(env, listener, |stream| session::secure(leader.clone(), stream)) => match never {},
+            ended = &mut serving => ended?,
         };
-        // Only a courtesy: without it, standbys take over a little later.
+        // The rest is only a courtesy: without it, a standby takes over a little later.
+        if let Ending::Stopped = ending {
+            let _ = env
+                .timeout(leader.settings.lease, select(pin!(leader.journal.shorten()), &mut serving))
+                .await;
+        }
+        drop(serving);
         let _ = env.timeout(leader.settings.leader_timeout, leader.volume.arbiter().resign()).await;
         Ok(ending)
     }

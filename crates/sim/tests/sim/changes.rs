@@ -326,6 +326,30 @@ fn every_server_is_replaced_and_each_hands_over_without_a_timeout() {
     });
 }
 
+#[test]
+fn a_leader_that_is_stopped_leaves_its_successor_little_to_replay() {
+    let settings = Settings { journal_bytes: 2 * MIB, ..small().settings };
+    play(0..3, Shape { settings, ..small() }, async |cluster, [node]| {
+        let volume =
+            Volume::open(&cluster.devices(&cluster.outside.env()), Access::Observer, 0).await.unwrap();
+        for file in 0..20 {
+            tagged_file(&node, &format!("{file}")).await;
+            node.sync().await.unwrap();
+        }
+        drained(cluster).await;
+        let before = recover(&volume).await.unwrap();
+        assert!(before.journal_end.0 - before.superblock.journal.0 > 64 << 10);
+
+        let leader = cluster.leader().await;
+        cluster.stop(leader.machine);
+        while cluster.world.count(Mark::TookLead) < 2 {
+            cluster.world.sleep(SECOND / 100).await;
+        }
+        assert!(recover(&volume).await.unwrap().superblock.journal >= before.journal_end);
+        assert_eq!((leader.count(Mark::CheckpointBegun), cluster.world.count(Mark::CheckpointBegun)), (1, 1));
+    });
+}
+
 /// The model would catch a read from its cache after the other's write.
 #[test]
 fn an_evicted_node_keeps_its_locks_until_its_lease_is_over_and_does_not_join_again() {
