@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
+use shoal_cluster::Bar;
 use shoal_disk::Access;
 use shoal_env::Threads;
 use shoal_format::accounts::Standing;
@@ -35,6 +36,7 @@ impl AddDisk {
         let (config, address) = (self.cluster.config()?, self.address);
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
+            let adding = Bar::spinner(format!("Adding {address}"));
             let leader = shoal_cluster::status(&env, &devices, &config.settings).await?.leader;
             ensure!(
                 !is_loopback(&address) || is_loopback(&leader),
@@ -44,6 +46,7 @@ impl AddDisk {
             let order = Order::AddDisk { address: address.clone(), serial: env.random() };
             shoal_node::order(&env, &devices, order, PATIENCE).await?;
             let total = ByteSize(shoal_cluster::status(&env, &devices, &config.settings).await?.total_bytes);
+            drop(adding);
             print(&format!("{address} is part of the volume, which holds {total}\n"))
         })
     }
@@ -84,7 +87,9 @@ impl Evict {
                     bail!("incarnations {} are all called {wanted}; give one of those", all.join(", "))
                 }
             };
+            let waiting = Bar::spinner("Waiting for its lease to end");
             shoal_node::order(&env, &devices, Order::Evict(member.incarnation), PATIENCE).await?;
+            drop(waiting);
             print(&format!("{} (incarnation {}) is fenced\n", member.name, member.incarnation))
         })
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::json;
+use shoal_cluster::Bar;
 use shoal_format::{Ino, Tag};
 use shoal_node::Hit;
 
@@ -62,15 +63,17 @@ impl Search {
         let under = self.under.as_deref().map(|dir| self.inode_of(dir)).transpose()?;
         let paths = !self.inodes && !self.count;
         let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
-        let mut count = 0;
+        let (mut count, counting) = (0, self.count.then(|| Bar::counting("Counting")));
         for batch in shoal_fuse::query(&self.mount, filter, under, paths, self.limit).map_err(failed)? {
             let hits = batch.map_err(failed)?;
             count += hits.len();
+            counting.iter().for_each(|bar| bar.reach(count));
             if !self.count {
                 hits.iter().try_for_each(|hit| self.write(&mut out, hit))?;
                 out.flush()?;
             }
         }
+        drop(counting);
         match (self.count, self.json) {
             (true, true) => writeln!(out, "{}", json!({ "count": count }))?,
             (true, false) => writeln!(out, "{count}")?,

@@ -14,10 +14,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use indicatif::{ProgressBar, ProgressStyle};
 use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 use serde_json::json;
+use shoal_cluster::Bar;
 use shoal_format::Tag;
 use shoal_format::limits::MAX_XATTR_VALUE;
 use shoal_format::tag::XATTR_PREFIX;
@@ -143,17 +143,19 @@ impl Input {
     }
 
     /// Visits `files`, or else those that standard input names. A visit's inner error is its file's alone.
+    /// `doing` labels the progress bar, if there is to be one.
     fn each(
         &self,
         files: Vec<PathBuf>,
-        shows_progress: bool,
+        doing: Option<&str>,
         mut visit: impl FnMut(&Path) -> Result<io::Result<()>>,
     ) -> Result<()> {
         let is_piped = files.is_empty();
         if is_piped && io::stdin().is_terminal() {
             return Err(Exit::with(Exit::USAGE, "name some files, or pipe their names in; see --help"));
         }
-        let bar = if shows_progress { progress(files.len()) } else { ProgressBar::hidden() };
+        let bar =
+            doing.map(|doing| if is_piped { Bar::counting(doing) } else { Bar::of(doing, files.len()) });
         let piped = is_piped.then(|| io::stdin().lock().split(if self.null { 0 } else { b'\n' }));
         let piped = piped.into_iter().flatten().map(|name| name.map(|name| OsString::from_vec(name).into()));
         let (mut all, mut failed, mut are_from_elsewhere) = (0, 0, is_piped && self.directory.is_none());
@@ -168,11 +170,12 @@ impl Input {
             let error = visit(&file)?.err();
             are_from_elsewhere &= file.is_relative() && error.as_ref().is_some_and(is_not_found);
             if let Some(error) = error {
-                bar.suspend(|| drop(writeln!(io::stderr(), "shoal: {}: {error}", printable(name))));
+                let complain = || drop(writeln!(io::stderr(), "shoal: {}: {error}", printable(name)));
+                bar.as_ref().map_or_else(complain, |bar| bar.above(complain));
                 failed += 1;
             }
             all += 1;
-            bar.inc(1);
+            bar.iter().for_each(|bar| bar.advance(1));
         }
         match failed {
             0 => Ok(()),
@@ -186,16 +189,6 @@ impl Input {
 
 fn is_not_found(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound
-}
-
-/// Drawn only on a terminal, and cleared when dropped. `files` is 0 if their number isn't known.
-fn progress(files: usize) -> ProgressBar {
-    let template = match files {
-        0 => "{spinner} {human_pos} files in {elapsed}",
-        _ => "{wide_bar} {human_pos} of {human_len} files, {eta} left",
-    };
-    ProgressBar::new(files as u64)
-        .with_style(ProgressStyle::with_template(template).expect("it is well formed"))
 }
 
 impl Change {
@@ -213,7 +206,8 @@ impl Change {
             }
             Ok(change(file)?)
         };
-        let outcome = self.input.each(files, true, |file| Ok(change(file)));
+        let outcome = self.input.each(files, Some("Changing tags"), |file| Ok(change(file)));
+        let _syncing = Bar::spinner("Syncing");
         for handle in handles.values() {
             // Other file systems need the first, and a mount that root didn't make needs the second.
             let synced = rustix::fs::syncfs(handle).map_err(io::Error::from).and_then(|()| handle.sync_all());
@@ -226,7 +220,7 @@ impl Change {
 fn list(input: &Input, files: Vec<PathBuf>, json: bool) -> Result<()> {
     let (mut out, mut buffer) = (BufWriter::new(io::stdout().lock()), vec![0; MAX_XATTR_VALUE]);
     let is_watched = io::stdout().is_terminal();
-    let outcome = input.each(files, !is_watched, |file| {
+    let outcome = input.each(files, (!is_watched).then_some("Reading tags"), |file| {
         let tags = match tags_of(file, &mut buffer) {
             Ok(tags) => tags,
             Err(error) => return Ok(Err(error.into())),

@@ -9,8 +9,13 @@ pub struct Bar(ProgressBar);
 
 impl Bar {
     pub fn of(doing: impl ToString, steps: usize) -> Self {
-        let template = "{spinner} {msg} {bar:30} {human_pos}/{human_len} {elapsed}";
+        let template = "{spinner} {msg} {bar:30} {human_pos}/{human_len}, {elapsed} gone, {eta} left";
         Self::start(ProgressBar::new(steps as u64), doing.to_string(), template)
+    }
+
+    /// For steps whose number isn't known beforehand.
+    pub fn counting(doing: impl ToString) -> Self {
+        Self::start(ProgressBar::no_length(), doing.to_string(), "{spinner} {msg} {human_pos} in {elapsed}")
     }
 
     /// For work that has no steps to count.
@@ -39,6 +44,12 @@ impl Bar {
 
     pub fn reach(&self, step: usize) {
         self.0.set_position(step as u64);
+    }
+
+    /// Where work that is resumed had got to. It doesn't count towards the estimate of what is left.
+    pub fn resume_at(&self, step: usize) {
+        self.reach(step);
+        self.0.reset_eta();
     }
 
     /// Keeps the bar out of the way of what `print` prints.

@@ -20,6 +20,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use parking_lot::Mutex;
 use serde::Serialize;
+use shoal_cluster::Bar;
 use shoal_format::status::Backlog;
 
 use crate::client::{Client, Library, Route};
@@ -86,22 +87,26 @@ pub fn run(mut args: Args) -> Result<()> {
     let site = Site::open(&args.site)?;
     let Route::Library(config) = &site.routes[0] else { unreachable!("that was checked") };
 
-    let mut fill = Fill::prepare(&args, &job, config)?;
+    let mut fill = Bar::during("Finding how far it had got", || Fill::prepare(&args, &job, config))?;
     let (searches, probing) = start_probe(config, job.clone(), fill.saved.clone())?;
     let mut monitor = Monitor::start(&site, fill.crew.pids(), args.first_node == 0);
-    let goal = job.local_writers().into_iter().map(|writer| share(&job, args.files, writer)).sum();
+    let goal: u64 = job.local_writers().into_iter().map(|writer| share(&job, args.files, writer)).sum();
     let (mut since, mut had) = (Instant::now(), fill.files());
+    let filling = Bar::of("Filling", goal as usize);
+    filling.resume_at(had as usize);
     fill.crew.tell_all(&())?;
     while fill.working > 0 {
         fill.listen()?;
+        filling.reach(fill.files() as usize);
         if since.elapsed().as_secs() >= args.every || fill.working == 0 {
             let files_per_s = ((fill.files() - had) as f64 / since.elapsed().as_secs_f64()) as u64;
             (since, had) = (Instant::now(), fill.files());
             let line = Line::new(had, goal, files_per_s, &mut monitor, &searches)?;
-            println!("{}", if args.json { serde_json::to_string(&line)? } else { line.to_string() });
+            let line = if args.json { serde_json::to_string(&line)? } else { line.to_string() };
+            filling.above(|| println!("{line}"));
         }
     }
-    drop(searches);
+    drop((searches, filling));
     interrupt::unless_interrupted(move || probing.join().expect("the probe panicked"))?;
     drop(fill);
     site.close()

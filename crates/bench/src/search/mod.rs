@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
+use shoal_cluster::Bar;
 
 use crate::client::{Client, Library, Route};
 use crate::fill::worker::written;
@@ -62,7 +63,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let (site, window) = (Site::open(&args.site)?, Duration::from_secs(args.secs));
     let Route::Library(config) = &site.routes[0] else { unreachable!("that was checked") };
     let client = Library::join(config, "search")?;
-    let filled = Filled::find(&client, &args.run)?;
+    let filled = Bar::during("Surveying the fill", || Filled::find(&client, &args.run))?;
     let print = |name, timings: Timings| {
         let line = Line::new(name, filled.saved.iter().sum(), timings)?;
         println!("{}", if args.json { serde_json::to_string(&line)? } else { line.to_string() });
@@ -71,7 +72,7 @@ pub fn run(mut args: Args) -> Result<()> {
 
     let searcher = cases::Searcher::new(&client, &filled);
     for case in cases::ALL.iter().filter(|case| case.name.contains(&args.only)) {
-        print(case.name, searcher.repeat(case, window)?)?;
+        print(case.name, Bar::during(&format!("Timing {}", case.name), || searcher.repeat(case, window))?)?;
     }
     client.leave()?;
     if "crowd".contains(&args.only) {
@@ -81,7 +82,7 @@ pub fn run(mut args: Args) -> Result<()> {
             searchers: args.searchers,
             window,
         };
-        print("crowd", crowd::run(&orders, site.routes.len())?)?;
+        print("crowd", Bar::during("Timing a crowd", || crowd::run(&orders, site.routes.len()))?)?;
     }
     site.close()
 }
