@@ -26,6 +26,8 @@ These were found by reading the code against [the table of damage](../docs/damag
 After these fixes, 4.3 million coverage-guided inputs to the decoders, 2 million mutated samples, 400,000 mutated records and
 22,000 mutated live messages found nothing more.
 
+Later: **a flood at a port for metrics could take hundreds of MiB in the kernel,** while the process stayed small ([53](53-a-port-for-strangers.md)).
+
 ## Through several mounts
 
 Each has a test in `crates/cli/tests/e2e/posix/` that fails without its fix.
