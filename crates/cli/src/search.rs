@@ -63,7 +63,7 @@ impl Search {
         let under = self.under.as_deref().map(|dir| self.inode_of(dir)).transpose()?;
         let paths = !self.inodes && !self.count;
         let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
-        let (mut count, counting) = (0, self.count.then(|| Bar::counting("Counting")));
+        let (mut count, counting) = (0, self.count.then(|| Bar::of_files("Counting", None)));
         for batch in shoal_fuse::query(&self.mount, filter, under, paths, self.limit).map_err(failed)? {
             let hits = batch.map_err(failed)?;
             count += hits.len();

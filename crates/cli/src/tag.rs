@@ -154,8 +154,7 @@ impl Input {
         if is_piped && io::stdin().is_terminal() {
             return Err(Exit::with(Exit::USAGE, "name some files, or pipe their names in; see --help"));
         }
-        let bar =
-            doing.map(|doing| if is_piped { Bar::counting(doing) } else { Bar::of(doing, files.len()) });
+        let bar = doing.map(|doing| Bar::of_files(doing, (!is_piped).then_some(files.len())));
         let piped = is_piped.then(|| io::stdin().lock().split(if self.null { 0 } else { b'\n' }));
         let piped = piped.into_iter().flatten().map(|name| name.map(|name| OsString::from_vec(name).into()));
         let (mut all, mut failed, mut are_from_elsewhere) = (0, 0, is_piped && self.directory.is_none());

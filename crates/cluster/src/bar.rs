@@ -9,13 +9,18 @@ pub struct Bar(ProgressBar);
 
 impl Bar {
     pub fn of(doing: impl ToString, steps: usize) -> Self {
-        let template = "{spinner} {msg} {bar:30} {human_pos}/{human_len}, {elapsed} gone, {eta} left";
+        let template = "{spinner} {msg} {bar:20} {human_pos}/{human_len}, {elapsed} gone, {eta} left";
         Self::start(ProgressBar::new(steps as u64), doing.to_string(), template)
     }
 
-    /// For steps whose number isn't known beforehand.
-    pub fn counting(doing: impl ToString) -> Self {
-        Self::start(ProgressBar::no_length(), doing.to_string(), "{spinner} {msg} {human_pos} in {elapsed}")
+    /// Each step is a file. Their number may not be known beforehand.
+    pub fn of_files(doing: &str, files: Option<usize>) -> Self {
+        let template = match files {
+            Some(_) => "{spinner} {msg} {bar:20} {human_pos} of {human_len} files, {eta} left",
+            None => "{spinner} {msg}: {human_pos} files in {elapsed}",
+        };
+        let bar = files.map_or_else(ProgressBar::no_length, |files| ProgressBar::new(files as u64));
+        Self::start(bar, doing.into(), template)
     }
 
     /// For work that has no steps to count.

@@ -92,7 +92,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let mut monitor = Monitor::start(&site, fill.crew.pids(), args.first_node == 0);
     let goal: u64 = job.local_writers().into_iter().map(|writer| share(&job, args.files, writer)).sum();
     let (mut since, mut had) = (Instant::now(), fill.files());
-    let filling = Bar::of("Filling", goal as usize);
+    let filling = Bar::of_files("Filling", Some(goal as usize));
     filling.resume_at(had as usize);
     fill.crew.tell_all(&())?;
     while fill.working > 0 {

@@ -70,13 +70,13 @@ fn long_work_shows_progress_on_a_terminal_and_nowhere_else() {
     let scratch = Scratch::new();
     for (command, steps) in [
         ("up --dir D --nodes 2", &["Formatting", "Waiting for a leader", "Starting nodes", "0/2"][..]),
-        ("tag set k=v -- D/mnt/0 D/mnt/1", &["Changing tags", "0/2", "Syncing"]),
-        ("tag rm k < /dev/null", &["Changing tags 0 in"]),
+        ("tag set k=v -- D/mnt/0 D/mnt/1", &["Changing tags", "0 of 2 files", "Syncing"]),
+        ("tag rm k < /dev/null", &["Changing tags: 0 files"]),
         ("search D/mnt/0 k=v --count", &["Counting"]),
         ("down --dir D", &["Stopping nodes", "Stopping stores"]),
         ("bench ingest --dir D --nodes 2 --secs 1 --rate 100 --json", &["Writing", "Reading a sample back"]),
         ("bench data --dir D --nodes 2 --large 1MiB --small 8 --synced 8", &["Reading 4 KiB files"]),
-        ("bench fill --dir D --nodes 1 --files 2000", &["Filling", "0/2,000"]),
+        ("bench fill --dir D --nodes 1 --files 2000", &["Filling", "0 of 2,000 files"]),
     ] {
         let shown = scratch.ok(&format!("TERM=xterm script -qec 'shoal {command}' /dev/null"));
         steps.iter().for_each(|step| assert!(shown.contains(step), "no {step:?} in {shown:?}"));
