@@ -2,15 +2,12 @@
 
 use std::fmt::Write;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use indicatif::{ProgressBar, ProgressStyle};
-use shoal_check::{Progress, Report};
+use shoal_check::Report;
+use shoal_cluster::Bar;
 
 use crate::reach::Reach;
 use crate::{Exit, print, print_json};
@@ -31,7 +28,7 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        let report = with_bar(|progress| match &self.dir {
+        let report = Bar::checking(|progress| match &self.dir {
             Some(dir) => shoal_cluster::check_with(dir, progress),
             None => self.reach.config().and_then(|config| config.check(progress)),
         });
@@ -40,24 +37,6 @@ impl Check {
         ensure!(report.is_clean(), "the volume is damaged");
         printed
     }
-}
-
-/// Shows how far `check` is, if standard error is a terminal.
-fn with_bar<T>(check: impl FnOnce(&Progress) -> T) -> T {
-    let style = ProgressStyle::with_template("Checking {wide_bar} {percent:>3}%, {elapsed} gone, {eta} left");
-    let bar = ProgressBar::no_length().with_style(style.expect("the template is right"));
-    let (progress, (running, ended)) = (&Progress::default(), mpsc::channel::<()>());
-    thread::scope(|scope| {
-        scope.spawn(move || {
-            while ended.recv_timeout(Duration::from_millis(200)) == Err(RecvTimeoutError::Timeout) {
-                bar.set_length(progress.total().max(1));
-                bar.set_position(progress.done());
-            }
-            bar.finish_and_clear();
-        });
-        let _running = running;
-        check(progress)
-    })
 }
 
 fn describe(report: &Report) -> Result<String> {

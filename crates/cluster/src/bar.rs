@@ -1,9 +1,13 @@
-//! Shows how long work is getting on. Unless standard error is a terminal it writes nothing and starts no
-//! thread, and once it is dropped it leaves nothing on the screen.
+//! Shows how long work is getting on. Unless standard error is a terminal it writes nothing,
+//! and once it is dropped it leaves nothing on the screen.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use shoal_check::Progress;
+
+const TICK: Duration = Duration::from_millis(100);
 
 pub struct Bar(ProgressBar);
 
@@ -23,6 +27,28 @@ impl Bar {
         Self::start(bar, doing.into(), template)
     }
 
+    /// For steps that mean nothing to the reader.
+    pub fn percent(doing: &str, steps: u64) -> Self {
+        let template = "{spinner} {msg} {bar:30} {percent}%, {elapsed} gone, {eta} left";
+        Self::start(ProgressBar::new(steps.max(1)), doing.into(), template)
+    }
+
+    /// Follows the checker, which finds out as it goes how much there is.
+    pub fn checking<T>(check: impl FnOnce(&Progress) -> T) -> T {
+        let (bar, progress) = (&Self::percent("Checking the volume", 1).0, &Progress::default());
+        let (running, ended) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                while !bar.is_hidden() && ended.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+                    bar.set_length(progress.total().max(1));
+                    bar.set_position(progress.done());
+                }
+            });
+            let _running = running;
+            check(progress)
+        })
+    }
+
     /// For work that has no steps to count.
     pub fn spinner(doing: impl ToString) -> Self {
         Self::start(ProgressBar::no_length(), doing.to_string(), "{spinner} {msg} {elapsed}")
@@ -38,7 +64,7 @@ impl Bar {
         let bar = bar.with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear);
         if !bar.is_hidden() {
             bar.tick();
-            bar.enable_steady_tick(Duration::from_millis(100));
+            bar.enable_steady_tick(TICK);
         }
         Self(bar)
     }

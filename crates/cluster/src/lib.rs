@@ -198,7 +198,7 @@ fn is_crash(status: ExitStatus) -> bool {
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
 pub fn check(dir: &Path) -> Result<Report> {
-    check_with(dir, &Progress::default())
+    Bar::checking(|progress| check_with(dir, progress))
 }
 
 pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::executor::block_on;
 use rustix::process::Signal;
-use shoal_cluster::Config;
+use shoal_cluster::{Bar, Config};
 use shoal_env::Threads;
 use shoal_format::status::{Status, Tier};
 use shoal_node::{Existing, Node};
@@ -84,7 +84,7 @@ pub fn run(args: &Args) -> Result<()> {
     if wants(Stage::Write) {
         ensure!(run.status()?.inodes <= 1, "{} has files already; give a new directory", args.dir.display());
         let began = Instant::now();
-        run.with_writers(|writers| args.files.write(writers))?;
+        Bar::during("Writing", || run.with_writers(|writers| args.files.write(writers)))?;
         let (status, took) = (run.settled()?, began.elapsed());
         println!("written:    {} files in {took:.0?}; {}", args.files.files, describe(&status));
     }
@@ -126,6 +126,7 @@ impl Run<'_> {
     /// Once nothing is left to merge or to compact.
     fn settled(&self) -> Result<Status> {
         let is_idle = |tier: &Tier| tier.files < self.config.settings.compact_fan_in && !tier.compacting;
+        let _waiting = Bar::spinner("Waiting for merging and compaction");
         self.until(|now| Ok(now.backlog.runs + now.backlog.chunks == 0 && now.tiers.iter().all(is_idle)))
     }
 
@@ -196,6 +197,7 @@ impl Run<'_> {
         let (before, began) = (self.status()?, Instant::now());
         let (mut left, mut saved, mut longest) = (u64::MAX, began, Duration::ZERO);
         let (mut most_bytes, mut most_chunks, mut most_files) = (0, 0, 0);
+        let compacting = Bar::percent("Compacting", before.tags);
         let mut watch = |goal| {
             self.until(|now| {
                 ensure!(unmoved(now) <= left, "work that was published has been lost");
@@ -205,16 +207,19 @@ impl Run<'_> {
                 most_bytes = most_bytes.max(index_bytes(now));
                 most_chunks = most_chunks.max(now.backlog.chunks);
                 most_files = most_files.max(now.tiers[1..].iter().map(|tier| tier.files).sum());
+                compacting.reach(before.tags.saturating_sub(left) as usize);
                 Ok(left <= goal)
             })?;
             if left == 0 && goal > 0 {
-                println!("too soon:   it was over before the leader could be killed; give more --files");
+                let advice = "too soon:   it was over before the leader could be killed; give more --files";
+                compacting.above(|| println!("{advice}"));
             }
             Ok::<_, anyhow::Error>(longest)
         };
         let (gap, killed) = (watch(before.tags / 2)?, Instant::now());
         let (first_peak, resumed) = (self.kill_leader()?, Instant::now());
         let (gap_with_kill, ended) = (watch(0)?, Instant::now());
+        drop(compacting);
 
         let (took, spare) = (ended - began, ByteSize(most_bytes.saturating_sub(index_bytes(&before))));
         println!("compacted:  in {took:.1?}; {}", describe(&self.status()?));
@@ -235,13 +240,14 @@ impl Run<'_> {
             (self.with_writers(|nodes| self.args.files.scans(nodes))?, self.args.slowness);
         let retagged = clients::scratch_file(&self.operator)?;
         println!("to scan:    {}", describe(&self.settled()?));
+        let scanning = Bar::spinner("Scanning");
         thread::scope(|scope| {
-            let _stopper = Stopper(&stop);
+            let (_stopper, scanning) = (Stopper(&stop), &scanning);
             let rewriter = self.start(scope, "rewriter", |node| clients::rewrite(node, &stop))?;
             let start = |(scan, expected)| {
                 self.start(scope, "scanner", move |node| {
                     clients::scan(node, scan, expected, slowness, least)
-                        .map(|how| println!("scanned:    {how}"))
+                        .map(|how| scanning.above(|| println!("scanned:    {how}")))
                 })
             };
             let scans = scans.into_iter().map(start).collect::<Result<Vec<_>>>()?;
@@ -264,19 +270,21 @@ impl Run<'_> {
             }
             stop.store(true, Relaxed);
             scans.into_iter().try_for_each(finish)?;
-            println!(
-                "meanwhile:  {compactions} compactions of everything, and {} written",
-                ByteSize(finish(rewriter)?)
-            );
+            let written = ByteSize(finish(rewriter)?);
+            scanning.above(|| {
+                println!("meanwhile:  {compactions} compactions of everything, and {written} written")
+            });
             Ok(())
         })
     }
 
     fn delete(&self) -> Result<()> {
-        self.with_writers(|writers| self.args.files.delete_most(writers))?;
+        Bar::during("Deleting", || self.with_writers(|writers| self.args.files.delete_most(writers)))?;
         let began = Instant::now();
         // The server leaves an index alone until half its entries would cancel.
-        self.until(|now| Ok(entries(now) <= 2 * now.tags))?;
+        Bar::during("Waiting for the index to shrink", || {
+            self.until(|now| Ok(entries(now) <= 2 * now.tags))
+        })?;
         let status = self.settled()?;
         println!("deleted:    nine in ten; {:.0?} later, {}", began.elapsed(), describe(&status));
         Ok(())

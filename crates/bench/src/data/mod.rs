@@ -164,7 +164,7 @@ pub fn run(args: &Args) -> Result<()> {
     }?;
     site.close()?;
     println!("{}", if args.json { serde_json::to_string(&report)? } else { report.to_string() });
-    let problems = Bar::during("Checking the volume", || shoal_cluster::check(dir))?.problems;
+    let problems = shoal_cluster::check(dir)?.problems;
     ensure!(problems.is_empty(), "the check found {} problems; {}", problems.len(), problems[0]);
     Ok(())
 }

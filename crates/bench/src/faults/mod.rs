@@ -101,10 +101,11 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     interrupt::check()?;
     site.close()?;
 
-    let _checking = Bar::spinner("Checking the record and the volume");
     let (records, dir) = ([job.record.clone()], dir.to_owned());
     let mut report = interrupt::unless_interrupted(move || {
+        let judging = Bar::spinner("Checking the record");
         let report = Report::of_record(&record::load(&records, NEVER)?, 0, progress.end.unwrap_or(NEVER));
+        drop(judging);
         let check = shoal_cluster::check(&dir)?;
         Ok(Report { check_clean: Some(check.is_clean()), check: Some(check), ..report })
     })?;

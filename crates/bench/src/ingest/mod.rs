@@ -100,7 +100,6 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
     let mut report = Report::new(args, &job, tally, verdicts, watched, earlier_runs);
     report.crashes = crashes;
     if let Some((dir, archive)) = args.site.dir.clone().zip(archive) {
-        let _checking = Bar::spinner("Checking the volume");
         let check = interrupt::unless_interrupted(move || shoal_cluster::check(&dir))?;
         let (found, end) = (Totals::of(&check), board.view(Stage::Synced));
         let added = archive.added(&oracle, &end, &board.view(Stage::Begun), found);

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use serde::Serialize;
 use shoal_check::Report;
-use shoal_cluster::{Cluster, Plan};
+use shoal_cluster::{Bar, Cluster, Plan};
 use shoal_env::Threads;
 use shoal_node::Node;
 
@@ -72,7 +72,7 @@ impl<'a> Rig<'a> {
         // This sets the peak back to what is held now.
         processes().for_each(|(_, pid)| _ = fs::write(format!("/proc/{pid}/clear_refs"), "5"));
         let began = Instant::now();
-        let count = work().with_context(|| format!("at the step `{step}`"))?;
+        let count = Bar::during(step, work).with_context(|| format!("at the step `{step}`"))?;
         let (secs, mut peak_mib) = (began.elapsed().as_secs_f64(), BTreeMap::new());
         for (role, pid) in processes() {
             let most: &mut u64 = peak_mib.entry(role).or_default();
@@ -117,7 +117,8 @@ impl<'a> Rig<'a> {
         self.cluster.down()?;
         let (dir, mut report) = (self.place.dir.clone(), Report::default());
         self.step("check", || {
-            report = interrupt::unless_interrupted(move || shoal_cluster::check(&dir))?;
+            report =
+                interrupt::unless_interrupted(move || shoal_cluster::check_with(&dir, &Default::default()))?;
             ensure!(report.is_clean(), "{} problems; {}", report.problems.len(), report.problems[0]);
             Ok(report.files)
         })?;

@@ -61,7 +61,7 @@ impl View {
         let (status, area) = (watch.status(), frame.area());
         let summary = summary(watch);
         let middle = 1 + status.backlog.limits.len().max(status.tiers.len()) as u16;
-        let flow = (area.height / 6).clamp(5, 8);
+        let flow = (area.height / 6).clamp(4, 8);
         let [top, flow, middle, rest] =
             Layout::vertical([Length(summary.len() as u16), Length(flow), Length(middle), Fill(1)])
                 .areas(area);

@@ -1,6 +1,7 @@
 //! `top` and the progress bars, in a real terminal.
 
 use nix::sys::signal::Signal;
+use serde_json::Value;
 
 use super::SHORT_BACKLOG;
 use crate::harness::{Scratch, eventually};
@@ -74,6 +75,7 @@ fn long_work_shows_progress_on_a_terminal_and_nowhere_else() {
         ("tag rm k < /dev/null", &["Changing tags: 0 files"]),
         ("search D/mnt/0 k=v --count", &["Counting"]),
         ("down --dir D", &["Stopping nodes", "Stopping stores"]),
+        ("check --dir D", &["Checking the volume"]),
         ("bench ingest --dir D --nodes 2 --secs 1 --rate 100 --json", &["Writing", "Reading a sample back"]),
         ("bench data --dir D --nodes 2 --large 1MiB --small 8 --synced 8", &["Reading 4 KiB files"]),
         ("bench fill --dir D --nodes 1 --files 2000", &["Filling", "0 of 2,000 files"]),
@@ -82,4 +84,23 @@ fn long_work_shows_progress_on_a_terminal_and_nowhere_else() {
         steps.iter().for_each(|step| assert!(shown.contains(step), "no {step:?} in {shown:?}"));
         assert_eq!(scratch.ok(&format!("TERM=xterm shoal {command} 2>&1 > /dev/null")), "");
     }
+}
+
+#[test]
+fn compact_can_wait_and_shows_how_far_the_leader_is() {
+    let slowly = "--set compact_delay=0s --set compact_slice_entries=100 --set compact_entries_per_s=1000";
+    let cluster = Scratch::up(&format!("--servers 1 {slowly}"));
+    let entries = |status: &Value| -> u64 {
+        status["tiers"].as_array().unwrap().iter().map(|tier| tier["entries"].as_u64().unwrap()).sum()
+    };
+    let settle = || eventually(|| (cluster.status()["backlog"]["chunks"] == 0).then_some(()));
+    cluster.ok("cd D/mnt/0; touch {1..2000}; for k in a b; do setfattr -n user.tag.$k -v x *; done; sync .");
+    settle();
+    cluster.ok("rm D/mnt/0/1; sync D/mnt/0");
+    settle();
+    let shown = cluster.ok("TERM=xterm script -qec 'shoal compact --dir D --wait' /dev/null");
+    assert!(shown.contains("Compacting") && shown.contains("The index is compacted."), "{shown:?}");
+    let status = cluster.status();
+    assert_eq!(entries(&status), 3998, "{status}");
+    assert_eq!(cluster.ok("TERM=xterm shoal compact --dir D --wait 2>&1"), "The index is compacted.\n");
 }
