@@ -17,6 +17,7 @@ mod lifecycle;
 mod machines;
 mod posix;
 mod python;
+mod releases;
 mod search;
 mod size;
 mod suites;
