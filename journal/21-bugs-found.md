@@ -197,7 +197,8 @@ range that it had read last, which was where the new names went. It now does onc
 - **A node that was cut off from one store, but not from the first, kept its locks for ever.** It stopped its heartbeats as it should, but then
   suspected its connection and made another, and a hello counts as a heartbeat. A scenario with an added disk showed it. The node now says no hello either.
 - **`umount` returned before the node had committed.** The commit followed at once, but a machine that was turned off next could lose it. Found in
-  writing the guide's last step. The node now syncs before it answers the kernel's `DESTROY`.
+  writing the guide's last step. The node now syncs before it answers the kernel's `DESTROY`. Its test then failed once, most likely because another test
+  had made a mount namespace at that moment: with a copy of the mount there, the kernel sends nothing, as a trial showed. The guide says so, and the test has a namespace of its own.
 - **A store of another protocol version passed for unreachable,** so `--wait` waited for ever with the wrong advice. It is now refused.
 - **A test could miss the moment that it was looking for.** It copied the disk every 5 µs of simulated time, to catch each superblock before its flush.
   Under one schedule a flush came sooner. It now looks after every step of every task, with the same seeds and assertions.

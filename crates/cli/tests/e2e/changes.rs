@@ -64,12 +64,20 @@ fn a_mount_that_is_told_to_stop_commits_and_unmounts_though_files_are_open() {
     assert_eq!(cluster.json("shoal status --dir D --json")["marks"].get("node_fenced"), None);
 }
 
+/// In a mount namespace of its own. Other tests make namespaces, and a copy in one would keep the mount alive.
 #[test]
 fn umount_returns_only_when_all_is_committed() {
-    let cluster = Scratch::up("--nodes 2 --servers 1 --set commit_interval=1h --set lock_idle_time=1h");
-    cluster.ok("seq 9999 > D/mnt/0/file");
-    cluster.signal(&["store-0"], SIGSTOP);
-    let [node, store] = ["node-0", "store-0"].map(|name| cluster.process(name)["pid"].clone());
-    cluster.ok(&format!("(sleep 1; kill -CONT {store}) & umount D/mnt/0; kill -9 {node} || true; wait"));
-    cluster.ok("seq 9999 | cmp - D/mnt/1/file");
+    let cluster = Scratch::new();
+    let script = r#"
+        shoal up --dir D --nodes 2 --servers 1 --set commit_interval=1h --set lock_idle_time=1h
+        pid() { shoal ps --dir D | awk -v name=$1 '$1 == name' | grep -Eo ' [0-9]+' | head -n 1 | tr -d ' '; }
+        node=$(pid node-0) store=$(pid store-0)
+        seq 9999 > D/mnt/0/file
+        kill -STOP $store
+        while grep -h State: /proc/$store/task/*/status | grep -qv stopped; do sleep 0.01; done
+        (sleep 1; kill -CONT $store) & umount D/mnt/0; kill -9 $node || true; wait
+        seq 9999 | cmp - D/mnt/1/file
+        shoal down --dir D"#;
+    std::fs::write(cluster.path("script"), script).unwrap();
+    cluster.ok("unshare --mount bash -e script");
 }
