@@ -9,7 +9,7 @@ These were found by reading the code against [the table of damage](../docs/damag
 - **A merge gave keys up for good after two reads in a row.** With read errors as damage, a disk's bad moment would have lost
   synced files. The same loss must now persist for `damage_patience`.
 - **A gap in the journal longer than one batch passed for its end.** Recovery looked only 8 MiB further. It now reads the whole
-  ring, which took `shoal up` from 164–205 ms to 313–413 ms (five runs each, on a busy machine). Every failover pays that.
+  ring, which took `shoal up` from 164–205 ms to 313–413 ms (five runs each, on a busy machine). Every failover paid that, until [49](49-the-journals-horizon.md).
 - **A damaged label was never repaired.** Recovery now rewrites it.
 - **A damaged chunk or sorted file stopped its lane, and in the end all writers.** The index is frozen and rebuilt from the inodes.
 - **A damaged free tree stopped all settlements.** It is rebuilt from everything else.
@@ -192,8 +192,12 @@ stale. The fault test and the two tests of such pages failed before the change w
 **A node that filled one large directory grew without end.** The benchmark's record of memory found it. The cache never let go of the
 range that it had read last, which was where the new names went. It now does once that is overgrown ([33](33-random-names-and-the-cache.md)).
 
+**A mass deletion of scattered sectors grew the leader without limit,** and made a failover take 17 s ([50](50-a-hundred-million-fragments.md)).
+
 ## Changing a cluster
 
+- **A server that was stopped while it took over kept the lead.** The others had to wait out `leader_timeout`. The test that replaces every server sets that
+  to an hour, and hung on a crowded machine. The server now resigns if the disk names it.
 - **A node that was cut off from one store, but not from the first, kept its locks for ever.** It stopped its heartbeats as it should, but then
   suspected its connection and made another, and a hello counts as a heartbeat. A scenario with an added disk showed it. The node now says no hello either.
 - **`umount` returned before the node had committed.** The commit followed at once, but a machine that was turned off next could lose it. Found in
