@@ -22,6 +22,9 @@ POLICY = f"{MAIN} --rate 10000 --secs 28"
 OWN = "--nodes 16 --writers 1 --secs 45 --shared-percent 0 --no-searches --no-scan --no-reads"
 BIG = f"{OWN} --change-percent 0 --files-per-dir 1000000"
 RETAGS = f"{OWN} --change-percent 5 --delete-percent 0"
+# The same for a machine of 16 cores or more.
+FAST = ("--nodes 240 --writers 1 --payload 0 --shared-percent 0 --change-percent 0 --no-searches --no-scan --no-reads "
+        "--rate 400000 --set compact_entries_per_s=667000")
 STRAIGHT, MIDDLE = "--set scatter_leaves=1TB", "--set scatter_leaves=1024"
 BENCHMARKS = {
     "hold-merging": f"{HOLD} --hold merging",
@@ -30,6 +33,8 @@ BENCHMARKS = {
     "overload-few": "--nodes 4 --writers 1 --no-scan --shared-percent 0 --change-percent 0 --rate 100000 --secs 30 "
     "--set merge_bytes_per_s=12MB --set backlog_bytes=64MiB --set merge_round_bytes=24MiB",
     "overload-compaction": f"{OVER} --set compact_entries_per_s=34000 --set backlog_entries=100000",
+    "overload-fast-compaction": f"{FAST} --secs 60 --set backlog_entries=2000000",
+    "overload-unscaled-compaction": f"{FAST} --secs 70",
     "policy-little": f"{POLICY} --set merge_delay=0s --set merge_round_bytes=256KiB",
     "policy-much": f"{POLICY} --set merge_delay=12s",
     "policy-clocked": f"{POLICY} --set merge_delay=0s",
@@ -129,12 +134,14 @@ def plot(results, folder):
             lines = {"cold stat": ms("stats_us"), "request": ms("requests_us")}
             lines |= {key: each(report, lambda second: second[f"{key}_ms"]) for key in ("sync", "search")}
             chart(Path(folder, f"{name}.svg"), panels + [("Milliseconds", lines)])
-        elif name in ("overload-merging", "overload-compaction"):
+        elif name.startswith("overload") and name != "overload-few":
             chart(Path(folder, f"{name}.svg"), panels + [("Pressure", {"": backlog(report, "pressure")})])
         elif name == "empty":
             roles = {role: each(report, lambda second: second["rss_mib"][role]) for role in ("server", "node")}
             chart(Path(folder, "memory.svg"), [(f"Largest {role}, MiB", {"": mib}) for role, mib in roles.items()])
     policies = {name[7:]: backlog(report, "runs") for name, report in first.items() if name.startswith("policy")}
+    if not policies:
+        return
     pairs = {"with a wait": ("much", "default"), "without": ("little", "clocked")}
     panels = [(f"Waiting runs, {title}", {name: policies[name] for name in pair}) for title, pair in pairs.items()]
     chart(Path(folder, "merge-policies.svg"), panels)

@@ -189,6 +189,9 @@ stale. The fault test and the two tests of such pages failed before the change w
 **Searches and cold reads grew with the backlog,** tenfold at 10,000 runs. `bench ingest --hold` found it, and
 [31](31-a-backlog-that-costs-little.md) has the three causes.
 
+**A slow search for a range could be starved for good** by compaction. Rehearsing the 50 GB scan found it, and
+[42](42-a-range-that-cannot-be-starved.md) has the fix.
+
 **A node that filled one large directory grew without end.** The benchmark's record of memory found it. The cache never let go of the
 range that it had read last, which was where the new names went. It now does once that is overgrown ([33](33-random-names-and-the-cache.md)).
 
