@@ -11,6 +11,10 @@ mod search;
 mod text;
 mod wait;
 
+/// For this module alone. The C library's took a fifth of an ingest's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]

@@ -79,7 +79,7 @@ impl Library {
         ids: (u32, u32, u16),
         timeout: Option<f64>,
     ) -> PyResult<Self> {
-        // Its threads may have held a mutex that all nodes of a process share, such as the allocator's.
+        // Its threads may have held a mutex that all nodes of a process share.
         if OPEN.lock().unwrap().iter().any(|generation| *generation != fork::generation()) {
             return Err(PyRuntimeError::new_err(
                 "this process was forked while a Node was open, so it can't have one; close that first, \
