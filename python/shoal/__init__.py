@@ -9,10 +9,11 @@ A `Mount` needs nothing but a mounted volume. A `Node` has the same methods and 
 but needs the cluster's configuration file and keys.
 """
 
+from ._contents import Contents
 from ._mount import Mount
 from ._native import QueryError, Search, __version__
 from ._node import Node
 from ._values import Tags, Value
-from ._volume import Contents, Volume
+from ._volume import Volume
 
 __all__ = ["Contents", "Mount", "Node", "QueryError", "Search", "Tags", "Value", "Volume", "__version__"]

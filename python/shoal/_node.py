@@ -8,9 +8,10 @@ import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePosixPath
 
+from ._contents import load
 from ._native import Index, Library
 from ._values import Tags
-from ._volume import AnyPath, Volume
+from ._volume import AnyPath, Files, Volume
 
 #: How many seconds a node that was never closed may hold up the exit. A failover takes less.
 _LAST_SYNC = 10
@@ -49,6 +50,30 @@ class Node(Volume[PurePosixPath]):
 
     def close(self) -> None:
         self._library.close(None)
+
+    def _write_all(self, files: Files, skip_existing: bool) -> int:
+        conveyor, large = self._library.conveyor(skip_existing), 0
+        try:
+            for path, contents, tags in files:
+                # The conveyor would skip it too, but only after its source was read.
+                if skip_existing and type(contents) is not bytes and self.exists(path):
+                    continue
+                data = load(contents)
+                if isinstance(data, bytes):
+                    conveyor.put(os.fspath(path), data, tags)
+                    continue
+                conveyor.drain()
+                if not (skip_existing and self.exists(path)):
+                    self._create_in_pieces(path, data, tags)
+                    large += 1
+        except Exception:
+            # The files before this one are still written, and a failure among them comes first.
+            conveyor.drain()
+            raise
+        else:
+            return conveyor.drain() + large
+        finally:
+            conveyor.stop()
 
     def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
         self._library.create(os.fspath(path), contents, tags)

@@ -5,19 +5,18 @@ from __future__ import annotations
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
 
-from ._native import PIECE, Index, Search, tag_name, xattrs
+from ._contents import Contents, load
+from ._native import Index, Search, tag_name, xattrs
 from ._values import Tags
 
 if TYPE_CHECKING:
-    from typing_extensions import Buffer, Self
+    from typing_extensions import Self
 
 AnyPath: TypeAlias = str | os.PathLike[str]
-#: Bytes, anything with a buffer such as a NumPy array, or the path of a file to copy.
-Contents: TypeAlias = "Buffer | os.PathLike[str]"
+Files: TypeAlias = Iterable[tuple[AnyPath, Contents, Tags]]
 P = TypeVar("P", bound=PurePath)
 
 
@@ -67,26 +66,19 @@ class Volume(ABC, Generic[P]):
 
     def write(self, path: AnyPath, contents: Contents, tags: Tags = {}) -> None:
         """Makes a new file, and any directories that it lacks. It appears whole, with its tags, or not at all."""
-        if type(contents) is bytes and len(contents) <= PIECE:
-            self._create(path, contents, tags)
-        elif isinstance(contents, os.PathLike):
-            with open(contents, "rb") as source:
-                self._create_from(path, iter(lambda: source.read(PIECE), b""), tags)
-        elif isinstance(contents, str):
-            raise TypeError("contents can't be a str: encode it, or give a pathlib.Path to copy a file")
+        data = load(contents)
+        if isinstance(data, bytes):
+            self._create(path, data, tags)
         else:
-            self._create_from(path, _pieces(contents), tags)
+            self._create_in_pieces(path, data, tags)
 
-    def ingest(self, files: Iterable[tuple[AnyPath, Contents, Tags]], *, skip_existing: bool = False) -> int:
+    def ingest(self, files: Files, *, skip_existing: bool = False) -> int:
         """Writes each (path, contents, tags) in turn, syncs, and says how many it wrote.
 
         It stops at the first failure. With `skip_existing`, running it again finishes the job.
+        A `Node` takes files from the iterable a little ahead of writing them.
         """
-        written = 0
-        for path, contents, tags in files:
-            if not (skip_existing and self.exists(path)):
-                self.write(path, contents, tags)
-                written += 1
+        written = self._write_all(files, skip_existing)
         self.sync()
         return written
 
@@ -116,12 +108,13 @@ class Volume(ABC, Generic[P]):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _create_from(self, path: AnyPath, pieces: Iterator[bytes], tags: Tags) -> None:
-        first, second = next(pieces, b""), next(pieces, b"")
-        if second:
-            self._create_in_pieces(path, chain((first, second), pieces), tags)
-        else:
-            self._create(path, first, tags)
+    def _write_all(self, files: Files, skip_existing: bool) -> int:
+        written = 0
+        for path, contents, tags in files:
+            if not (skip_existing and self.exists(path)):
+                self.write(path, contents, tags)
+                written += 1
+        return written
 
     def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
         self._create_in_pieces(path, iter((contents,)), tags)
@@ -141,9 +134,3 @@ class Volume(ABC, Generic[P]):
 
     @abstractmethod
     def _as_path(self, found: str) -> P: ...
-
-
-def _pieces(contents: Buffer) -> Iterator[bytes]:
-    view = memoryview(contents)
-    flat = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
-    return (flat[start : start + PIECE].tobytes() for start in range(0, len(flat), PIECE))

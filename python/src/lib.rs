@@ -4,8 +4,10 @@
 //! threads run while we wait, and an interpreter that is busy or exiting holds up nothing in the cluster.
 
 mod batches;
+mod conveyor;
 mod errors;
 mod fork;
+mod joined;
 mod library;
 mod search;
 mod text;
@@ -19,6 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        conveyor::Conveyor,
         errors::QueryError,
         library::Library,
         search::{Index, Search},

@@ -10,14 +10,15 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
 use shoal_cluster::Config;
 use shoal_env::Threads;
-use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
-use shoal_node::{Error, Existing, FileType, New, Node, Owner, Result};
+use shoal_node::{Error, Existing, FileType, Node, Owner, Result};
 
+use crate::conveyor::Conveyor;
 use crate::errors::{os_error, value_error};
 use crate::fork::{self, Unforked};
+use crate::joined::{Joined, Open, split};
 use crate::search::{Index, Way};
-use crate::text::{decode, encode, xattrs};
+use crate::text::{decode, relative, xattrs};
 use crate::wait::{Deadline, finish, in_background};
 
 /// The most that one transaction writes.
@@ -27,12 +28,6 @@ pub const PIECE: usize = 1 << 20;
 pub struct Library {
     /// `None` once closed.
     joined: Unforked<Mutex<Option<Arc<Joined>>>>,
-}
-
-struct Joined {
-    node: Node,
-    owner: Owner,
-    umask: u16,
 }
 
 /// The generation of each node that is open in this process, or was when it was forked.
@@ -58,13 +53,8 @@ impl Library {
         path: &Bound<PyString>,
         call: impl FnOnce(Arc<Joined>, Vec<u8>) -> F,
     ) -> PyResult<T> {
-        let (joined, bytes) = (self.joined()?, encode(path)?);
-        if bytes.starts_with(b"/") {
-            return Err(value_error(format!(
-                "{path:?}: a Node's paths start at the volume's root, with no `/`"
-            )));
-        }
-        finish(path.py(), joined.node.env(), call(joined.clone(), bytes.to_vec()))?
+        let (joined, bytes) = (self.joined()?, relative(path)?);
+        finish(path.py(), joined.node.env(), call(joined.clone(), bytes.clone()))?
             .map_err(|error| os_error(error, Some(&bytes)))
     }
 }
@@ -109,10 +99,14 @@ impl Library {
     fn create(&self, path: &Bound<PyString>, contents: PyBackedBytes, tags: &Bound<PyAny>) -> PyResult<()> {
         let xattrs = xattrs(tags)?;
         self.call(path, async move |joined, path| {
-            let ((dir, name), xattrs) = (joined.make_parent(&path).await?, borrowed(&xattrs));
-            let new = New { contents: &contents, xattrs: &xattrs, ..joined.owned(New::file(0o666)) };
-            joined.node.create(dir, name, new).await.map(drop)
+            let (dirs, name) = split(&path);
+            joined.create(joined.make_directories(dirs).await?, name, &contents, &xattrs).await
         })
+    }
+
+    /// For many such files.
+    fn conveyor(&self, skip_existing: bool) -> PyResult<Conveyor> {
+        Conveyor::start(self.joined()?, skip_existing)
     }
 
     /// The file has no name until it is whole, and vanishes if it never is.
@@ -124,10 +118,8 @@ impl Library {
     ) -> PyResult<()> {
         let xattrs = xattrs(tags)?;
         let (dir, file) = self.call(path, async move |joined, path| {
-            let ((dir, _), xattrs) = (joined.make_parent(&path).await?, borrowed(&xattrs));
-            let new = New { xattrs: &xattrs, ..joined.owned(New::file(0o666)) };
-            let ino = joined.node.create_unnamed(dir, new).await?.ino;
-            Ok((dir, Unforked::new(Open(joined, ino))))
+            let dir = joined.make_directories(split(&path).0).await?;
+            Ok((dir, Unforked::new(joined.create_unnamed(dir, &xattrs).await?)))
         })?;
         let ino = file.get()?.1;
         for piece in pieces {
@@ -230,57 +222,4 @@ impl Library {
         in_background(py, &joined.node.env().clone(), limit, async move { joined.node.leave().await })?
             .map_err(|error| os_error(error, None))
     }
-}
-
-impl Joined {
-    fn owned<'a>(&self, new: New<'a>) -> New<'a> {
-        New { owner: self.owner, umask: self.umask, ..new }
-    }
-
-    /// The directory that is to hold `path`, made if need be, and the name in it.
-    async fn make_parent<'a>(&self, path: &'a [u8]) -> Result<(Ino, &'a [u8])> {
-        let ((dirs, name), mut at) = (split(path), Ino::ROOT);
-        for name in dirs.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
-            let found = loop {
-                match self.node.lookup(at, name).await {
-                    Err(Error::NotFound) => {}
-                    found => break found?,
-                }
-                match self.node.create(at, name, self.owned(New::directory(0o777))).await {
-                    // Somebody else was quicker.
-                    Err(Error::Exists) => {}
-                    made => break made?,
-                }
-            };
-            at = Some(found.ino).filter(|_| found.file_type == FileType::Directory).ok_or(Error::NotDir)?;
-        }
-        Ok((at, name))
-    }
-
-    /// On a mount it is the kernel that keeps tags off other kinds of file.
-    async fn taggable(&self, path: &[u8]) -> Result<Ino> {
-        let found = self.node.resolve(path).await?;
-        match found.file_type {
-            FileType::Regular | FileType::Directory => Ok(found.ino),
-            _ => Err(Error::Invalid("only files and directories have tags")),
-        }
-    }
-}
-
-/// Closed when dropped.
-struct Open(Arc<Joined>, Ino);
-
-impl Drop for Open {
-    fn drop(&mut self) {
-        self.0.node.close(self.1);
-    }
-}
-
-/// The directories, and the last name.
-fn split(path: &[u8]) -> (&[u8], &[u8]) {
-    path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1))
-}
-
-fn borrowed(xattrs: &[(Vec<u8>, Vec<u8>)]) -> Vec<(&[u8], &[u8])> {
-    xattrs.iter().map(|(name, value)| (&name[..], &value[..])).collect()
 }

@@ -11,11 +11,23 @@ use shoal_format::tag::XATTR_PREFIX;
 
 use crate::errors::value_error;
 
+/// Names and values.
+pub type Xattrs = Vec<(Vec<u8>, Vec<u8>)>;
+
 pub fn encode<'a>(text: &'a Bound<PyString>) -> PyResult<Cow<'a, [u8]>> {
     match text.to_str() {
         Ok(text) => Ok(text.as_bytes().into()),
         Err(_) => Ok(text.call_method1("encode", ("utf-8", "surrogateescape"))?.extract::<Vec<u8>>()?.into()),
     }
+}
+
+/// A path for a node.
+pub fn relative(path: &Bound<PyString>) -> PyResult<Vec<u8>> {
+    let bytes = encode(path)?;
+    if bytes.starts_with(b"/") {
+        return Err(value_error(format!("{path:?}: a Node's paths start at the volume's root, with no `/`")));
+    }
+    Ok(bytes.into_owned())
 }
 
 pub fn decode<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyString>> {
@@ -49,7 +61,7 @@ fn xattr_name(key: &Bound<PyString>, value: &[u8]) -> PyResult<Vec<u8>> {
 
 /// A mapping of tags as the names and values of attributes.
 #[pyfunction]
-pub fn xattrs(tags: &Bound<PyAny>) -> PyResult<Vec<(Vec<u8>, Vec<u8>)>> {
+pub fn xattrs(tags: &Bound<PyAny>) -> PyResult<Xattrs> {
     let Ok(tags) = tags.cast::<PyDict>() else {
         let copy = PyDict::new(tags.py());
         copy.update(tags.cast::<PyMapping>()?)?;

@@ -11,7 +11,7 @@ from types import MappingProxyType
 
 import numpy
 import pytest
-from conftest import CONFIG, MOUNT, OTHER, found_elsewhere, relative
+from conftest import CONFIG, MOUNT, OTHER, eventually, found_elsewhere, relative
 
 import shoal
 
@@ -122,6 +122,33 @@ def test_failures_are_the_usual_exceptions_and_leave_nothing(volume, own):
     volume.close()
     with pytest.raises(ValueError, match="closed"):
         volume.tags(f"{own}/file")
+
+
+@pytest.mark.parametrize("bad", [(b"", {}), (bytes(2 * MIB), {}), (b"", {"k": None})], ids=["small", "large", "tag"])
+def test_an_ingest_stops_at_its_first_failure_and_can_be_finished(volume, own, bad):
+    files = [(f"{own}/{n}", bytes(2 * MIB if n % 500 == 7 else n % 3), {own: n}) for n in range(2000)]
+    volume.write(f"{own}/1500", b"first")
+    with pytest.raises((FileExistsError, TypeError)) as raised:
+        volume.ingest([*files[:1000], (f"{own}/1500", *bad), *files[1000:]])
+    assert bad[1] or raised.value.filename.endswith("/1500")
+    assert sorted(map(int, os.listdir(OTHER / own))) == [*range(1000), 1500]
+    assert volume.ingest(files + files, skip_existing=True) == 999
+    assert len(found_elsewhere(f"has {own}")) == 1999 and volume.read(f"{own}/1500") == b"first"
+
+
+def test_an_ingest_reports_the_earlier_of_two_failures_and_one_in_its_last_file(volume, own):
+    volume.write(own, b"")
+    pytest.raises(FileExistsError, volume.ingest, [(own, b"", {}), (f"{own}.next", "text", {})])
+    pytest.raises(FileExistsError, volume.ingest, [(own, b"", {})])
+
+
+def test_an_ingest_holds_no_file_back_for_a_slow_source(volume, own):
+    def files():
+        for n in range(3):
+            yield f"{own}/{n}", b"", {}
+            eventually((OTHER / own / str(n)).exists)
+
+    assert volume.ingest(files()) == 3
 
 
 def test_threads_share_a_volume_and_its_new_directories(volume, own):

@@ -1,5 +1,6 @@
 """Forks, exits, kills and signals. Nothing is committed here unless somebody syncs."""
 
+import itertools
 import multiprocessing
 import os
 import signal
@@ -104,6 +105,7 @@ def test_a_wait_lets_other_threads_run_and_ends_with_an_interrupt(opener, volume
         waits = [lambda: next(search), lambda: volume.count(f"{own}=1")]
         if "Node" in opener:
             waits += [lambda: volume.tags(f"{own}/locked elsewhere"), lambda: shoal.Node(CONFIG, timeout=None)]
+            waits += [lambda: volume.ingest((f"{own}/more/{n}", b"", {}) for n in itertools.count())]
         for wait in waits:
             with pytest.raises(KeyboardInterrupt):
                 threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
