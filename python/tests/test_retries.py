@@ -12,7 +12,8 @@ from conftest import CONFIG, OTHER, cli, eventually, pid
 
 import shoal
 
-FILES = 4000
+#: After one hit a mount has worked out four batches, 3,840 hits, and has read the index somewhat further.
+FILES = 8000
 SERIAL = itertools.count()
 
 
@@ -78,9 +79,7 @@ def test_a_search_that_is_cut_short_neither_repeats_nor_skips(volume, limit):
         with shoal.Node(CONFIG) as writer:
             # A new tag is in a small sorted file, which is soon compacted away.
             tag, found = {"fresh": next(SERIAL)}, []
-            for n in range(FILES):
-                writer.tag(f"{n // 100}/{n}", tag)
-            writer.sync()
+            writer.ingest((f"fresh-{tag['fresh']}/{n // 100}/{n}", b"", tag) for n in range(FILES))
             eventually(is_compacted)
             search = volume.search(tag, limit=limit, timeout=0.1)
             while not found:

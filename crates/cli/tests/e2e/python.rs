@@ -30,7 +30,7 @@ fn processes() {
 #[test]
 fn retries() {
     let hasty = "--size 64MiB --set rest_time=0s --set compact_fan_in=2 --set compact_delay=10ms";
-    let small = "--set page_bytes=512 --set list_entries=16 --set node_cache_bytes=0 --set backlog_chunks=4";
+    let small = "--set page_bytes=512 --set list_entries=1 --set node_cache_bytes=0 --set backlog_chunks=4";
     run("retries", &format!("{hasty} {small}"));
 }
 
