@@ -48,3 +48,4 @@ A retry could start again and leave out what it has given, but must then remembe
 order, and a node already resumes after a reused block. So the request to a mount gained one number, the last inode given, and the iterator keeps just that.
 
 The test has a search's blocks reused after its first hit, and its next snapshot refused. It goes round until a search really was cut short.
+That paid at once: when mounts began to work further ahead, its 4,000 hits were all read before the reuse, and it failed instead of proving nothing. It has 8,000 now.
