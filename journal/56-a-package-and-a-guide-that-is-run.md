@@ -30,6 +30,13 @@ there is no earlier release to roll from.
 changes of format. So it has a journal tail, unmerged runs, a middle level, chunks, an orphan, an evicted member and an added disk, and
 the test asserts that it has, before it compares every file and answer with what that release said.
 
+## On separate machines
+
+We followed the guide once on four fresh virtual machines, with the package that `packaging/build-deb` made, from `dpkg -i` to `dpkg --purge`.
+Every command that we ran worked as written. The machines had no running systemd, so we took the steps without it, and no ssh server, so the
+keys were copied another way. We found two things to clarify in the text: `shoal status` shows an incarnation as a *number*, and a node's name
+begins with its host's.
+
 ## What is not covered
 
 No test runs under systemd. The units pass `systemd-analyze verify`, and the test plays systemd's side of the mount's unit: it starts the
