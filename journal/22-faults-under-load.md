@@ -92,10 +92,49 @@ directories that are moved and removed, a file that is read through a lasting ma
 
 The hour's report describes 16 of its 27 offences. Each was a read from the kernel's cache: of a mapping on a node that had just been stopped, or of what the
 reader's own node was changing. The judge calls a stale read of something synced a loss, so 16 of the 27 counted as `lost_synced`.
-In the last two small runs 1,018 searches were refused (P5) and 14,746 calls found no space. **No full hour has run since both fixes.**
+In the last two small runs 1,018 searches were refused (P5) and 14,746 calls found no space.
 
 The new workload is heavier, and the next fault often waits until every node has synced. So on a crowded machine the hour had half the faults of
 earlier ones, a longest stall of 23.8 s, and one wait of 73 s until every node had synced again.
+
+## The third check: queries, and a cluster that changes
+
+**At 240 nodes,** with the same workload and judge as the second check, on a machine that was also doing other work:
+
+| Code | Run | Judged | Faults | Calls | Offences | Longest stall | Checker |
+|---|---|---|---|---|---|---|---|
+| 500ce84 | `--seed 11`, 8 cores, cut off from outside after 44 minutes | 2,580 s | not known | 10.1 million | 0 | 15.2 s | clean |
+| 8dfe68c | `--seed 12`, 16 cores, an hour | the first 2,100 s, while it ran | 683 in 2,162 s | 8.0 million | 0 | 17.9 s | |
+
+Those clients know nothing of queries, so a third independent check wrote `bench/queries`, again from the documents. Each file has one writer, who
+goes from mount to mount, so its states have a known order. The judge works out which of them were possible during each search, and from that which
+files must be given and which may. 98 to 99% of all hits were required, so the bounds are tight. It has no partitions, and searches only as root.
+
+These runs are of 8dfe68c, with 12 nodes and stores that forget what they hadn't flushed. Each added four disks. `--small` makes reuse immediate.
+
+| | `--small --seed 1` | `--small --seed 2 --lanes 3` | `--seed 3` |
+|---|---|---|---|
+| Length | 240 s | 300 s | 180 s |
+| Faults and changes to the cluster | 140 | 269 | 112 |
+| Evictions; `umount`s; forced compactions | 7; 7; 15 | 23; 13; 25 | 7; 4; 8 |
+| SIGTERM to nodes; to leaders | 10; 14 | 28; 33 | 17; 10 |
+| Changes to files | 210,196 | 214,197 | 119,103 |
+| Searches, and millions of hits | 3,749; 3.8 | 4,629; 5.6 | 5,803; 6.1 |
+| Refused with 75; resumed by Python after some hits | 266; 15 | 46; 8 | 0; 0 |
+| Wrong answers, and losses of what was synced | 0 | 0 | 0 |
+| **Calls that failed with `ESTALE`** | **4** | **6** | 0 |
+| **Changes lost after `umount`** | **once** | 0 | 0 |
+| Checker | clean | clean | clean |
+
+- **`ESTALE` needs no racing moves,** though posix.md said so. One node moves a directory, and afterwards another looks up a path through it, while
+  some program there renames an unrelated file between directories. That failed 3 times in 300, and never without the renames. We take the cause to be
+  that the kernel must move its own entry for the directory, and only *tries* the lock that every such rename holds.
+- **The loss after `umount`** is most likely the documented limit: another test on the machine made a mount namespace during the three seconds of that mount's
+  life. That is inferred from its log's times. The later runs look for such copies and met none, and 41 rounds of a direct trial lost nothing.
+- In a trial run of 40 s, two evictions failed with "can't reach a leader" while one was serving, very slowly, on a crowded machine. It didn't recur in 38 more.
+
+**Can this judge fail?** `doctor.py` spoils a record in twelve ways, and in that of the third run the judge noticed each. It noticed one dropped hit in 49
+searches of 50, and an answer that was two seconds old in 30 of 50.
 
 ## Why single calls wait so long
 
