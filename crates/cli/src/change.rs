@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[command(after_help = "The volume remembers the address, so no configuration file needs to change. \
                         A disk can't be taken out again.")]
 pub struct AddDisk {
-    /// A running store with an empty disk, at an address that every server and node can reach
+    /// A running store with an empty disk, or a new rbd:POOL/IMAGE, at an address that every server and node can reach
     #[arg(value_name = "HOST:PORT")]
     address: String,
     #[command(flatten)]

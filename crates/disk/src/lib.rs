@@ -61,7 +61,7 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// Any range of bytes. Space never written, or discarded, reads as zeros.
+    /// Any range of bytes. Space never written reads as zeros, except on a block device that was used before.
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes>;
 
     /// Whole sectors. Others can read them once this returns, but only a flush makes them durable.

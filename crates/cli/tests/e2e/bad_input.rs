@@ -42,6 +42,8 @@ fn things_that_are_not_there() {
         scratch.refuses(&format!("shoal {command} --keys none --store 127.0.0.1:1"), 1, "keys");
         scratch.refuses(&format!("shoal {command} --config broken.toml"), 1, "line");
     }
+    #[cfg(not(feature = "ceph"))]
+    scratch.refuses("shoal mkfs --no-tls --store rbd:pool/image", 1, "--features ceph");
     scratch.refuses("shoal check --no-tls --store 127.0.0.1:1", 2, "can't reach the store");
     scratch.refuses("shoal mount none --no-tls --store 127.0.0.1:1", 1, "no such directory");
     scratch.refuses("shoal store --no-tls --listen 127.0.0.1:0 --disk none", 1, "--size");

@@ -199,7 +199,14 @@ impl Shared {
 
     /// The libraries wait out whatever can pass, so any error is for good.
     fn fail(&self, error: &io::Error) -> Error {
-        self.end.get_or_init(|| convert(&self.env, &self.bounds.disk, error)).clone()
+        let why = || match convert(&self.env, &self.bounds.disk, error) {
+            // A server would stand by for ever, with no way to see the lead.
+            Error::Fenced if self.bounds.access == Access::Observer => {
+                self.bounds.refuse("somebody has put this process on Ceph's blocklist; start it again")
+            }
+            error => error,
+        };
+        self.end.get_or_init(why).clone()
     }
 
     fn term(&self) -> Result<Term> {

@@ -76,6 +76,17 @@ fn a_fence_waits_for_an_osd_that_has_not_heard() {
         let fill = fill_at(&*leader, offset).await;
         assert_eq!(write.await, if fill == 2 { Ok(()) } else { Err(Error::Fenced) });
         assert_eq!(fill_at(&*leader, offset).await, fill);
+
+        // A takeover waits likewise, and beats meanwhile, so that no other standby tries.
+        let (standby, paused) = (device.open(Access::Observer).await.unwrap(), Paused::osd(&deaf));
+        let mut takeover = pin!(standby.take_lead(Term(2), "there", None));
+        assert!(poll!(&mut takeover).is_pending());
+        until(env, async || standby.lead().await.unwrap().term == Term(2)).await;
+        let first = standby.lead().await.unwrap();
+        until(env, async || standby.lead().await.unwrap() != first).await;
+        assert!(poll!(&mut takeover).is_pending());
+        drop(paused);
+        assert!(takeover.await.unwrap());
     });
 }
 
