@@ -24,7 +24,7 @@ ROWS = {
     "library": f"ingest {LIBRARY} --secs 20",
     "library-paced": f"ingest {LIBRARY} --secs 20 --rate 400000",
     "library-empty": f"ingest {LIBRARY} --secs 20 --payload 0 {OWN}",
-    "retags": f"ingest {LIBRARY} --secs 15 --shared-percent 0 --change-percent 100 --delete-percent 0",
+    "retags": f"ingest {LIBRARY} --secs 15 --shared-percent 0 --change-percent 50 --delete-percent 0",
     "1000-mounts": "ingest --nodes 1000 --secs 15",
     "1000-library": "ingest --nodes 1000 --via library --secs 15",
     "leader-killed": "ingest --nodes 240 --secs 15 --kill-leader-at 7",
