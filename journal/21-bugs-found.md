@@ -216,3 +216,8 @@ whole path itself. The case has a test of its own.
 
 **The simulation's watchdog took starvation for a hang,** twice, when the machine had several times more work than cores. Both seeds passed on replay.
 Its two minutes no longer count time in which the seed's thread was waiting for a core.
+
+**A path through a directory that another node had moved gave `ESTALE` while any other file was being renamed.** The third independent check found it, with 103 to 130
+failures in 300 `stat`s. To move its name for a directory the kernel only tries the lock that every rename between directories holds, so the lookup that we make
+to prepare the second try failed as the first had. We now repeat ours for as long as renames or lookups are under way, and for every thread that meets the
+directory until then, not only the first.

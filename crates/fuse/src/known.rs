@@ -28,6 +28,8 @@ struct File {
     lookups: u64,
     /// Where the kernel believes a directory to be.
     place: Option<Place>,
+    /// It was told of that place, but may have failed to move the directory there.
+    is_unsettled: bool,
 }
 
 fn is_kept(attr: &Attr) -> bool {
@@ -54,8 +56,12 @@ impl Known {
     pub fn found(&self, dir: Ino, name: &[u8], attr: &Attr) {
         if is_kept(attr) {
             let mut tables = self.0.lock();
-            let file =
-                tables.files.entry(attr.ino).or_insert(File { attr: attr.clone(), lookups: 0, place: None });
+            let file = tables.files.entry(attr.ino).or_insert(File {
+                attr: attr.clone(),
+                lookups: 0,
+                place: None,
+                is_unsettled: false,
+            });
             (file.attr, file.lookups) = (attr.clone(), file.lookups + 1);
             let is_in_place = file.place.as_ref().is_some_and(|place| place.0 == dir && place.1 == name);
             if attr.file_type == FileType::Directory && !is_in_place && !matches!(name, b"." | b"..") {
@@ -86,10 +92,17 @@ impl Known {
         }
     }
 
-    /// Whether the kernel has a directory, just found in `dir`, in some other.
+    /// Whether the kernel may have a directory, just found in `dir`, in some other. It may until [`Self::settled`].
     pub fn has_moved(&self, attr: &Attr, dir: Ino) -> bool {
-        let is_elsewhere = |file: &File| file.place.as_ref().is_some_and(|place| place.0 != dir);
-        attr.file_type == FileType::Directory && self.0.lock().files.get(&attr.ino).is_some_and(is_elsewhere)
+        attr.file_type == FileType::Directory
+            && self.0.lock().files.get_mut(&attr.ino).is_some_and(|file| {
+                file.is_unsettled |= file.place.as_ref().is_some_and(|place| place.0 != dir);
+                file.is_unsettled
+            })
+    }
+
+    pub fn settled(&self, moved: Ino) {
+        self.0.lock().files.entry(moved).and_modify(|file| file.is_unsettled = false);
     }
 
     /// Whether the kernel has `dir` somewhere beneath `top`.

@@ -97,8 +97,15 @@ impl Mounted {
         }
     }
 
+    pub async fn settle_moves(&self, asker: Asker) {
+        if let Some(moved) = self.moves.settle(&self.node, &self.at, asker.thread).await {
+            self.known.settled(moved);
+        }
+    }
+
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
-        self.moves.settle(&self.node, &self.at, asker.thread).await;
+        self.settle_moves(asker).await;
+        let _under_way = self.moves.begin_lookup();
         let found = match name {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
             b"." => return self.node.find(dir).await,

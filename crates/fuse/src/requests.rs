@@ -203,7 +203,7 @@ impl Filesystem for Requests {
             reply,
             asker,
             |fs| {
-                fs.moves.settle(&fs.node, &fs.at, asker.thread).await;
+                fs.settle_moves(asker).await;
                 fs.or_remains(fs.node.glance(file).await, file, &SetAttr::default(), Ok)
             },
             |attr| fs.attr(reply, &attr)
@@ -388,6 +388,7 @@ impl Filesystem for Requests {
             self,
             reply,
             |fs| {
+                let _under_way = (dir != new_dir).then(|| fs.moves.begin_rename());
                 asker.check_removal(&fs.node, ino(dir), &old).await?;
                 asker.check_removal(&fs.node, ino(new_dir), &new).await?;
                 fs.node.rename(ino(dir), &old, ino(new_dir), &new, how).await

@@ -1,9 +1,11 @@
 """What the kernel caches (names, attributes, ACLs, mapped pages) is never older than another node's change."""
 
+import concurrent.futures
 import fcntl
 import functools
 import itertools
 import mmap
+import threading
 
 from cluster import *
 
@@ -91,6 +93,29 @@ def a_directory_is_found_in_what_used_to_be_beneath_it():
         os.rename(f"{B}/{name}/between/inner", f"{B}/{name}-outer")
         os.rename(f"{B}/{name}", f"{B}/{name}-outer/{name}")
         call(name, inner)
+
+
+def a_moved_directory_is_found_while_other_files_are_renamed():
+    """Their renames hold the lock that the kernel needs to move its name for the directory."""
+    for name in ["0", "1", "0/moved", "here", "there"]:
+        os.mkdir(f"{A}/{name}")
+    write(f"{A}/0/moved/file"), os.open(f"{B}/0/moved/file", os.O_RDONLY)
+    done = threading.Event()
+
+    def shuttle(name):
+        write(f"{B}/here/{name}")
+        while not done.is_set():
+            os.rename(f"{B}/here/{name}", f"{B}/there/{name}"), os.rename(f"{B}/there/{name}", f"{B}/here/{name}")
+
+    with concurrent.futures.ThreadPoolExecutor(5) as pool:
+        shuttles = [pool.submit(shuttle, name) for name in "ab"]
+        try:
+            for turn in range(100):
+                os.rename(f"{A}/{turn % 2}/moved", f"{A}/{1 - turn % 2}/moved")
+                list(pool.map(os.stat, [f"{B}/{1 - turn % 2}/moved/file"] * 3))
+        finally:
+            done.set()
+    [shuttle.result() for shuttle in shuttles]
 
 
 def a_former_owner_has_no_say():

@@ -42,6 +42,7 @@ scenarios! {
         names_and_attributes_follow_other_nodes: "--nodes 2",
         a_directory_that_another_node_moved_can_be_moved_on: "--nodes 2",
         a_directory_is_found_in_what_used_to_be_beneath_it: "--nodes 2",
+        a_moved_directory_is_found_while_other_files_are_renamed: "--nodes 2",
         a_former_owner_has_no_say: "--nodes 2",
         a_new_owner_has_a_say: "--nodes 2",
         a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2 --set kernel_cache_time=30s",
