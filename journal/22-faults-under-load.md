@@ -104,7 +104,13 @@ earlier ones, a longest stall of 23.8 s, and one wait of 73 s until every node h
 | Code | Run | Judged | Faults | Calls | Offences | Longest stall | Checker |
 |---|---|---|---|---|---|---|---|
 | 500ce84 | `--seed 11`, 8 cores, cut off from outside after 44 minutes | 2,580 s | not known | 10.1 million | 0 | 15.2 s | clean |
-| 8dfe68c | `--seed 12`, 16 cores, an hour | the first 2,100 s, while it ran | 683 in 2,162 s | 8.0 million | 0 | 17.9 s | |
+| 8dfe68c | `--seed 12`, 16 cores, an hour | all of it, twice | 1,129 | 14.6 million | **3** | 17.9 s | clean |
+
+**The hour failed,** in its last seconds. It had 411 kills, 372 partitions, 254 pauses and 92 stops. The three offences are one stale read through a mapping, which
+missed three writes. Two of those were synced, and so count as `lost_synced`, though the node's next read was right. The node was cut off from the store but not from the leader,
+and was never fenced. A page fault there waited 5.7 s for the store, and meanwhile other nodes were let write the file. The fault then gave the old page, as it might, but so did
+a read that began 17 µs after it. The record has the same on a second node. We take the cause to be that a recall waits for a page to be dropped for only a lease
+(`revoke` in `node/locks/promises.rs`), while `read_parts` answers with what it planned before. 2538afd changes neither. (By mistake, `du` walked some of the mounts six minutes earlier.)
 
 Those clients know nothing of queries, so a third independent check wrote `bench/queries`, again from the documents. Each file has one writer, who
 goes from mount to mount, so its states have a known order. The judge works out which of them were possible during each search, and from that which
@@ -135,6 +141,38 @@ These runs are of 8dfe68c, with 12 nodes and stores that forget what they hadn't
 
 **Can this judge fail?** `doctor.py` spoils a record in twelve ways, and in that of the third run the judge noticed each. It noticed one dropped hit in 49
 searches of 50, and an answer that was two seconds old in 30 of 50.
+
+## The third check, repeated
+
+2538afd mends that `ESTALE`. Another independent check ran the two failed runs again on it, side by side, with the same flags, clients and judge.
+
+| | `--small --seed 1` | `--small --seed 2 --lanes 3` |
+|---|---|---|
+| Faults and changes to the cluster | 137 | 257 |
+| Evictions; `umount`s; forced compactions | 8; 6; 16 | 21; 14; 28 |
+| Changes to files | 173,334 | 165,514 |
+| Searches, and millions of hits | 2,766; 2.7 | 3,069; 3.4 |
+| Wrong answers; losses; `ESTALE` | 0; 0; 0 | 0; 0; 0 |
+| **Calls served by a node that had been evicted** | 0 | **4,701,** all by one |
+| Checker | clean | clean |
+
+- **An eviction can miss a node that is joining.** One had been fenced, had lost nothing, and was joining again, which a paused store held up. Its new
+  incarnation was evicted before the node heard of it. The leader fenced that one and `shoal evict` succeeded, but the node asked to join
+  once more, was given another, and served for 100 s until it was killed. Only a node that *resumes* is told of its eviction.
+- **Renames alone no longer cause `ESTALE`.** With 1 to 32 programs renaming and a file open beneath the moved directory, none of 1,200 `stat`s failed. On 8dfe68c 427 did.
+- **A rename that is waiting out a fault still does.** We paused a node that had just changed a file, renamed that file on a second, and there looked up a path through
+  a directory that a third had moved. Two earlier forms of this trial passed, since the rename waited before it took the kernel's lock; the second passed on 8dfe68c too.
+
+| Besides the paused node | The rename took | The `stat` |
+|---|---|---|
+| Nothing | 4 s | waited and succeeded, 3 times in 3. On 8dfe68c 2 of 3 failed |
+| The store paused for 2, 3 or 4 s | 6.5 to 8.5 s | waited and succeeded, 7 times in 7 |
+| The store paused for 5, 7 or 12 s | 9.5 to 16.5 s | **`ESTALE` as the store came back, 7 times in 7** |
+| `lease=15s` | 17 s | **`ESTALE` after 10 s, 3 times in 3** |
+
+We take the causes to be the two bounds in `fuse/moves.rs`: it gives up when one look takes a second, as it does once the node's lease is over, and after 10 s in all.
+
+A run of 24 minutes at 240 nodes (`--seed 13`) was begun on 2538afd. It had not ended when these failures were reported.
 
 ## Why single calls wait so long
 
