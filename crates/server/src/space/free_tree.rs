@@ -31,7 +31,7 @@ const CRUMBS: usize = (2 * super::MIN_RESERVE / SECTOR) as usize;
 struct Appetite {
     /// Bytes of large extents, even if they were never used.
     large: u64,
-    /// Bytes, and extents, of whatever else there is.
+    /// Bytes of whatever else there is, and extents of what hasn't just rested.
     bytes: u64,
     extents: usize,
 }
@@ -229,6 +229,9 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite, into: &mut
 }
 
 /// Chooses what the pool gets, lowest offsets first so that a sparse disk stays small.
+///
+/// What has just rested gets in however many extents the pool has, and the smallest are then spilled.
+/// Otherwise crumbs that no page fits would fill it in the end, and nothing would be reused again.
 fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usize) -> ExtentSet {
     let share = appetite.large.div_ceil(disks as u64).next_multiple_of(SECTOR);
     let mut candidates: Vec<Extent> = from.iter().collect();
@@ -236,8 +239,8 @@ fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usi
     let mut drawn = ExtentSet::default();
     for mut extent in candidates {
         let is_large = free::is_large(extent);
-        if appetite.extents > 0 && extent.len <= appetite.bytes && (!is_large || rested.overlaps(extent)) {
-            appetite.extents -= 1;
+        if extent.len <= appetite.bytes && (rested.overlaps(extent) || !is_large && appetite.extents > 0) {
+            appetite.extents = appetite.extents.saturating_sub(1);
         } else if is_large && appetite.large > 0 {
             extent = extent.split_front(share);
         } else {

@@ -258,6 +258,36 @@ fn crumbs_that_nobody_wants_are_given_back_to_a_sparse_disk() {
     }
 }
 
+/// The leaves here take several sectors each, and there are more single ones than the pool may hold.
+#[test]
+fn merges_reuse_their_space_though_the_pool_is_full_of_crumbs_that_fit_no_leaf() {
+    let settings = Settings { pool_extents: 64, journal_bytes: 0, ..Settings::default() };
+    play(0..2, Shape { settings, disk_bytes: 1 << 51, ..small() }, async |cluster, [node]| {
+        let noise = |bytes| Blob::noise(&mut cluster.world.random(), bytes);
+        let ino = node.create(Ino::ROOT, "sieve", FileType::Regular).await.unwrap();
+        for offset in (0..4 * MIB).step_by(MIB as usize) {
+            node.write(ino, offset, noise(MIB as usize)).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        for offset in (0..4 * MIB).step_by(8 << 10) {
+            node.call(Op::Punch { ino, offset, len: 4 << 10 }).await.unwrap();
+        }
+        let mut files = Vec::new();
+        for i in 0..256 {
+            files.push(node.create(Ino::ROOT, &format!("f{i}"), FileType::Regular).await.unwrap());
+        }
+        for _round in 0..20 {
+            for &ino in &files {
+                node.write(ino, 0, noise(512)).await.unwrap();
+            }
+            node.sync().await.unwrap();
+            cluster.world.sleep(10 * SECOND).await;
+        }
+        let reused = cluster.world.count(Mark::BytesReused);
+        assert!(reused > 15 * 256 * 512, "only {reused} bytes were reused");
+    });
+}
+
 /// What rests is all in memory and in every checkpoint, so it must not follow the size of a deletion.
 #[test]
 fn a_deletion_that_frees_many_pieces_is_slowed_and_checkpointed() {
