@@ -7,8 +7,12 @@
     bench/archive.py check SHOAL --config CONFIG times the checker, and takes its memory
     bench/archive.py memory PID                  records a server's memory, where no fill runs beside it
     bench/archive.py plot OUT.svg RECORD...      draws those, and what `shoal bench fill --json` printed on each machine
+    bench/archive.py sizes OUT.svg RECORD...     draws what `run` printed, or the same from elsewhere; a line for each
+    bench/archive.py status SHOAL CONFIG         records what the leader says, every ten seconds
+    bench/archive.py job OUT.svg STATUS MEMORY   draws that against time
 """
 import json
+import math
 import os
 import signal
 import subprocess
@@ -18,7 +22,7 @@ import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 
 from backlog import chart
 
@@ -69,14 +73,14 @@ def check(shoal, *where):
             "check_cpu_s": round(used.ru_utime + used.ru_stime, 1), "check_mib": used.ru_maxrss >> 10}
 
 
-def run(shoal, folder, *sizes):
+def run(shoal, folder, *counts):
     def ask(*words):
         return subprocess.run([shoal, *words, "--dir", folder], stdout=subprocess.PIPE, check=True).stdout
 
     def kill_leader():
         os.kill(next(it["pid"] for it in json.loads(ask("ps", "--json")) if it["leader"]), signal.SIGKILL)
 
-    for size in sizes:
+    for size in counts:
         sys.stdout.buffer.write(ask("bench", "fill", "--files", size, "--nodes", "16", "--json"))
         sys.stdout.buffer.write(ask("bench", "search", "--secs", "3", "--nodes", "8", "--json"))
         ask("up", "--nodes", "0")
@@ -93,6 +97,12 @@ def memory(pid):
         mib = int(statm.read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
         print(json.dumps({"time": int(time.time()), "rss_mib": {"server": mib}}), flush=True)
         time.sleep(2)
+
+
+def status(shoal, config):
+    while said := subprocess.run([shoal, "status", "--json", "--config", config], stdout=subprocess.PIPE).stdout:
+        print(json.dumps({"time": time.time(), "status": json.loads(said)}), flush=True)
+        time.sleep(10)
 
 
 def plot(out, *records):
@@ -124,10 +134,44 @@ def plot(out, *records):
         ("Most sorted files", {"": of_volume(max, lambda volume: sum(volume["files_by_tier"][1:]))}),
         ("Largest process, MiB", {"server": rss("server"), "node": rss("node")}),
         ("A station's paths, ms", {"median": search(0.5), "p99": search(0.99)}),
-    ], lambda step: f"{end * step / STEPS / 1e6:,.0f}M")
+    ], lambda step: f"{end * step / STEPS / 1e9:.1f} bn")
+
+
+def sizes(out, *records):
+    def by_size(record, value):
+        values = [None] * 36
+        for line in map(json.loads, open(record)):
+            if (found := value(line)) is not None:
+                values[round(10 * math.log10(line.get("check", line)["files"] / 1e6)) - 1] = found
+        return values
+
+    panel = lambda title, value: (title, {Path(record).stem: by_size(record, value) for record in records})
+    of_check = lambda value: lambda line: value(line) if "check" in line else None
+    search = lambda name: lambda line: line["whole_ms"]["p50"] if line.get("name") == name else None
+    chart(Path(out), [
+        panel("A station's paths, at rest, median ms", search("rare-paths")),
+        panel("Mounting and reading a file, ms", of_check(lambda line: 1000 * median(line["mount_s"]))),
+        panel("Longest sync when the leader is killed, s", of_check(lambda line: line["stall_s"])),
+        panel("Checker, millions of files a second", of_check(lambda line: line["check"]["files"] / line["check_s"] / 1e6)),
+        panel("Checker, MiB", of_check(lambda line: line["check_mib"])),
+    ], lambda step: f"{10 ** (step // 10):,}M")
+
+
+def job(out, statuses, memories):
+    lines, held = ([json.loads(line) for line in open(record)] for record in (statuses, memories))
+    each = lambda value: {"": [value(before, line) for before, line in zip(lines, lines[1:])]}
+    rate = lambda a, b: (b["status"]["inodes"] - a["status"]["inodes"]) / (b["time"] - a["time"])
+    rss = lambda a, b: max(it["rss_mib"]["server"] for it in held if a["time"] <= it["time"] <= b["time"])
+    chart(Path(out), [
+        ("Thousands of files a second", each(lambda a, b: rate(a, b) / 1000)),
+        ("Merge lag, s", each(lambda _, line: line["status"]["backlog"]["merge_lag_s"])),
+        ("Sorted files", each(lambda _, line: sum(tier["files"] for tier in line["status"]["tiers"][1:]))),
+        ("The leader, MiB", each(rss)),
+    ], lambda step: f"{(lines[step]['time'] - lines[0]['time']) / 60:.0f} min")
 
 
 if __name__ == "__main__":
-    facts = {"run": run, "mount": mount, "stall": stall, "check": check, "memory": memory, "plot": plot}[sys.argv[1]](*sys.argv[2:])
+    commands = {it.__name__: it for it in (run, mount, stall, check, memory, status, plot, sizes, job)}
+    facts = commands[sys.argv[1]](*sys.argv[2:])
     if facts:
         print(json.dumps(facts))

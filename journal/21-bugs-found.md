@@ -221,3 +221,9 @@ Its two minutes no longer count time in which the seed's thread was waiting for 
 failures in 300 `stat`s. To move its name for a directory the kernel only tries the lock that every rename between directories holds, so the lookup that we make
 to prepare the second try failed as the first had. We now repeat ours for as long as renames or lookups are under way, and for every thread that meets the
 directory until then, not only the first.
+
+## At three billion files
+
+- **Freed leaves stopped being reused, until a store's own disk was full.** The pool had filled with crumbs that fit no leaf. Nothing was lost ([48](48-space-that-was-not-reused.md)).
+- **A full cache dropped the pages that a search had just read ahead,** so a rare tag AND a huge one took a round trip for each file ([46](46-filling-the-archive.md)).
+- **Not fixed:** a store hangs up on some handshakes when thousands of nodes start at once ([47](47-ten-thousand-nodes-and-a-trillion-files.md)).
