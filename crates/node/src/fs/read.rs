@@ -177,11 +177,15 @@ impl Node {
 
     /// The same, in parts that haven't been copied. `is_kept` says that they are pages, which an
     /// attached cache keeps until they are revoked.
+    ///
+    /// The kernel can't drop a page before we have filled it, and a recall waits only so long for that. So
+    /// pages that the disk was slow to give are looked at again under the lock, or anybody could read them stale.
     pub async fn read_parts(&self, ino: Ino, offset: u64, len: usize, is_kept: bool) -> Result<Vec<Bytes>> {
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
-        let mut suspect = None;
+        let (mut suspect, mut late) = (None, None);
         loop {
+            let mut due = None;
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
@@ -189,6 +193,7 @@ impl Node {
                     pages.end(txn.state);
                     txn.state.promise_pages(ino);
                     txn.state.overtaken.pages_read(ino, read.clone());
+                    due = Some(txn.state.lease_until.min(core.env.now() + core.settings.lease / 4));
                 }
                 Ok(plan)
             });
@@ -197,7 +202,17 @@ impl Node {
                 (Err(Error::Disk(_)), false) => continue,
                 (plan, _) => plan?,
             };
-            let Some(sectors) = core.read_planned(&plan, &mut suspect).await? else { continue };
+            let sectors = match late.take() {
+                Some((ptrs, sectors)) if ptrs == plan.missing => sectors,
+                _ => {
+                    let Some(sectors) = core.read_planned(&plan, &mut suspect).await? else { continue };
+                    if !sectors.is_empty() && due.is_some_and(|due| core.env.now() >= due) {
+                        late = Some((plan.missing, sectors));
+                        continue;
+                    }
+                    sectors
+                }
+            };
             let mut cache = core.sectors.0.lock();
             for ((&place, &ptr), sector) in plan.places.iter().zip(&plan.missing).zip(sectors) {
                 if len as u64 <= CACHED_READ || place + 1 == plan.sectors.len() {

@@ -56,3 +56,25 @@ fn small_files_are_read_ahead_along_the_disk_even_into_space_that_is_written_lat
         assert!(cluster.world.count(Mark::SectorsReadAhead) >= 40);
     });
 }
+
+/// A plain read may give what was there when it began. A page is there for later readers too.
+#[test]
+fn a_page_that_the_disk_was_slow_to_give_is_not_filled_with_what_has_since_changed() {
+    play(0..4, small(), async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "mapped", FileType::Regular).await.unwrap();
+        reader.mount();
+        for (before, after) in [(1, 2), (3, 3)] {
+            writer.write(ino, 0, noise(before, 4096)).await.unwrap();
+            // Its items, but none of its data.
+            reader.node.seek(ino, 0, shoal_node::Whence::Data).await.unwrap();
+            cluster.world.cut(Machine::Store(0), reader.process.machine, 6 * SECOND);
+            let (page, ()) = futures::join!(reader.node.read_parts(ino, 0, 4096, true), async {
+                cluster.world.sleep(SECOND / 10).await;
+                if after != before {
+                    writer.write(ino, 0, noise(after, 4096)).await.unwrap();
+                }
+            });
+            assert!(page.unwrap().concat() == noise(after, 4096).0);
+        }
+    });
+}
