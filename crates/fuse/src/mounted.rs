@@ -105,7 +105,7 @@ impl Mounted {
 
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         self.settle_moves(asker).await;
-        let _under_way = self.moves.begin_lookup();
+        let _under_way = self.moves.begin_lookup(self.node.env().now());
         let found = match name {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
             b"." => return self.node.find(dir).await,

@@ -10,19 +10,18 @@
 //! at all. Then we say "stale" for it, and our own lookup, which comes from the top, untangles the two.
 //!
 //! The kernel only *tries* that lock, so anybody's rename between directories can fail a lookup, ours
-//! included. We go on looking for as long as there is any sign of such a rename.
+//! included. We go on looking for as long as there is any sign of such a rename, and however long a fault holds one up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::Instant;
+use shoal_env::{Env, Instant};
 use shoal_format::Ino;
 use shoal_node::Node;
 
@@ -33,17 +32,13 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Likewise, with no sign of anybody else for this long, it is the caller that has the kernel's lock.
 const QUIET: Duration = Duration::from_millis(100);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(1);
+/// Or if the signs go on for this long, with no request held up for more than a moment.
+const PERSISTENCE: Duration = Duration::from_secs(10);
 /// After this, a thread that has made no further request is taken to have needed no second try.
-/// It is longer than a failover, which a rename may be waiting for.
 const MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Moves {
-    tables: Arc<Mutex<Tables>>,
-    /// The lookups and renames that are unanswered.
-    under_way: AtomicU64,
-    renames: AtomicU64,
-}
+pub struct Moves(Arc<Mutex<Tables>>);
 
 #[derive(Default)]
 struct Tables {
@@ -51,30 +46,40 @@ struct Tables {
     met: BTreeMap<u32, (Ino, Instant)>,
     /// The threads that make our own lookups.
     ours: BTreeSet<u32>,
+    /// By serial: when each unanswered lookup or rename came.
+    under_way: BTreeMap<u64, Instant>,
+    last_serial: u64,
+    last_rename: Instant,
 }
 
 /// A request that its caller may have made with the kernel's lock in hand.
-pub struct UnderWay<'a>(&'a AtomicU64);
+pub struct UnderWay<'a>(&'a Moves, u64);
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.0.0.lock().under_way.remove(&self.1);
     }
 }
 
 impl Moves {
-    pub fn begin_lookup(&self) -> UnderWay<'_> {
-        self.under_way.fetch_add(1, Relaxed);
-        UnderWay(&self.under_way)
+    pub fn begin_lookup(&self, now: Instant) -> UnderWay<'_> {
+        let tables = &mut *self.0.lock();
+        tables.last_serial += 1;
+        tables.under_way.insert(tables.last_serial, now);
+        UnderWay(self, tables.last_serial)
     }
 
-    pub fn begin_rename(&self) -> UnderWay<'_> {
-        self.renames.fetch_add(1, Relaxed);
-        self.begin_lookup()
+    pub fn begin_rename(&self, now: Instant) -> UnderWay<'_> {
+        self.0.lock().last_rename = now;
+        self.begin_lookup(now)
+    }
+
+    fn longest_wait(&self, now: Instant) -> Option<Duration> {
+        self.0.lock().under_way.first_key_value().map(|(_, since)| now - *since)
     }
 
     pub fn note(&self, thread: u32, moved: Ino, now: Instant) {
-        let Tables { met, ours } = &mut *self.tables.lock();
+        let Tables { met, ours, .. } = &mut *self.0.lock();
         met.retain(|_, (_, since)| now - *since < MEMORY);
         if !ours.contains(&thread) {
             met.insert(thread, (moved, now));
@@ -83,24 +88,29 @@ impl Moves {
 
     /// For each request with which a second try can begin. Gives a directory that needs no more looks.
     pub async fn settle(&self, node: &Node, at: &Path, thread: u32) -> Option<Ino> {
-        let (moved, _) = self.tables.lock().met.remove(&thread)?;
-        let (env, began) = (node.env(), node.env().now());
-        let (mut last_sign, mut renames) = (began, self.renames.load(Relaxed));
-        while env.now() - last_sign < QUIET && env.now() - began < MEMORY {
-            match Box::pin(env.timeout(PATIENCE, self.look(node, at, moved))).await.ok()?? {
-                Err(ErrorKind::StaleNetworkFileHandle) => env.sleep(BETWEEN_LOOKS).await,
-                _ => return Some(moved),
+        let (moved, _) = self.0.lock().met.remove(&thread)?;
+        let env = node.env();
+        let (mut began, mut last_sign) = (env.now(), env.now());
+        while env.now() - last_sign < QUIET && env.now() - began < PERSISTENCE {
+            let asked = env.now();
+            let path = at.join(OsStr::from_bytes(&Box::pin(node.path(moved)).await.ok()?));
+            if Box::pin(self.look(env, path)).await? != Err(ErrorKind::StaleNetworkFileHandle) {
+                return Some(moved);
             }
-            let earlier = std::mem::replace(&mut renames, self.renames.load(Relaxed));
-            if renames != earlier || self.under_way.load(Relaxed) > 0 {
-                last_sign = env.now();
+            env.sleep(BETWEEN_LOOKS).await;
+            let (now, wait) = (env.now(), self.longest_wait(env.now()));
+            if wait.unwrap_or_default().max(now - asked) > PATIENCE {
+                (began, last_sign) = (now, now);
+            } else if wait.is_some() || self.0.lock().last_rename > asked {
+                last_sign = now;
             }
         }
         None
     }
 
-    async fn look(&self, node: &Node, at: &Path, moved: Ino) -> Option<Result<(), ErrorKind>> {
-        let (path, tables) = (at.join(OsStr::from_bytes(&node.path(moved).await.ok()?)), self.tables.clone());
+    /// `None` if it waits in the kernel while nothing waits for us.
+    async fn look(&self, env: &Env, path: PathBuf) -> Option<Result<(), ErrorKind>> {
+        let tables = self.0.clone();
         let look = move || {
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             tables.lock().ours.insert(thread);
@@ -108,6 +118,16 @@ impl Moves {
             tables.lock().ours.remove(&thread);
             found.map(drop).map_err(|error| error.kind())
         };
-        node.env().blocking(move || outside::call(look)).await
+        let (mut looking, mut excused) =
+            (std::pin::pin!(env.blocking(move || outside::call(look))), env.now());
+        while env.now() - excused < PATIENCE {
+            if let Ok(found) = env.timeout(QUIET, &mut looking).await {
+                return found;
+            }
+            if self.longest_wait(env.now()).is_some_and(|wait| wait > PATIENCE / 2) {
+                excused = env.now();
+            }
+        }
+        None
     }
 }

@@ -388,7 +388,7 @@ impl Filesystem for Requests {
             self,
             reply,
             |fs| {
-                let _under_way = (dir != new_dir).then(|| fs.moves.begin_rename());
+                let _under_way = (dir != new_dir).then(|| fs.moves.begin_rename(fs.node.env().now()));
                 asker.check_removal(&fs.node, ino(dir), &old).await?;
                 asker.check_removal(&fs.node, ino(new_dir), &new).await?;
                 fs.node.rename(ino(dir), &old, ino(new_dir), &new, how).await
