@@ -10,9 +10,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use shoal_disk::{Access, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
-use shoal_format::Term;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose, ToNode, Welcome};
+use shoal_format::{Incarnation, Term};
 use tracing::{debug, info, warn};
 
 use crate::state::{Core, Ending, Life};
@@ -80,8 +80,9 @@ async fn replaced(env: &Env, volume: &Volume, term: Term, interval: Duration) ->
 
 pub async fn stay_connected(core: Arc<Core>) {
     let trying = async {
+        let mut unsettled = None;
         loop {
-            let ended = connect(&core).await;
+            let ended = connect(&core, &mut unsettled).await;
             core.with(|state| {
                 state.link.disconnect();
                 state.locks.forget_recalls();
@@ -104,13 +105,17 @@ pub async fn stay_connected(core: Arc<Core>) {
 }
 
 /// One connection, from its hello to its end.
-async fn connect(core: &Core) -> Result<()> {
+///
+/// `unsettled` is an incarnation that we were given, but couldn't open the disks as. We ask after it
+/// before we ask for another, or we would never hear that it has been evicted.
+async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()> {
     let Core { env, settings, volume, .. } = core;
     core.wait(|state| (!state.doubts_disks).then_some(())).await?;
+    let given = *unsettled;
     let purpose = || {
-        core.with(|state| match &state.life {
-            Some(life) => Purpose::Resume {
-                who: life.who,
+        core.with(|state| match state.life.as_ref().map(|life| life.who).or(given) {
+            Some(who) => Purpose::Resume {
+                who,
                 locks: state.locks.declare(),
                 file_locks: state.declare_file_locks(),
                 attempt: state.link.next_attempt(),
@@ -124,14 +129,17 @@ async fn connect(core: &Core) -> Result<()> {
     let Greeted { greeting, mut reader, outbox, writing } = greet(env, volume, patience, purpose).await?;
     let welcome = match greeting {
         Greeting::Welcome(welcome) if welcome.news.main.is_sound() => welcome,
+        Greeting::Fenced { .. } if unsettled.take().is_some() => return Ok(()),
         Greeting::Fenced { counter } => return fenced(core, counter),
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
     let term = welcome.term;
+    *unsettled = Some(welcome.who);
     if !settle_in(core, welcome, outbox).await? {
         return Ok(());
     }
+    *unsettled = None;
 
     let reading = async {
         loop {

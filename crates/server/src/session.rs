@@ -80,7 +80,11 @@ async fn greet(
                 Greeting::Evicted
             }
             Hello { purpose: Purpose::Join { name }, .. } => {
-                return welcome(leader, join(leader, name).await?, &Declared::default(), outbox);
+                let who = join(leader, name).await?;
+                if !leader.has_evicted(who) {
+                    return welcome(leader, who, &Declared::default(), outbox);
+                }
+                Greeting::Evicted
             }
             Hello { purpose: Purpose::Resume { who, locks, file_locks, attempt }, .. } => {
                 let standing =

@@ -380,6 +380,25 @@ fn an_evicted_node_keeps_its_locks_until_its_lease_is_over_and_does_not_join_aga
 }
 
 #[test]
+fn a_node_that_is_evicted_before_it_can_open_the_disks_does_not_join_again() {
+    play(0..4, Shape { disks: 2, ..small() }, async |cluster, [node]| {
+        let first = incarnation(cluster, &node).await;
+        sever(cluster, node.process.machine, cluster.servers());
+        cluster.until("fenced", |status| status.members[0].standing == Standing::Fenced).await;
+        cluster.world.heal();
+        while cluster.world.count(Mark::Rejoined) == 0 {
+            cluster.world.step().await;
+        }
+        sever(cluster, node.process.machine, [Machine::Store(1)]);
+        let who = first.next();
+        cluster.until("joined", |status| status.members.iter().any(|member| member.incarnation == who)).await;
+        cluster.order(Order::Evict(who)).await.unwrap();
+        cluster.world.heal();
+        assert_eq!(cluster.promptly("failing", node.node.failed()).await, Error::Evicted);
+    });
+}
+
+#[test]
 fn the_leader_dies_as_it_evicts_the_only_node() {
     for sends in 0..8 {
         play(sends..sends + 1, small(), async |cluster, [node]| {
