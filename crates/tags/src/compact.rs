@@ -27,6 +27,8 @@ const BATCH: usize = 4096;
 /// So many bytes of a tag count as one more entry, so that a slice of long values takes no longer than
 /// any other, and little more space.
 const ENTRY_BYTES: usize = 8;
+/// But that cuts no slice below this. Each costs flushes, and must move something for them.
+const FEWEST_ENTRIES: u64 = 32;
 
 #[derive(Debug, Clone)]
 pub struct Sliced {
@@ -52,6 +54,7 @@ pub async fn compact_slice(
     let mut segment = SegmentWriter::new(&mut writer, settings);
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
     let mut room = settings.compact_slice_entries;
+    let fewest = room.min(FEWEST_ENTRIES);
     while let settled @ 1.. = inputs.gather().await? {
         let Inputs { tag, gathered, .. } = &mut inputs;
         let mut count = room.min(settled as u64) as usize;
@@ -59,7 +62,7 @@ pub async fn compact_slice(
             count += 1;
         }
         read += count as u64;
-        room = room.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64);
+        room = room.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64).max(fewest.saturating_sub(read));
         moved += ledger_of(tag, &gathered[..count]);
         segment.extend(tag, cancel(&mut gathered[..count])?).await?;
         if count < settled {
