@@ -81,3 +81,6 @@ The third (08fdc7e, seeds from 5,000,000) had the first run's deadline, after [t
 It was stopped for lack of time after 94,000 seeds. None gave a wrong answer or missed a simulated deadline. Two (5088174, 5088356) were reported as
 stuck by the batch's watchdog, which allows a seed 120 real seconds. Other work had then taken the machine to a load of 800, and the
 batch's sixteen threads were getting about one core. Replayed with the same program, which gives the same trace, both pass, in 11 and 3 s of CPU.
+
+The fourth (500ce84, seeds from 6,000,000) ran to its end, in 9.9 billion steps and 34 simulated days. 99,999 passed. One (6076318) met the same watchdog, when the
+batch was again being starved by other work. Its thread went on to finish, and replayed it passes in 4 s of CPU.
