@@ -84,3 +84,8 @@ batch's sixteen threads were getting about one core. Replayed with the same prog
 
 The fourth (500ce84, seeds from 6,000,000) ran to its end, in 9.9 billion steps and 34 simulated days. 99,999 passed. One (6076318) met the same watchdog, when the
 batch was again being starved by other work. Its thread went on to finish, and replayed it passes in 4 s of CPU.
+
+The fifth (2538afd with fef0eb5, seeds from 7,000,000, on separate machines) **failed six** of 100,008. None gave a wrong answer: each was still compacting when the
+audit's deadline for draining came. In the two whose plans we read, slices were of two entries, and had become one when long values began to count for more.
+No slice is now cut so short, and four of the six pass. **7045208 and 7066982 still miss the deadline.** They have a fan-in of two and a disk of 20 ms, and publish a slice
+every tenth of a second to the end. We haven't found what else has made that slower since the fourth run, and have left the deadline as it is.

@@ -227,3 +227,14 @@ directory until then, not only the first.
 - **Freed leaves stopped being reused, until a store's own disk was full.** The pool had filled with crumbs that fit no leaf. Nothing was lost ([48](48-space-that-was-not-reused.md)).
 - **A full cache dropped the pages that a search had just read ahead,** so a rare tag AND a huge one took a round trip for each file ([46](46-filling-the-archive.md)).
 - **Not fixed:** a store hangs up on some handshakes when thousands of nodes start at once ([47](47-ten-thousand-nodes-and-a-trillion-files.md)).
+
+**That fix gave up too soon.** The check, repeated, had the other rename wait out a paused store, and got `ESTALE` after a second or after ten. Time in which any lookup or rename is
+held up no longer counts.
+
+**A mapped page could be read stale if its node was slow to fetch it.** An hour of faults at 240 nodes had one such read in 14.6 million calls. A node that was cut off from the
+store took 5.7 s to fill a page, which the kernel keeps locked, and so can't drop. The recall gave up waiting after a lease, others wrote the file, and then the old contents arrived. The
+drop followed at once, but a second reader came in between. Now a fetch that took over a quarter of a lease, or outlasted the lease, is looked at again under the lock. We didn't take the simpler rule,
+to look again after every fetch, because a busy writer could then starve a reader. A node that is *paused* between that look and its answer can still leave the same few microseconds open.
+
+**A node that was evicted while it joined, joined again.** It had been welcomed, found the disks closed to it, and asked for a new incarnation without asking what had become of that one.
+It now asks. One that gives up before it is welcomed never learns its number, and still joins afresh.
