@@ -89,3 +89,4 @@ The fifth (2538afd with fef0eb5, seeds from 7,000,000, on separate machines) **f
 audit's deadline for draining came. In the two whose plans we read, slices were of two entries, and had become one when long values began to count for more.
 No slice is now cut so short, and four of the six pass. **7045208 and 7066982 still miss the deadline.** They have a fan-in of two and a disk of 20 ms, and publish a slice
 every tenth of a second to the end. We haven't found what else has made that slower since the fourth run, and have left the deadline as it is.
+Of 40,000 new seeds on ac92333, 8003471 and 8035264 missed it too, with the same slices and fan-in, and none failed otherwise.
