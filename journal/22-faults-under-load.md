@@ -172,7 +172,35 @@ searches of 50, and an answer that was two seconds old in 30 of 50.
 
 We take the causes to be the two bounds in `fuse/moves.rs`: it gives up when one look takes a second, as it does once the node's lease is over, and after 10 s in all.
 
-A run of 24 minutes at 240 nodes (`--seed 13`) was begun on 2538afd. It had not ended when these failures were reported.
+A run of 24 minutes at 240 nodes (`--seed 13`) was begun on 2538afd. It was stopped after about five minutes and never judged: its code was known to be
+broken, and its binary had been replaced under it by mistake.
+
+## The third check, after the last fixes
+
+ac92333 has a fix for each of the three. An independent check aimed at each directly, and ran the failed runs again with the same flags, seeds, clients and judges.
+**The three cases are mended, but it found two more.** No full hour has run since the fixes.
+
+| Trial | Earlier code | ac92333 |
+|---|---|---|
+| A fenced node joins again, can't reach one store, and is evicted | served on, 3 times in 3 | ended, 3 times in 3 |
+| A `stat` through a moved directory, with the store paused for 5 or 12 s, or `lease=15s` | `ESTALE`, as above | waited and succeeded, 6 times in 6 |
+| The same with 1 to 32 programs renaming | as above | none of 1,200 failed |
+| A page fault waits for the store while another node rewrites and syncs the file: that page | stale in 2 rounds of 3 | never, in 7 |
+| The same: **a later page of the file, which was already mapped** | stale in 3 of 3 | **stale in 7 of 7** |
+| The same: an earlier page, and another file's | never | never |
+| The same, but the node is paused too: any of those pages | the first, in 1 of 3 | never, in 3 |
+| A node is paused in the midst of page faults, with no partition | never, in 24 | never, in 24 |
+
+- **Pages behind one that waits for a store stay mapped, and stale.** The node was cut off from the store, but not from the leader, for 9 or 25 s. Page 20 of a file was
+  mapped, and a fault on page 10 was waiting. Another node's rewrite and sync returned 4.1 s into the cut. In five rounds page 20 then showed the old bytes to every read until the cut
+  ended, **up to 22 s after the sync,** and in two for 2.7 s. We take the cause to be that the kernel drops pages in order, and stops at the locked one. `read_parts` has by then
+  taken that page off the list of those to leave out, `revoke` gives up after a lease, and the warden does nothing, since the lease is still renewed.
+- By reading, one window is left for the page itself: a node that is paused between its last look and its answer. The table's last row aimed at that, and missed it on the earlier code too.
+- **The query run failed again, on one call.** `--small --seed 2 --lanes 3` had 260 faults, 21 evictions, 209,993 changes and 3,905 searches with 4.6 million hits. No answer was wrong, nothing
+  synced was lost, no evicted node served, and the checker was clean. But one `write` of the Python package gave `ESTALE`, on a mount that lived on. Its node was paused for 5 s during the call, was fenced,
+  and joined again as having "lost nothing". That `write` makes a file with no name and then links it, and **a node that is fenced loses its open files that have no name.**
+  In a direct trial, a synced file from `O_TMPFILE` or one that was unlinked gave `ESTALE` after the node had joined again, 4 times in 4 and on the earlier code too, while `fsync` on it succeeded.
+  That this is what the run met is inferred: the record doesn't say which step failed, and the call's directory had been moved 8 s earlier.
 
 ## Why single calls wait so long
 
