@@ -180,6 +180,9 @@ broken, and its binary had been replaced under it by mistake.
 ac92333 has a fix for each of the three. An independent check aimed at each directly, and ran the failed runs again with the same flags, seeds, clients and judges.
 **The three cases are mended, but it found two more.** No full hour has run since the fixes.
 
+**At 240 nodes, the failed hour's flags and seed were clean for 17 minutes:** 323 faults, 4.2 million calls, no offence, and the checker clean. The longest stall was 18.3 s and the longest
+call 20.6 s. That says little, since the hour failed only in its last seconds, and this same code fails the trials below.
+
 | Trial | Earlier code | ac92333 |
 |---|---|---|
 | A fenced node joins again, can't reach one store, and is evicted | served on, 3 times in 3 | ended, 3 times in 3 |
