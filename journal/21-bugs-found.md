@@ -238,3 +238,14 @@ to look again after every fetch, because a busy writer could then starve a reade
 
 **A node that was evicted while it joined, joined again.** It had been welcomed, found the disks closed to it, and asked for a new incarnation without asking what had become of that one.
 It now asks. One that gives up before it is welcomed never learns its number, and still joins afresh.
+
+## Open
+
+The check that followed those fixes found two more ([22](22-faults-under-load.md)). Neither is fixed.
+
+- **Mapped pages behind one that waits for a store stay stale.** A node is cut off from the store alone, a fault on one page waits, and another node rewrites the file. Later
+  pages that were already mapped gave the old bytes for up to 22 s, in 7 trials of 7. We think that the drop blocks on the waiting page, which no longer counts as being read once
+  its contents are decided; the recall gives up after a lease; and the warden does nothing, since the lease is still renewed. Counting the page as being read until it is
+  filled should mend it, if a busy writer is kept from starving the reader.
+- **A node that is fenced and joins again loses its open files that have no name,** though it says that it has lost nothing. They give `ESTALE`, and `fsync` on them succeeds: 4 trials
+  of 4. Such a node should end, as one that held file locks does.
