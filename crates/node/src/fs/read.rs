@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use shoal_disk::Error::Mismatch;
+use shoal_env::Instant;
 use shoal_format::item::Span;
 use shoal_format::limits::{SECTOR, SPAN_BYTES, SPAN_SECTORS};
 use shoal_format::lock::Intent;
@@ -145,6 +146,24 @@ impl Core {
         Ok(plan)
     }
 
+    /// Also says whether that took until `due`. From then on the pages count as being read again, or a
+    /// revocation would stay stuck at them, and never reach those behind.
+    async fn fetch_pages<T: Send>(
+        &self,
+        ino: Ino,
+        read: &Range<u64>,
+        due: Option<Instant>,
+        fetching: impl Future<Output = T> + Send,
+    ) -> (T, bool) {
+        let mut fetching = std::pin::pin!(fetching);
+        let Some(due) = due else { return (fetching.await, false) };
+        if let Ok(fetched) = self.env.timeout(due - self.env.now(), &mut fetching).await {
+            return (fetched, self.env.now() >= due);
+        }
+        let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));
+        (fetching.await, true)
+    }
+
     /// As [`Core::read_sectors`], but with what was read ahead. It reads further ahead meanwhile.
     async fn read_planned(&self, plan: &Plan, suspect: &mut Option<Ptr>) -> Result<Option<Vec<Bytes>>> {
         let fetch_more = || {
@@ -205,8 +224,11 @@ impl Node {
             let sectors = match late.take() {
                 Some((ptrs, sectors)) if ptrs == plan.missing => sectors,
                 _ => {
-                    let Some(sectors) = core.read_planned(&plan, &mut suspect).await? else { continue };
-                    if !sectors.is_empty() && due.is_some_and(|due| core.env.now() >= due) {
+                    let due = due.filter(|_| !plan.missing.is_empty());
+                    let fetching = core.read_planned(&plan, &mut suspect);
+                    let (fetched, is_late) = core.fetch_pages(ino, &read, due, fetching).await;
+                    let Some(sectors) = fetched? else { continue };
+                    if is_late {
                         late = Some((plan.missing, sectors));
                         continue;
                     }
