@@ -239,13 +239,13 @@ to look again after every fetch, because a busy writer could then starve a reade
 **A node that was evicted while it joined, joined again.** It had been welcomed, found the disks closed to it, and asked for a new incarnation without asking what had become of that one.
 It now asks. One that gives up before it is welcomed never learns its number, and still joins afresh.
 
+**Mapped pages behind one that waited for a store stayed stale,** for up to 22 s, in 7 trials of 7 by the check that followed ([22](22-faults-under-load.md)). The drop blocked on the
+waiting page, which no longer counted as being read once its contents were decided, and the recall gave up after a lease. A page that is late now counts as being read again, so
+the drop goes round it. The same trial then had no stale read in 5 rounds. That was our own run: no independent check has seen this fix, and it has no test in `./test` yet.
+
 ## Open
 
-The check that followed those fixes found two more ([22](22-faults-under-load.md)). Neither is fixed.
-
-- **Mapped pages behind one that waits for a store stay stale.** A node is cut off from the store alone, a fault on one page waits, and another node rewrites the file. Later
-  pages that were already mapped gave the old bytes for up to 22 s, in 7 trials of 7. We think that the drop blocks on the waiting page, which no longer counts as being read once
-  its contents are decided; the recall gives up after a lease; and the warden does nothing, since the lease is still renewed. Counting the page as being read until it is
-  filled should mend it, if a busy writer is kept from starving the reader.
+- **The test of a moved directory among other renames failed once,** on a very crowded machine, and we didn't keep its output. We guess at `ESTALE` again: a renamer that
+  is starved for a tenth of a second gives no sign that it holds the kernel's lock.
 - **A node that is fenced and joins again loses its open files that have no name,** though it says that it has lost nothing. They give `ESTALE`, and `fsync` on them succeeds: 4 trials
   of 4. Such a node should end, as one that held file locks does.
