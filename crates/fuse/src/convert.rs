@@ -1,8 +1,9 @@
 //! The node's types as `fuser`'s, and back.
 
-use fuser::{Errno, FileAttr, INodeNo, SetAttr, TimeOrNow};
+use fuser::{Errno, FileAttr, INodeNo, Mode, RenameFlags, SetAttr, TimeOrNow, XattrFlags};
+use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
-use shoal_node::{Attr, Error, FileType, SetTime};
+use shoal_node::{Attr, Error, Existing, FileType, New, Owner, Rename, SetTime, Whence};
 
 /// What `stat` advises programs to read and write at once. Each call is a request to us.
 const BEST_IO_SIZE: u32 = 32 * SECTOR as u32;
@@ -21,8 +22,16 @@ pub fn kind(file_type: FileType) -> fuser::FileType {
     FILE_TYPES.iter().find(|(ours, _)| *ours == file_type).expect("every type is listed").1
 }
 
-pub fn file_type(kind: fuser::FileType) -> FileType {
+fn file_type(kind: fuser::FileType) -> FileType {
     FILE_TYPES.iter().find(|(_, theirs)| *theirs == kind).expect("every type is listed").0
+}
+
+pub fn ino(number: INodeNo) -> Ino {
+    Ino(number.0)
+}
+
+pub fn owner(owner: fuser::Owner) -> Owner {
+    Owner { uid: owner.uid, gid: owner.gid }
 }
 
 pub fn errno(error: &Error) -> Errno {
@@ -63,4 +72,31 @@ pub fn set_attr(set: SetAttr, drop_privileges: bool) -> shoal_node::SetAttr {
         mtime: set.mtime.map(time),
         drop_privileges,
     }
+}
+
+pub fn new(kind: fuser::FileType, mode: Mode, umask: Mode, maker: fuser::Owner) -> New<'static> {
+    New { umask: umask.bits(), owner: owner(maker), ..New::of(file_type(kind), mode.bits()) }
+}
+
+/// `maker` is given for a whiteout.
+pub fn rename(flags: RenameFlags, maker: Option<fuser::Owner>) -> Rename {
+    let replace = !flags.contains(RenameFlags::RENAME_NOREPLACE);
+    match maker.map(owner).unwrap_or_default() {
+        _ if flags.contains(RenameFlags::RENAME_EXCHANGE) => Rename::Exchange,
+        owner if flags.contains(RenameFlags::RENAME_WHITEOUT) => Rename::Whiteout { replace, owner },
+        _ if replace => Rename::Replace,
+        _ => Rename::NoReplace,
+    }
+}
+
+pub fn existing(flags: XattrFlags) -> Existing {
+    match flags {
+        _ if flags.contains(XattrFlags::XATTR_CREATE) => Existing::Forbidden,
+        _ if flags.contains(XattrFlags::XATTR_REPLACE) => Existing::Required,
+        _ => Existing::Either,
+    }
+}
+
+pub fn whence(whence: fuser::Whence) -> Whence {
+    if whence == fuser::Whence::Data { Whence::Data } else { Whence::Hole }
 }

@@ -1,5 +1,7 @@
 //! A node as a mounted file system.
 //!
+//! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
+//!
 //! The kernel checks permissions, and caches names and attributes for as long as the node promises
 //! (`revoker`). It caches no file data except for mappings, so reads and writes are coherent across
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.

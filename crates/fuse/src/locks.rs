@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use fuser::{FileHandle, LockType, RequestId};
+use fuser::{FileHandle, INodeNo, LockType, ReplyLock, RequestId};
 use futures::channel::oneshot;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -22,22 +22,40 @@ pub struct Locks {
     waits: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
+pub fn owner(file: INodeNo, family: Family, fuser::LockOwner(id): fuser::LockOwner) -> LockOwner {
+    LockOwner { ino: Ino(file.0), family, id }
+}
+
 /// A lock as the kernel asks for it, with its last byte included.
 pub fn lock(owner: LockOwner, pid: u32, bytes: RangeInclusive<u64>, kind: LockType) -> FileLock {
     let bytes = *bytes.start()..bytes.end().saturating_add(1);
     FileLock { owner, pid, bytes, exclusive: kind == LockType::Write }
 }
 
+pub fn send_conflict(reply: ReplyLock, found: Option<FileLock>, asked: RangeInclusive<u64>) {
+    match found {
+        Some(FileLock { bytes, exclusive, pid, .. }) => {
+            let kind = if exclusive { LockType::Write } else { LockType::Read };
+            reply.locked(bytes.start, bytes.end - 1, kind, pid)
+        }
+        None => reply.locked(*asked.start(), *asked.end(), LockType::Unlock, 0),
+    }
+}
+
 impl Locks {
     /// `wait` is the request, if it may wait.
-    pub async fn take(
+    pub async fn set(
         &self,
         node: &Node,
         lock: FileLock,
+        kind: LockType,
         by: FileHandle,
         wait: Option<RequestId>,
     ) -> Result<()> {
         let owner = lock.owner;
+        if kind == LockType::Unlock {
+            return node.unlock(owner, lock.bytes).await;
+        }
         if let Some(RequestId(request)) = wait {
             let (waiting, interrupted) = oneshot::channel();
             self.waits.lock().insert(request, waiting);

@@ -16,7 +16,7 @@ const FOWNER: u64 = 1 << 3;
 /// Who made a request.
 #[derive(Clone, Copy)]
 pub struct Asker {
-    uid: u32,
+    pub uid: u32,
     gid: Option<u32>,
     pub thread: u32,
 }
@@ -24,6 +24,19 @@ pub struct Asker {
 impl Asker {
     pub fn of(request: &Request) -> Self {
         Self { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid(), thread: request.pid() }
+    }
+
+    /// FUSE passes only the primary group, so the others come from `/proc`.
+    pub fn caller(self) -> Caller {
+        if self.uid == 0 {
+            return Caller::ROOT;
+        }
+        self.in_groups(field(&status(self.thread), "Groups:").unwrap_or_default())
+    }
+
+    fn in_groups(self, groups: &str) -> Caller {
+        let groups = groups.split_whitespace().filter_map(|group| group.parse().ok());
+        Caller { uid: self.uid, groups: groups.chain(self.gid).collect() }
     }
 
     fn check_owns(self, file: &Attr) -> Result<()> {
@@ -41,8 +54,7 @@ impl Asker {
         else {
             return Ok(());
         };
-        let groups = groups.split_whitespace().filter_map(|group| group.parse().ok()).chain(self.gid);
-        node.check_writer(file.ino, &Caller { uid: self.uid, groups: groups.collect() }).await
+        node.check_writer(file.ino, &self.in_groups(groups)).await
     }
 
     /// For setting or removing an attribute.

@@ -1,0 +1,136 @@
+//! The other end of the pipe, in a program that searches a mount.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use bytes::{Buf, Bytes};
+use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_format::status::Status;
+use shoal_format::{Filter, Ino, Tag, codec};
+use shoal_node::{Count, Hit, Query};
+
+use super::{Ask, MAX_ASK, PACKET, RECEIVE, SEND, Told, contents, wrap};
+
+struct Client {
+    dir: File,
+    unread: Bytes,
+}
+
+impl Client {
+    fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
+        let client = Self { dir: File::open(mount)?, unread: Bytes::new() };
+        let ask = codec::encode(ask);
+        if ask.len() > MAX_ASK {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
+        }
+        for piece in ask.chunks(PACKET - 2) {
+            client.ioctl(SEND, wrap(piece)).map_err(|error| match error.raw_os_error() {
+                Some(libc::ENOTTY | libc::ENOSYS | libc::EINVAL) => {
+                    io::Error::new(io::ErrorKind::Unsupported, "not a directory of a Shoal mount")
+                }
+                _ => error,
+            })?;
+        }
+        Ok(client)
+    }
+
+    fn ioctl(&self, command: u32, mut packet: Vec<u8>) -> io::Result<Vec<u8>> {
+        packet.resize(PACKET, 0);
+        // SAFETY: both commands name an argument of `PACKET` bytes, and `packet` is that long.
+        let failed = unsafe { libc::ioctl(self.dir.as_raw_fd(), command as _, packet.as_mut_ptr()) } < 0;
+        if failed { Err(io::Error::last_os_error()) } else { Ok(packet) }
+    }
+
+    /// All that it is told, up to the end or the first failure.
+    fn into_answers(self) -> impl Iterator<Item = io::Result<Told>> {
+        let mut client = Some(self);
+        std::iter::from_fn(move || {
+            let told = client.as_mut()?.told();
+            client.take_if(|_| matches!(told, Ok(Told::Complete) | Err(_)));
+            Some(told).filter(|told| !matches!(told, Ok(Told::Complete)))
+        })
+    }
+
+    fn told(&mut self) -> io::Result<Told> {
+        let (mut len, mut encoded) = ([0; 4], Vec::new());
+        self.read_exact(&mut len)?;
+        self.take(u32::from_le_bytes(len).into()).read_to_end(&mut encoded)?;
+        match codec::decode(&encoded, "answer from the mount").map_err(io::Error::other)? {
+            Told::Failed { errno, message } => {
+                Err(io::Error::new(io::Error::from_raw_os_error(errno).kind(), message))
+            }
+            told => Ok(told),
+        }
+    }
+}
+
+impl Read for Client {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() {
+            self.unread =
+                Bytes::copy_from_slice(contents(&self.ioctl(RECEIVE, Vec::new())?).unwrap_or_default());
+        }
+        (&mut self.unread).reader().read(buffer)
+    }
+}
+
+/// The files with all of `tags`, in batches. The retry error is [`io::ErrorKind::WouldBlock`].
+pub fn search(
+    mount: &Path,
+    tags: &[Tag],
+    paths: bool,
+    limit: Option<u64>,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    query(mount, Filter::tags(tags.iter().cloned()), None, paths, limit)
+}
+
+/// The same for any filter, perhaps only below a directory. A slow search gives an empty batch now and then.
+pub fn query(
+    mount: &Path,
+    filter: Filter,
+    under: Option<Ino>,
+    paths: bool,
+    limit: Option<u64>,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    query_after(mount, Query { under, paths, limit, ..Query::new(filter) }, Ino(0))
+}
+
+/// The rest of one that was cut short, whose last hit was `after`. The kernel says who the caller is.
+pub fn query_after(
+    mount: &Path,
+    Query { filter, under, paths, limit, caller: _ }: Query,
+    after: Ino,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {
+        let why = format!("a search needs a tag, and has too many tags with more than {MAX_QUERY_TAGS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+    }
+    Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit, after })?.into_answers().map(|told| {
+        let Told::Hits { inodes, paths } = told? else { return Ok(Vec::new()) };
+        let (mut ino, mut paths) = (0u64, paths.split(|&byte| byte == 0));
+        let absolute = |gap| {
+            ino = ino.wrapping_add(gap);
+            Hit { ino: Ino(ino), path: paths.next().map_or(Vec::new(), <[u8]>::to_vec) }
+        };
+        Ok(inodes.into_iter().map(absolute).collect())
+    }))
+}
+
+/// The values of `key`, or else all keys, each with how many files have it. In batches, some of them empty.
+pub fn counts(
+    mount: &Path,
+    key: Option<&[u8]>,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Count>>> + use<>> {
+    let answers = Client::ask(mount, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
+    Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
+}
+
+/// The leader's account of the cluster that `mount` belongs to.
+pub fn status(mount: &Path) -> io::Result<Status> {
+    match Client::ask(mount, &Ask::Status)?.told()? {
+        Told::Status(status) => Ok(*status),
+        _ => Err(io::Error::other("the mount gave no status")),
+    }
+}

@@ -1,0 +1,138 @@
+//! The mount's end of the pipe: it gathers a question, and works out the answer as that is fetched.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use futures::{FutureExt, Stream, StreamExt, stream};
+use shoal_env::{Lane, Task, TimedOut, frame_onto};
+use shoal_format::codec;
+use shoal_node::{Error, Node, Query, Search};
+
+use super::seats::{Seat, Seats};
+use super::{Ask, MAX_ASK, PACKET, SEND, Told, contents, wrap};
+use crate::owners::Asker;
+
+/// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Conversation {
+    asked: Vec<u8>,
+    search: Option<Search>,
+    slow: Option<Slow>,
+    unsent: Bytes,
+    /// Held for as long as any of those is.
+    seat: Option<Seat>,
+}
+
+/// Work that computes for a while, and must not hold up what is waited for. It goes on between
+/// `ioctl`s, until it is one answer ahead.
+struct Slow {
+    /// Framed, and with whether it is the last.
+    answers: mpsc::Receiver<(Bytes, bool)>,
+    _task: Task<()>,
+}
+
+impl Slow {
+    fn start(node: &Node, work: impl Stream<Item = Result<Told, Error>> + Send + 'static) -> Self {
+        let (sender, answers) = mpsc::channel(0);
+        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(|told| Ok(frame(told, false)));
+        Self { answers, _task: node.env().start(Lane::Bulk, work.forward(sender).map(drop)) }
+    }
+}
+
+/// The bytes of an answer, and whether nothing will follow them.
+fn frame(told: Result<Told, Error>, is_complete: bool) -> (Bytes, bool) {
+    let told = told.unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
+    match (frame_onto(&told, Vec::new()), told) {
+        (bytes, Told::Complete | Told::Status(_) | Told::Failed { .. }) => (bytes.into(), true),
+        (bytes, _) if is_complete => (frame_onto(&Told::Complete, bytes).into(), true),
+        (bytes, _) => (bytes.into(), false),
+    }
+}
+
+impl Conversation {
+    /// Gives what the `ioctl` copies out.
+    pub async fn handle(
+        &mut self,
+        node: &Node,
+        seats: &Seats,
+        asker: Asker,
+        command: u32,
+        packet: &[u8],
+    ) -> Result<Vec<u8>, Error> {
+        if self.seat.is_none() {
+            self.seat = Some(seats.take(asker.uid)?);
+        }
+        let answer = self.exchange(node, asker, command, packet).await;
+        if answer.is_err()
+            || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
+        {
+            *self = Self::default();
+        }
+        answer
+    }
+
+    async fn exchange(
+        &mut self,
+        node: &Node,
+        asker: Asker,
+        command: u32,
+        packet: &[u8],
+    ) -> Result<Vec<u8>, Error> {
+        const BAD: Error = Error::Invalid("a malformed request");
+        if command == SEND {
+            self.asked.extend(contents(packet).filter(|_| self.asked.len() < MAX_ASK).ok_or(BAD)?);
+            return Ok(Vec::new());
+        }
+        if !self.asked.is_empty() {
+            (self.search, self.slow, self.unsent) = Default::default();
+            match codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)? {
+                Ask::Status => {
+                    self.unsent =
+                        frame(node.status().await.map(|status| Told::Status(Box::new(status))), true).0
+                }
+                Ask::Search { filter, under, paths, limit, after } => {
+                    let query = Query { filter, under, paths, limit, caller: asker.caller() };
+                    self.search = Some(node.search_after(query, after))
+                }
+                Ask::Counts { key } => {
+                    let counts = stream::try_unfold(
+                        node.counts(key.as_deref(), asker.caller()),
+                        async |mut counts| Ok(counts.next().await?.map(|some| (Told::Counts(some), counts))),
+                    );
+                    self.slow = Some(Slow::start(node, counts));
+                }
+            }
+        }
+        if self.unsent.is_empty() {
+            let (answer, is_last) = self.next(node).await;
+            self.unsent = answer;
+            if is_last {
+                (self.search, self.slow) = (None, None);
+            }
+        }
+        Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
+    }
+
+    async fn next(&mut self, node: &Node) -> (Bytes, bool) {
+        if let Some(search) = self.search.take_if(|search| !search.is_awaited()) {
+            let hits = stream::try_unfold(search, async |mut search| {
+                let hits = search.next().await?;
+                shoal_env::yield_now().await;
+                Ok(hits.map(|hits| (Told::hits(&hits), search)))
+            });
+            self.slow = Some(Slow::start(node, hits));
+        }
+        if let Some(search) = &mut self.search {
+            let told = search.step().await.map(|hits| hits.as_deref().map_or(Told::Complete, Told::hits));
+            return frame(told, search.is_complete());
+        }
+        let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked")), true) };
+        match node.env().timeout(PATIENCE, slow.answers.next()).await {
+            Ok(answer) => answer.unwrap_or_else(|| frame(Err(Error::Left), true)),
+            Err(TimedOut) => frame(Ok(Told::Working), false),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Searches and status, through any open directory of a mount.
+//!
+//! Two `ioctl`s make a pipe: the client sends one [`Ask`], and then receives [`Told`]s, each behind its
+//! length. Unlike a socket, this needs no address, works from any namespace, and the kernel vouches
+//! for who is asking. Any user can ask, so what each can make the mount hold is bounded.
+
+mod client;
+mod conversation;
+mod seats;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
+use shoal_format::status::Status;
+use shoal_format::{Filter, Ino};
+use shoal_node::{Count, Hit};
+
+pub use self::client::{counts, query, query_after, search, status};
+pub use self::conversation::Conversation;
+pub use self::seats::Seats;
+
+/// The argument of both: a length (`u16`), then that many bytes. An `ioctl` can carry no more.
+const PACKET: usize = (1 << 14) - 1;
+const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
+const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
+const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
+
+#[derive(Serialize, Deserialize)]
+enum Ask {
+    Search { filter: Filter, under: Option<Ino>, paths: bool, limit: Option<u64>, after: Ino },
+    Counts { key: Option<Vec<u8>> },
+    Status,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Told {
+    Hits {
+        /// Each is the difference from the one before.
+        inodes: Vec<u64>,
+        /// Each ends in NUL. There are none unless they were asked for.
+        paths: Bytes,
+    },
+    Counts(Vec<Count>),
+    /// Nothing yet.
+    Working,
+    Complete,
+    Status(Box<Status>),
+    Failed {
+        errno: i32,
+        message: String,
+    },
+}
+
+impl Told {
+    fn hits(hits: &[Hit]) -> Self {
+        let (mut previous, mut paths) = (0, Vec::new());
+        let inodes = hits.iter().map(|hit| hit.ino.0 - std::mem::replace(&mut previous, hit.ino.0)).collect();
+        for hit in hits.iter().take_while(|hit| !hit.path.is_empty()) {
+            paths.extend_from_slice(&hit.path);
+            paths.push(0);
+        }
+        Self::Hits { inodes, paths: paths.into() }
+    }
+}
+
+pub fn is_ours(command: u32) -> bool {
+    command == SEND || command == RECEIVE
+}
+
+fn wrap(contents: &[u8]) -> Vec<u8> {
+    [&(contents.len() as u16).to_le_bytes()[..], contents].concat()
+}
+
+fn contents(packet: &[u8]) -> Option<&[u8]> {
+    let (len, rest) = packet.split_first_chunk()?;
+    rest.get(..u16::from_le_bytes(*len).into())
+}

@@ -1,0 +1,77 @@
+//! Attributes, plain and extended.
+//!
+//! A directory or special file may still be in use after another node has deleted it, and then answers
+//! from its remains (`known`).
+
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, Existing, Result, SetAttr};
+
+use super::Mounted;
+use crate::owners::Asker;
+
+impl Mounted {
+    /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
+    /// wants the times or only the permissions. So a busy directory gets a glance.
+    pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        self.settle_moves(asker).await;
+        self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
+    }
+
+    pub async fn set_attr(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
+        self.or_remains(asker.set_attr(&self.node, ino, set.clone()).await, ino, set, Ok)
+    }
+
+    pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        if name.starts_with(b"system.posix_acl_") {
+            self.warden.watch(&self.node, ino, 0);
+        }
+        let value = self.node.get_xattr(ino, name).await;
+        self.or_remains(value, ino, &SetAttr::default(), |_| Err(Error::NoAttribute))
+    }
+
+    /// Each name ends in NUL.
+    pub async fn list_xattrs(&self, asker: Asker, ino: Ino) -> Result<Vec<u8>> {
+        let names = self.node.list_xattrs(ino).await;
+        let names = self.or_remains(names, ino, &SetAttr::default(), |_| Ok(Vec::new()))?;
+        let visible = names.iter().filter(|name| asker.uid == 0 || !name.starts_with(b"trusted."));
+        Ok(visible.flat_map(|name| name.iter().chain(&[0])).copied().collect())
+    }
+
+    pub async fn set_xattr(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        name: &[u8],
+        value: &[u8],
+        existing: Existing,
+        drop_sgid: bool,
+    ) -> Result<()> {
+        asker.check_xattr(&self.node, ino, name).await?;
+        if drop_sgid {
+            let mode = Some(self.node.glance(ino).await?.mode & !(libc::S_ISGID as u16));
+            self.node.set_attr(ino, SetAttr { mode, ..SetAttr::default() }).await?;
+        }
+        self.node.set_xattr(ino, name, value, existing).await
+    }
+
+    pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
+        asker.check_xattr(&self.node, ino, name).await?;
+        self.node.remove_xattr(ino, name).await
+    }
+
+    /// Answers from what is left of a file that is stale, if anything is.
+    fn or_remains<T>(
+        &self,
+        outcome: Result<T>,
+        ino: Ino,
+        set: &SetAttr,
+        answer: fn(Attr) -> Result<T>,
+    ) -> Result<T> {
+        match outcome {
+            Err(Error::Stale) => {
+                answer(self.known.remains(ino, set, self.node.env().wall_time()).ok_or(Error::Stale)?)
+            }
+            outcome => outcome,
+        }
+    }
+}

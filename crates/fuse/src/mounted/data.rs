@@ -1,0 +1,51 @@
+//! A file's contents. Only mappings go through the kernel's cache of pages.
+
+use bytes::Bytes;
+use fuser::{FallocateFlags, WriteFlags};
+use shoal_format::Ino;
+use shoal_node::Result;
+
+use super::Mounted;
+use crate::owners::Asker;
+
+impl Mounted {
+    pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
+        if for_pages {
+            self.warden.watch(&self.node, ino, offset + len as u64);
+        }
+        self.node.read_parts(ino, offset, len, for_pages).await
+    }
+
+    /// `flags` are those that the file is open with.
+    pub async fn write(&self, ino: Ino, offset: u64, data: Bytes, how: WriteFlags, flags: i32) -> Result<()> {
+        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.node.write_back(ino, offset, data).await;
+        }
+        // The kernel's idea of where the file ends may be another node's append behind.
+        let offset = (flags & libc::O_APPEND == 0).then_some(offset);
+        self.node.write_once(ino, offset, data, how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)).await?;
+        // `O_SYNC` includes this bit.
+        if flags & libc::O_DSYNC == 0 { Ok(()) } else { self.node.sync().await }
+    }
+
+    pub async fn copy(&self, asker: Asker, from: (Ino, u64), to: (Ino, u64), len: u64) -> Result<u64> {
+        asker.drop_privileges(&self.node, to.0).await?;
+        self.node.copy(from.0, from.1, to.0, to.1, len).await
+    }
+
+    pub async fn allocate(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        offset: u64,
+        len: u64,
+        how: FallocateFlags,
+    ) -> Result<()> {
+        asker.drop_privileges(&self.node, ino).await?;
+        if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+            self.node.allocate(ino, offset, len, !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).await?;
+        }
+        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        if how.intersects(zeroing) { self.node.punch_hole(ino, offset, len).await } else { Ok(()) }
+    }
+}

@@ -1,0 +1,71 @@
+//! What a mount keeps between requests, and the answers that take more than a call on the node.
+
+mod attrs;
+mod data;
+mod names;
+mod opens;
+mod replies;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use shoal_node::Node;
+
+use self::opens::OpenDir;
+pub use self::replies::{send_parts, send_usage, send_xattr};
+use crate::control::Seats;
+use crate::known::Known;
+use crate::linger::Linger;
+use crate::locks::Locks;
+use crate::moves::Moves;
+use crate::retries::Retries;
+use crate::revoker::Revoker;
+use crate::warden::Warden;
+
+pub struct Mounted {
+    pub node: Node,
+    revoker: Revoker,
+    warden: Arc<Warden>,
+    pub linger: Arc<Linger>,
+    pub on_block_device: bool,
+    dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
+    at: PathBuf,
+    known: Known,
+    moves: Moves,
+    pub retries: Retries,
+    pub locks: Locks,
+    pub seats: Seats,
+    last_handle: AtomicU64,
+}
+
+impl Mounted {
+    pub fn new(
+        node: Node,
+        revoker: Revoker,
+        warden: Arc<Warden>,
+        linger: Arc<Linger>,
+        at: &Path,
+        on_block_device: bool,
+    ) -> Self {
+        let (dirs, known, moves, retries, locks, seats, last_handle) = Default::default();
+        let at = at.to_owned();
+        Self {
+            node,
+            revoker,
+            warden,
+            linger,
+            on_block_device,
+            dirs,
+            at,
+            known,
+            moves,
+            retries,
+            locks,
+            seats,
+            last_handle,
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
+
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, Rename, Result};
+
+use super::Mounted;
+use crate::owners::Asker;
+
+impl Mounted {
+    pub(super) async fn settle_moves(&self, asker: Asker) {
+        if let Some(moved) = self.moves.settle(&self.node, &self.at, asker.thread).await {
+            self.known.settled(moved);
+        }
+    }
+
+    pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
+        self.settle_moves(asker).await;
+        let _under_way = self.moves.begin_lookup(self.node.env().now());
+        let found = match name {
+            // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
+            b"." => return self.node.find(dir).await,
+            b".." => return self.node.find(self.node.parent(dir).await?).await,
+            _ => self.retries.lookup(&self.node, asker.thread, dir, name).await?,
+        };
+        if self.known.has_moved(&found, dir) {
+            self.moves.note(asker.thread, found.ino, self.node.env().now());
+            self.revoker.make_way(found.ino, dir);
+            if self.known.is_beneath(dir, found.ino) {
+                return Err(Error::Stale);
+            }
+        }
+        Ok(found)
+    }
+
+    pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
+        asker.check_removal(&self.node, dir, name).await?;
+        self.node.rmdir(dir, name).await
+    }
+
+    pub async fn rename(
+        &self,
+        asker: Asker,
+        (dir, old): (Ino, &[u8]),
+        (new_dir, new): (Ino, &[u8]),
+        how: Rename,
+    ) -> Result<()> {
+        let under_way = (dir != new_dir).then(|| self.moves.begin_rename(self.node.env().now()));
+        asker.check_removal(&self.node, dir, old).await?;
+        asker.check_removal(&self.node, new_dir, new).await?;
+        self.node.rename(dir, old, new_dir, new, how).await?;
+        drop(under_way);
+        self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
+        Ok(())
+    }
+
+    pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
+        forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
+        self.warden.forget(self.node.forget(forgotten).into_iter());
+    }
+}

@@ -1,0 +1,71 @@
+//! Handles, and an `open` that creates. Only a directory's handle has any state of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use fuser::FileHandle;
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, FileType, New, Owner, Result, SetAttr};
+
+use super::Mounted;
+use crate::control::Conversation;
+use crate::listing::Listing;
+
+#[derive(Default)]
+pub struct OpenDir {
+    pub listing: Listing,
+    pub conversation: Conversation,
+}
+
+impl Mounted {
+    pub(super) fn new_handle(&self) -> FileHandle {
+        FileHandle(self.last_handle.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+
+    /// The kernel has just found the name missing, but another node may have made it since.
+    pub async fn create(&self, dir: Ino, name: &[u8], new: New<'_>, flags: i32) -> Result<Attr> {
+        loop {
+            match self.node.create(dir, name, new).await {
+                Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
+                created => return created,
+            }
+            match self.open_existing(dir, name, new.owner, flags).await {
+                Err(Error::NotFound) => {}
+                opened => return opened,
+            }
+        }
+    }
+
+    /// The kernel takes this for a new file and checks no permissions. So we open only what the
+    /// caller plainly may; "stale" makes the kernel look the name up again and decide for itself.
+    async fn open_existing(&self, dir: Ino, name: &[u8], caller: Owner, flags: i32) -> Result<Attr> {
+        let found = self.node.lookup(dir, name).await?;
+        let is_theirs = caller.uid == 0 || caller.uid == found.uid && found.mode & 0o600 == 0o600;
+        if found.file_type != FileType::Regular || !is_theirs {
+            return Err(Error::Stale);
+        }
+        self.node
+            .open(found.ino)
+            .await
+            .map_err(|error| if error == Error::Stale { Error::NotFound } else { error })?;
+        if flags & libc::O_TRUNC == 0 {
+            return Ok(found);
+        }
+        let truncated = self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await;
+        truncated.inspect_err(|_| self.node.close(found.ino))
+    }
+
+    pub fn open_dir(&self) -> FileHandle {
+        let handle = self.new_handle();
+        self.dirs.lock().insert(handle.0, Arc::default());
+        handle
+    }
+
+    pub fn close_dir(&self, handle: FileHandle) {
+        self.dirs.lock().remove(&handle.0);
+    }
+
+    pub fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {
+        self.dirs.lock().get(&handle.0).cloned().ok_or(Error::NotDir)
+    }
+}

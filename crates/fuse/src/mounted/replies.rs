@@ -1,0 +1,92 @@
+//! Replies, and above all those that let the kernel cache what they say.
+
+use std::io::IoSlice;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyXattr,
+};
+use shoal_format::Ino;
+use shoal_format::limits::{MAX_NAME, SECTOR};
+use shoal_node::{Attr, Cached, FileType, Usage};
+
+use super::Mounted;
+use crate::convert;
+
+/// An answer written later than this after its timeouts were worked out may outlive its promise.
+const LATE: Duration = Duration::from_millis(50);
+/// Inode numbers are never reused.
+const GENERATION: Generation = Generation(0);
+/// Reads and writes pass by the kernel's cache.
+const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+/// Inodes are limited only by space, of which one takes about this much.
+const INODE_BYTES: u64 = 128;
+
+impl Mounted {
+    /// Calls `send` with how long the kernel may keep `attr` and its name.
+    fn promise(&self, attr: &Attr, place: Option<(Ino, &[u8])>, send: impl FnOnce(&Duration, &Duration)) {
+        let now = self.node.env().now();
+        send(&(attr.keep_until - now), &(attr.keep_name_until - now));
+        // We may have been paused between those two lines.
+        if self.node.env().now() - now > LATE {
+            self.revoker.drop_late(Cached::Attributes(attr.ino));
+            if let Some((dir, name)) = place.filter(|_| attr.file_type != FileType::Directory) {
+                self.revoker.drop_late(Cached::Name { dir, name: name.to_vec() });
+            }
+        }
+    }
+
+    pub fn attr(&self, reply: ReplyAttr, attr: &Attr) {
+        self.known.update(attr);
+        self.promise(attr, None, |time, _| reply.attr(time, &convert::attr(attr)));
+    }
+
+    pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {
+        self.known.found(dir, name, attr);
+        let send = |time: &_, name_time: &_| {
+            reply.entry_with_ttls(time, name_time, &convert::attr(attr), GENERATION)
+        };
+        self.promise(attr, Some((dir, name)), send);
+    }
+
+    pub fn created(&self, reply: ReplyCreate, place: Option<(Ino, &[u8])>, attr: &Attr, flags: i32) {
+        // A `FLUSH` is only for ending locks, and would be one request more for each file ingested.
+        // Whoever makes a new file just to write it seldom locks it, and then `RELEASE` will do.
+        let only_fills = flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY;
+        let how = if only_fills { UNCACHED | FopenFlags::FOPEN_NOFLUSH } else { UNCACHED };
+        self.promise(attr, place, |time, name_time| {
+            reply.created_with_ttls(
+                time,
+                name_time,
+                &convert::attr(attr),
+                GENERATION,
+                self.new_handle(),
+                how,
+            );
+        });
+    }
+
+    pub fn opened(&self, reply: ReplyOpen) {
+        reply.opened(self.new_handle(), UNCACHED);
+    }
+}
+
+pub fn send_parts(reply: ReplyData, parts: &[Bytes]) {
+    reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
+}
+
+pub fn send_xattr(reply: ReplyXattr, value: &[u8], room: u32) {
+    match room as usize {
+        0 => reply.size(value.len() as u32),
+        room if room < value.len() => reply.error(Errno::ERANGE),
+        _ => reply.data(value),
+    }
+}
+
+pub fn send_usage(reply: ReplyStatfs, usage: Usage) {
+    let (total, free, sector) = (usage.total_bytes / SECTOR, usage.free_bytes / SECTOR, SECTOR as u32);
+    let more_inodes = usage.free_bytes / INODE_BYTES;
+    reply.statfs(total, free, free, usage.inodes + more_inodes, more_inodes, sector, MAX_NAME as u32, sector);
+}

@@ -1,0 +1,60 @@
+//! Each request from the kernel, as a call on the node (`table`).
+//!
+//! A call is polled once on the thread that read the request. Most finish there, which saves waking
+//! another thread twice; one that must wait moves to the node's own threads.
+
+mod table;
+mod terms;
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use futures::FutureExt;
+use shoal_env::Lane;
+
+pub use self::terms::negotiate;
+use crate::mounted::Mounted;
+
+pub struct Requests {
+    mounted: Arc<Mounted>,
+    /// Where a call goes on if it has to wait.
+    lane: Lane,
+}
+
+impl Requests {
+    pub fn new(mounted: Mounted) -> Self {
+        Self { mounted: Arc::new(mounted), lane: Lane::Prompt }
+    }
+
+    fn in_lane(&self, lane: Lane) -> Self {
+        Self { mounted: self.mounted.clone(), lane }
+    }
+
+    fn run(&self, request: impl Future<Output = ()> + Send + 'static) {
+        let mut request = request.boxed();
+        if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.mounted.node.env().spawn(self.lane, request);
+        } else {
+            self.mounted.linger.wait(&self.mounted.node);
+        }
+    }
+}
+
+/// Answers `reply` with what the call gives, or with its error. A request that can be part of a call
+/// on a path names its `Asker`, whom the kernel will have try again if the file turns out to be stale.
+macro_rules! answer {
+    ($requests:ident, $reply:ident, $($asker:ident,)? |$fs:ident| $call:expr, |$ok:pat_param| $send:expr) => {{
+        let $fs = $requests.mounted.clone();
+        $requests.run(async move {
+            let outcome: shoal_node::Result<_> = async { $call }.await;
+            $(if matches!(outcome, Err(shoal_node::Error::Stale)) {
+                $fs.retries.expect($asker.thread, $fs.node.env().now());
+            })?
+            match outcome {
+                Ok($ok) => $send,
+                Err(error) => $reply.error(crate::convert::errno(&error)),
+            }
+        })
+    }};
+}
+use answer;

@@ -1,0 +1,338 @@
+//! Every request that we answer: its arguments in the node's terms, one call, and the reply.
+//!
+//! Nothing is decided here. What takes more than one call on the node is in `mounted`.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use fuser::{
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, Forget, INodeNo,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
+};
+use shoal_env::Lane;
+use shoal_node::{Attr, Family, New};
+
+use super::{Requests, answer, terms};
+use crate::convert::{self, ino};
+use crate::mounted::{send_parts, send_usage, send_xattr};
+use crate::owners::Asker;
+use crate::{control, locks};
+
+/// Verifying more than this would hold up recalls.
+const SMALL_IO: usize = 32 << 10;
+
+/// A copy that can outlive the request's buffer.
+type Name = smallvec::SmallVec<[u8; 48]>;
+
+fn own(name: &OsStr) -> Name {
+    Name::from_slice(name.as_bytes())
+}
+
+impl Requests {
+    fn make(&self, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
+        let (dir, name) = (ino(dir), own(name));
+        answer!(self, reply, |fs| fs.node.create(dir, &name, new).await, |attr| fs
+            .entry(reply, dir, &name, &attr));
+    }
+
+    fn sync(&self, reply: ReplyEmpty) {
+        answer!(self, reply, |fs| fs.node.sync().await, |()| reply.ok());
+    }
+}
+
+// With a line for each parameter, this would be twice as long.
+#[rustfmt::skip]
+impl Filesystem for Requests {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        terms::warn_if_syncs_are_lost(config, self.mounted.on_block_device);
+        terms::negotiate(config)
+    }
+
+    /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
+    fn destroy(&self) {
+        let _ = futures::executor::block_on(self.mounted.node.sync());
+    }
+
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
+        answer!(self, reply, |fs| fs.lookup(asker, dir, &name).await,
+            |attr| fs.entry(reply, dir, &name, &attr));
+    }
+
+    fn forget(&self, _: &Request, file: INodeNo, count: u64) {
+        self.mounted.forget([(ino(file), count)].into_iter());
+    }
+
+    fn batch_forget(&self, _: &Request, forgotten: &[Forget]) {
+        self.mounted.forget(forgotten.iter().map(|forget| (ino(forget.ino()), forget.nlookup())));
+    }
+
+    fn getattr(&self, request: &Request, file: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let asker = Asker::of(request);
+        answer!(self, reply, asker, |fs| fs.get_attr(asker, ino(file)).await, |attr| fs.attr(reply, &attr));
+    }
+
+    /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
+    fn statx(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn setattr(
+        &self, request: &Request, file: INodeNo, set: SetAttr, _: Option<FileHandle>, drop_privileges: bool,
+        reply: ReplyAttr,
+    ) {
+        let (asker, set) = (Asker::of(request), convert::set_attr(set, drop_privileges));
+        answer!(self, reply, asker, |fs| fs.set_attr(asker, ino(file), &set).await,
+            |attr| fs.attr(reply, &attr));
+    }
+
+    fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
+        let asker = Asker::of(request);
+        answer!(self, reply, asker, |fs| fs.node.read_link(ino(file)).await, |target| reply.data(&target));
+    }
+
+    fn mknod(
+        &self, _: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32,
+        owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        self.make(dir, name, New { rdev, ..convert::new(kind, mode, umask, owner) }, reply);
+    }
+
+    fn mkdir(
+        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
+        _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        self.make(dir, name, convert::new(FileType::Directory, mode, umask, owner), reply);
+    }
+
+    fn symlink(
+        &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        let (dir, name) = (ino(dir), own(name));
+        let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
+        answer!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
+            |attr| fs.entry(reply, dir, &name, &attr));
+    }
+
+    fn create(
+        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
+        _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
+    ) {
+        let (dir, name) = (ino(dir), own(name));
+        let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
+        answer!(self, reply, |fs| fs.create(dir, &name, new, flags).await,
+            |attr| fs.created(reply, Some((dir, &name)), &attr, flags));
+    }
+
+    fn tmpfile(
+        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, _: OpenFlags, _: bool, owner: Owner,
+        _: &[SecurityContext], reply: ReplyCreate,
+    ) {
+        let new = convert::new(FileType::RegularFile, mode, umask, owner);
+        // The kernel expects one link, and takes it away itself.
+        answer!(self, reply, |fs| fs.node.create_unnamed(ino(dir), new).await,
+            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, 0));
+    }
+
+    fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
+        answer!(self, reply, asker, |fs| fs.node.link(ino(file), dir, &name).await,
+            |attr| fs.entry(reply, dir, &name, &attr));
+    }
+
+    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = own(name);
+        answer!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
+    }
+
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (asker, name) = (Asker::of(request), own(name));
+        answer!(self, reply, |fs| fs.rmdir(asker, ino(dir), &name).await, |()| reply.ok());
+    }
+
+    fn rename(
+        &self, request: &Request, dir: INodeNo, old: &OsStr, new_dir: INodeNo, new: &OsStr,
+        flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
+        answer!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
+            |()| reply.ok());
+    }
+
+    fn open(&self, request: &Request, file: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let asker = Asker::of(request);
+        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| fs.opened(reply));
+    }
+
+    fn release(
+        &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.mounted.node.close(ino(file));
+        answer!(self, reply, |fs| fs.locks.release(&fs.node, ino(file), handle).await, |()| reply.ok());
+    }
+
+    fn flush(&self, _: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+        let process = locks::owner(file, Family::Fcntl, process);
+        answer!(self, reply, |fs| fs.locks.flush(&fs.node, process).await, |()| reply.ok());
+    }
+
+    fn getlk(
+        &self, _: &Request, file: INodeNo, _: FileHandle, owner: LockOwner, start: u64, end: u64,
+        kind: LockType, reply: ReplyLock,
+    ) {
+        // Linux lets a description ask for its own locks this way, but doesn't say that it is one.
+        if kind == LockType::Unlock {
+            return reply.error(Errno::EINVAL);
+        }
+        let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), 0, start..=end, kind);
+        answer!(self, reply, |fs| fs.node.test_lock(lock).await,
+            |found| locks::send_conflict(reply, found, start..=end));
+    }
+
+    fn setlk(
+        &self, request: &Request, file: INodeNo, by: FileHandle, owner: LockOwner, start: u64, end: u64,
+        kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
+    ) {
+        let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), pid, start..=end, kind);
+        let wait = wait.then(|| request.request_id());
+        answer!(self, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+    }
+
+    fn flock(
+        &self, request: &Request, file: INodeNo, by: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+        wait: bool, reply: ReplyEmpty,
+    ) {
+        let lock = locks::lock(locks::owner(file, Family::Flock, owner), pid, 0..=i64::MAX as u64, kind);
+        let wait = wait.then(|| request.request_id());
+        answer!(self, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+    }
+
+    /// Only a wait for a lock can be cut short.
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
+        self.mounted.locks.interrupt(request);
+        Ok(())
+    }
+
+    fn read(
+        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        by: Option<LockOwner>, reply: ReplyData,
+    ) {
+        // A read on behalf of no process is the page cache's.
+        let (len, for_pages) = (len as usize, by.is_none());
+        let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt });
+        answer!(requests, reply, |fs| fs.read(ino(file), offset, len, for_pages).await,
+            |parts| send_parts(reply, &parts));
+    }
+
+    fn write(
+        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+        OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        answer!(self, reply, |fs| fs.write(ino(file), offset, data, how, flags).await,
+            |()| reply.written(len));
+    }
+
+    fn copy_file_range(
+        &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
+        to_offset: u64, len: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+    ) {
+        let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
+        let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
+        answer!(requests, reply, |fs| fs.copy(asker, from, to, len).await, |copied| reply.copied(copied));
+    }
+
+    fn fallocate(
+        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u64, how: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let asker = Asker::of(request);
+        answer!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how).await, |()| reply.ok());
+    }
+
+    fn lseek(
+        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+    ) {
+        let whence = convert::whence(whence);
+        answer!(self, reply, |fs| fs.node.seek(ino(file), offset, whence).await, |found| reply.offset(found));
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(reply);
+    }
+
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(reply);
+    }
+
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.sync(reply);
+    }
+
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(self.mounted.open_dir(), FopenFlags::empty());
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.mounted.close_dir(handle);
+        reply.ok();
+    }
+
+    fn readdir(&self, _: &Request, dir: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        answer!(self, reply,
+            |fs| fs.dir(handle)?.lock().await.listing.read(&fs.node, ino(dir), offset, &mut reply).await,
+            |()| reply.ok());
+    }
+
+    fn ioctl(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, packet: &[u8],
+        _: u32, reply: ReplyIoctl,
+    ) {
+        let (true, Ok(dir)) = (control::is_ours(command), self.mounted.dir(handle)) else {
+            return reply.error(Errno::ENOTTY);
+        };
+        let (asker, packet) = (Asker::of(request), packet.to_vec());
+        answer!(self, reply,
+            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, command, &packet).await,
+            |packet| reply.ioctl(0, &packet));
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        answer!(self, reply, |fs| fs.node.usage().await, |usage| send_usage(reply, usage));
+    }
+
+    fn setxattr(
+        &self, request: &Request, file: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
+        drop_sgid: bool, reply: ReplyEmpty,
+    ) {
+        let (asker, name, value) = (Asker::of(request), own(name), Name::from_slice(value));
+        let (file, existing) = (ino(file), convert::existing(flags));
+        answer!(self, reply, asker, |fs| fs.set_xattr(asker, file, &name, &value, existing, drop_sgid).await,
+            |()| reply.ok());
+    }
+
+    fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let (asker, name) = (Asker::of(request), own(name));
+        answer!(self, reply, asker, |fs| fs.get_xattr(ino(file), &name).await,
+            |value| send_xattr(reply, &value, room));
+    }
+
+    fn listxattr(&self, request: &Request, file: INodeNo, room: u32, reply: ReplyXattr) {
+        let asker = Asker::of(request);
+        answer!(self, reply, asker, |fs| fs.list_xattrs(asker, ino(file)).await,
+            |names| send_xattr(reply, &names, room));
+    }
+
+    fn removexattr(&self, request: &Request, file: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (asker, name) = (Asker::of(request), own(name));
+        answer!(self, reply, asker, |fs| fs.remove_xattr(asker, ino(file), &name).await, |()| reply.ok());
+    }
+}

@@ -1,0 +1,39 @@
+//! What we agree with the kernel as a mount begins.
+
+use std::io;
+
+use fuser::{InitFlags, KernelConfig};
+use tracing::warn;
+
+/// The most that the kernel sends or asks for at once, which the node writes atomically.
+const MAX_IO: u32 = 1 << 20;
+/// The protocol of Linux 6.18, the first to pass `syncfs` on to a mount on a block device.
+const BLOCK_DEVICES_SYNC: fuser::Version = fuser::Version(7, 45);
+
+/// What we ask of the kernel, which decides what it will ask of us.
+pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
+    let wanted = InitFlags::FUSE_DONT_MASK
+        | InitFlags::FUSE_POSIX_ACL
+        | InitFlags::FUSE_POSIX_LOCKS
+        | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_EXPORT_SUPPORT
+        | InitFlags::FUSE_PARALLEL_DIROPS
+        | InitFlags::FUSE_HAS_IOCTL_DIR
+        | InitFlags::FUSE_CACHE_SYMLINKS
+        | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+        | InitFlags::FUSE_HAS_SYNCFS;
+    let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
+    config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
+    config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
+    // Closes are sent in the background, and would otherwise queue behind slow ones.
+    config.set_max_background(1024).map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))
+}
+
+pub fn warn_if_syncs_are_lost(config: &KernelConfig, on_block_device: bool) {
+    let as_block_device = on_block_device && config.kernel_abi() >= BLOCK_DEVICES_SYNC;
+    if !as_block_device && !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
+        warn!(
+            "`sync` and `syncfs` can't reach this mount, and will return without saving; use `fsync`, or mount as root, with loop devices, on Linux 6.18 or later"
+        );
+    }
+}
