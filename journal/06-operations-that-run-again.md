@@ -18,7 +18,7 @@ live. And the mount must answer most requests without waking a second thread: th
 
 ## The choice
 
-The second (`node/src/txn.rs`). Atomicity comes from the mutex, so a commit can freeze the open set
+The second (`node/src/txn/`). Atomicity comes from the mutex, so a commit can freeze the open set
 between any two operations. The order of locks is kept in one place: while an operation waits for a
 lock, only its locks on lower inodes stay pinned. `rename` reads like its manual page, and needs no
 rename lock, since it holds all the ancestors that it checked.

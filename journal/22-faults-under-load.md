@@ -110,7 +110,7 @@ earlier ones, a longest stall of 23.8 s, and one wait of 73 s until every node h
 missed three writes. Two of those were synced, and so count as `lost_synced`, though the node's next read was right. The node was cut off from the store but not from the leader,
 and was never fenced. A page fault there waited 5.7 s for the store, and meanwhile other nodes were let write the file. The fault then gave the old page, as it might, but so did
 a read that began 17 µs after it. The record has the same on a second node. We take the cause to be that a recall waits for a page to be dropped for only a lease
-(`revoke` in `node/locks/promises.rs`), while `read_parts` answers with what it planned before. 2538afd changes neither. (By mistake, `du` walked some of the mounts six minutes earlier.)
+(`revoke` in `node/locks/promises/`), while `read_parts` answers with what it planned before. 2538afd changes neither. (By mistake, `du` walked some of the mounts six minutes earlier.)
 
 Those clients know nothing of queries, so a third independent check wrote `bench/queries`, again from the documents. Each file has one writer, who
 goes from mount to mount, so its states have a known order. The judge works out which of them were possible during each search, and from that which

@@ -1,3 +1,5 @@
+//! Why a call can fail, and what a program is told of that.
+
 use shoal_format::Malformed;
 use shoal_format::tag::BadTag;
 
@@ -101,8 +103,12 @@ impl Error {
             Error::TooManyLocks => libc::ENOLCK,
             Error::Interrupted => libc::EINTR,
             Error::Locked | Error::Retry | Error::NoLeader(_) => libc::EAGAIN,
-            Error::Evicted => libc::EIO,
-            Error::Lost | Error::LocksLost | Error::Left | Error::Refused(_) | Error::Disk(_) => libc::EIO,
+            Error::Evicted
+            | Error::Lost
+            | Error::LocksLost
+            | Error::Left
+            | Error::Refused(_)
+            | Error::Disk(_) => libc::EIO,
         }
     }
 }

@@ -11,87 +11,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use shoal_env::Instant;
 use shoal_format::key::range;
-use shoal_format::limits::SECTOR;
-use shoal_format::tag::Change;
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, KeyRange, Kind, Tag};
+use shoal_format::{DiskAddr, Ino, Key, KeyRange, Kind};
 
+use crate::changes::{Changed, Changes, OVERHEAD, cost};
 use crate::sieves::Sieves;
 
 pub type Value = Arc<[u8]>;
-
-/// What an item costs beyond its bytes: in memory, and at most in a run.
-const OVERHEAD: u64 = 80;
 
 /// The fills that one operation needs, as a rule: a directory, a name, its inode and a part of that.
 const LATEST_FILLS: usize = 4;
 /// More items than a fill reads. The gap after a directory's last name gains them without end.
 const OVERGROWN: usize = 8192;
-
-/// The most that an item takes in a run, its share of inner pages included.
-pub fn cost(key: &Key, value: Option<&Value>) -> u64 {
-    OVERHEAD + 2 * key.rest.len() as u64 + value.map_or(0, |value| value.len() as u64)
-}
-
-pub fn tag_cost(tag: &Tag) -> u64 {
-    OVERHEAD / 2 + 2 * tag.as_bytes().len() as u64
-}
-
-#[derive(Clone)]
-pub struct Changed {
-    /// `None` deletes.
-    pub value: Option<Value>,
-    /// What the last commit to touch the key left, for the ledger.
-    pub before: Option<Value>,
-}
-
-/// What one commit will hold: only ever whole operations.
-#[derive(Default)]
-pub struct Changes {
-    pub items: BTreeMap<Key, Changed>,
-    /// In the order in which they happened.
-    pub tags: Vec<(Tag, Ino, Change)>,
-    /// Sectors of file data, by where they will be written.
-    pub sectors: BTreeMap<DiskAddr, Bytes>,
-    pub data: ExtentSet,
-    /// The part of `data` that has been sent to the disk ahead of the commit.
-    pub sent: ExtentSet,
-    pub freed: ExtentSet,
-    pub inodes: i64,
-    /// The sum of the items' and tags' costs, and the greatest.
-    pub cost: u64,
-    pub greatest_cost: u64,
-    /// They move a directory, or change links or who may see what: a search can't patch them in.
-    pub reshapes: bool,
-    /// Some program asked for one of them. Otherwise they are chores, which an orphan item on the
-    /// disk will have somebody do again.
-    pub are_owed: bool,
-    pub since: Instant,
-}
-
-impl Changes {
-    pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
-    }
-
-    pub fn data_bytes(&self) -> u64 {
-        self.sectors.len() as u64 * SECTOR
-    }
-
-    pub fn unsent(&self) -> ExtentSet {
-        let mut unsent = self.data.clone();
-        unsent.remove_all(&self.sent);
-        unsent
-    }
-
-    /// The contents of a part of `data`.
-    pub fn sectors_in(&self, extent: Extent) -> Vec<Bytes> {
-        let sectors: Vec<_> = self.sectors.range(extent.start..extent.end()).map(|it| it.1.clone()).collect();
-        assert_eq!(sectors.len() as u64 * SECTOR, extent.len);
-        sectors
-    }
-}
 
 /// Most operations are on the files that were made last, whose keys are the highest.
 fn find<'a, V>(items: &'a BTreeMap<Key, V>, key: &Key) -> Option<&'a V> {

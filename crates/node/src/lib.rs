@@ -2,11 +2,12 @@
 //!
 //! A file operation (`fs`) is a function over items, run as a transaction (`txn`) under the node's
 //! one mutex. If it lacks a lock (`locks`), an item (`fill`) or space (`space`), it stops, that is
-//! fetched, and it runs again. What it changes joins the open set (`items`), which `commit` freezes
+//! fetched, and it runs again. What it changes joins the open set (`changes`), which `commit` freezes
 //! and writes while operations go on. Searches (`search`) take no locks at all.
 //!
 //! An operation that finds all it needs finishes within one poll, on the caller's thread.
 
+mod changes;
 mod commit;
 mod error;
 mod file_locks;
@@ -15,8 +16,10 @@ mod fs;
 mod items;
 mod link;
 mod locks;
+mod logs;
 mod look;
 mod meters;
+mod operator;
 mod orphans;
 mod pacing;
 mod search;
@@ -27,19 +30,18 @@ mod state;
 mod txn;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Instant, Lane, Task};
-use shoal_format::status::Status;
-use shoal_format::wire::{Call, Greeting, Objection, Order, Purpose};
+use shoal_format::wire::Call;
 use shoal_format::{Ino, Settings};
 
 pub use crate::error::{Error, Result};
 pub use crate::fs::{Attr, Caller, Existing, New, Owner, Rename, SetAttr, SetTime, Usage, Whence};
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
+pub use crate::operator::{order, status};
 pub use crate::search::{Count, Counts, Hit, Query, Search};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
@@ -144,57 +146,5 @@ impl Node {
         self.core.with(|state| {
             forgotten.filter(|(ino, count)| state.forget_lookups(*ino, *count)).map(|(ino, _)| ino).collect()
         })
-    }
-
-    /// Has the leader merge all the index's sorted files into one, which drops what deleted tags still take.
-    /// Returns once that has begun. [`Node::status`] shows how it goes on.
-    pub async fn compact_index(&self) -> Result<()> {
-        self.core.call(Call::CompactIndex).await.map(drop)
-    }
-
-    /// The leader's account of the cluster. Waits out a failover, but not an outage.
-    pub async fn status(&self) -> Result<Status> {
-        let Core { env, settings, volume, .. } = &*self.core;
-        let until = env.now() + 2 * (settings.leader_timeout + settings.lease);
-        loop {
-            let asked = env.timeout(until - env.now(), ask_status(env, volume)).await;
-            match asked.unwrap_or_else(|_| Err(Error::NoLeader("it or a store is silent".into()))) {
-                Err(Error::NoLeader(_)) if env.now() < until => env.sleep(settings.heartbeat / 4).await,
-                answer => return answer,
-            }
-        }
-    }
-}
-
-/// The leader's account of the cluster, without joining it. Tries once.
-pub async fn status(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Status> {
-    ask_status(env, &Volume::open(devices, Access::Observer, 0).await?).await
-}
-
-/// Has the leader change the cluster, and waits until it has. It outlasts failovers and other troubles
-/// that may pass, for about `patience`.
-pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patience: Duration) -> Result<()> {
-    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
-    loop {
-        let greeted = session::greet(env, &volume, patience, || Purpose::Order(order.clone())).await;
-        match greeted.map(|greeted| greeted.greeting) {
-            Err(Error::NoLeader(_)) | Ok(Greeting::Obeyed(Err(Objection { may_pass: true, .. })))
-                if env.now() < until =>
-            {
-                env.sleep(patience / 256).await
-            }
-            Ok(Greeting::Obeyed(outcome)) => {
-                return outcome.map_err(|objection| Error::Refused(objection.why));
-            }
-            other => return other.and(Err(Error::unexpected())),
-        }
-    }
-}
-
-async fn ask_status(env: &Env, volume: &Volume) -> Result<Status> {
-    match session::greet(env, volume, Settings::default().leader_timeout, || Purpose::Status).await?.greeting
-    {
-        Greeting::Status(status) => Ok(*status),
-        _ => Err(Error::unexpected()),
     }
 }

@@ -116,7 +116,7 @@ impl File {
 }
 
 impl State {
-    pub fn count_open(&mut self, ino: Ino) {
+    fn count_open(&mut self, ino: Ino) {
         *self.opens.entry(ino).or_default() += 1;
     }
 }

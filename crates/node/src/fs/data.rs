@@ -1,177 +1,19 @@
-//! Changing a file's contents.
-//!
-//! A small file is in its inode. A larger one is in sectors, each written once and pointed to from a
-//! span; changing any byte of one writes a new one. Invariant: what is stored past the end of a file
-//! is zeros, except for the spans that a truncation has yet to trim, and it can't grow until they are.
+//! The calls that change a file's contents. A large one is a series of transactions (`contents`).
 
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
-use shoal_format::inode::FileType;
-use shoal_format::item::Span;
-use shoal_format::key::range;
-use shoal_format::limits::{MAX_FILE_SIZE, SECTOR, SPAN_BYTES, SPAN_SECTORS};
+use bytes::Bytes;
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Key, KeyRange, Kind};
+use shoal_format::{Ino, Key, Kind};
 
 use super::File;
+use super::contents::{WRITE_STEP, end_of};
 use crate::locks::PageUse;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-/// The most that one transaction writes, and so the most that is written atomically.
-const WRITE_STEP: usize = 1 << 20;
 /// The most that one call copies. The caller can't be interrupted meanwhile.
 const COPY_STEP: u64 = 256 << 20;
-
-/// The keys of a file's spans from the one that holds `offset`.
-pub fn spans_from(ino: Ino, offset: u64) -> KeyRange {
-    Key::span(ino, offset / SPAN_BYTES)..range::kind(ino, Kind::Span).end
-}
-
-fn end_of(offset: u64, len: u64) -> Result<u64> {
-    offset.checked_add(len).filter(|end| *end <= MAX_FILE_SIZE).ok_or(Error::FileTooLarge)
-}
-
-impl File {
-    pub fn check_regular(&self) -> Result<()> {
-        match self.file_type {
-            FileType::Regular => Ok(()),
-            FileType::Directory => Err(Error::IsDir),
-            _ => Err(Error::Invalid("not a regular file")),
-        }
-    }
-
-    pub fn span(&self, txn: &Txn, index: u64) -> Step<Span> {
-        Ok(txn.decode(&Key::span(self.ino, index), Span::decode)?.unwrap_or_default())
-    }
-
-    fn put_span(&self, txn: &mut Txn, index: u64, span: &Span) -> Step<()> {
-        let key = Key::span(self.ino, index);
-        if span.is_empty() { txn.delete(key) } else { txn.put(key, &span.encode()) }
-    }
-
-    pub fn write(&mut self, txn: &mut Txn, offset: u64, data: &Bytes) -> Step<()> {
-        if data.len() > WRITE_STEP {
-            return Err(Error::Invalid("more than a mebibyte in one write").into());
-        }
-        let end = end_of(offset, data.len() as u64)?;
-        self.size = self.size.max(end);
-        if self.sectors == 0 && end <= txn.state.settings.inline_data_bytes {
-            let len = self.inline.len().max(end as usize);
-            self.inline.resize(len, 0);
-            self.inline[offset as usize..end as usize].copy_from_slice(data);
-            return Ok(());
-        }
-        let mut inline = std::mem::take(&mut self.inline);
-        if !inline.is_empty() && offset < SECTOR {
-            inline.resize(inline.len().max(end as usize), 0);
-            inline[offset as usize..end as usize].copy_from_slice(data);
-            return self.write_sectors(txn, 0, &inline.into_vec().into());
-        }
-        self.write_sectors(txn, 0, &inline.into_vec().into())?;
-        self.write_sectors(txn, offset, data)
-    }
-
-    fn write_sectors(&mut self, txn: &mut Txn, offset: u64, data: &Bytes) -> Step<()> {
-        let end = offset + data.len() as u64;
-        if data.is_empty() {
-            return Ok(());
-        }
-        let sectors = offset / SECTOR..end.div_ceil(SECTOR);
-        txn.reserve_sectors(sectors.end - sectors.start)?;
-        for index in offset / SPAN_BYTES..end.div_ceil(SPAN_BYTES) {
-            let mut span = self.span(txn, index)?;
-            for number in sectors.start.max(index * SPAN_SECTORS)..sectors.end.min((index + 1) * SPAN_SECTORS)
-            {
-                let (start, place) = (number * SECTOR, &mut span.0[(number % SPAN_SECTORS) as usize]);
-                let part = offset.max(start)..end.min(start + SECTOR);
-                let mut sector = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
-                if sector.len() < SECTOR as usize {
-                    let mut whole = match *place {
-                        Some(old) => BytesMut::from(&txn.sector(old)?[..]),
-                        None => BytesMut::zeroed(SECTOR as usize),
-                    };
-                    whole[(part.start - start) as usize..][..sector.len()].copy_from_slice(&sector);
-                    sector = whole.freeze();
-                }
-                match place.replace(txn.write_sector(sector)) {
-                    Some(old) => txn.free_sector(old),
-                    None => self.sectors += 1,
-                }
-            }
-            self.put_span(txn, index, &span)?;
-        }
-        Ok(())
-    }
-
-    /// Zeroes `bytes`, which lie within one sector.
-    fn zero(&mut self, txn: &mut Txn, bytes: Range<u64>) -> Step<()> {
-        let is_stored = |span: Span| span.0[(bytes.start / SECTOR % SPAN_SECTORS) as usize].is_some();
-        if bytes.is_empty() || self.sectors == 0 || !is_stored(self.span(txn, bytes.start / SPAN_BYTES)?) {
-            return Ok(());
-        }
-        self.write_sectors(txn, bytes.start, &vec![0; (bytes.end - bytes.start) as usize].into())
-    }
-
-    /// Frees one step's worth of the sectors with these numbers. Gives the number to go on from, if
-    /// there may be more.
-    fn free_sectors(&mut self, txn: &mut Txn, numbers: Range<u64>) -> Step<Option<u64>> {
-        if self.sectors == 0 || numbers.is_empty() {
-            return Ok(None);
-        }
-        let keys = Key::span(self.ino, numbers.start / SPAN_SECTORS)
-            ..Key::span(self.ino, numbers.end.div_ceil(SPAN_SECTORS));
-        // One more than a step, since the first may have nothing to free.
-        let most = txn.state.settings.trim_step_spans as usize + 1;
-        let found = txn.scan(&keys, most)?;
-        let mut next = 0;
-        for (key, _) in &found {
-            let index = key.as_span()?;
-            let mut span = self.span(txn, index)?;
-            let within =
-                (index * SPAN_SECTORS..).zip(&mut span.0).filter(|(number, _)| numbers.contains(number));
-            for ptr in within.filter_map(|(_, place)| place.take()) {
-                txn.free_sector(ptr);
-                self.sectors -= 1;
-            }
-            self.put_span(txn, index, &span)?;
-            next = (index + 1) * SPAN_SECTORS;
-        }
-        Ok((found.len() == most && self.sectors > 0).then_some(next))
-    }
-
-    /// One step of freeing what lies past the end. Sets `trimming` if more is left.
-    pub fn trim(&mut self, txn: &mut Txn) -> Step<()> {
-        self.trimming = self.free_sectors(txn, self.size.div_ceil(SECTOR)..u64::MAX / SECTOR)?.is_some();
-        Ok(())
-    }
-
-    /// The new size holds at once, however much there is to free.
-    pub fn resize(&mut self, txn: &mut Txn, size: u64) -> Step<()> {
-        self.check_regular()?;
-        if std::mem::replace(&mut self.size, end_of(size, 0)?) <= size {
-            return Ok(());
-        }
-        self.inline.truncate(size.try_into().unwrap_or(usize::MAX));
-        self.zero(txn, size..size.next_multiple_of(SECTOR))?;
-        self.trim(txn)?;
-        if self.trimming { txn.orphan(self.ino) } else { Ok(()) }
-    }
-
-    /// One step of making `bytes` a hole. Gives the offset to go on from, if there may be more.
-    fn punch(&mut self, txn: &mut Txn, bytes: Range<u64>) -> Step<Option<u64>> {
-        let in_inline = |offset: u64| offset.min(self.inline.len() as u64) as usize;
-        let inline = in_inline(bytes.start)..in_inline(bytes.end);
-        self.inline[inline].fill(0);
-        let first_whole = bytes.start.next_multiple_of(SECTOR).min(bytes.end);
-        let last_whole = (bytes.end / SECTOR * SECTOR).max(first_whole);
-        self.zero(txn, bytes.start..first_whole)?;
-        self.zero(txn, last_whole..bytes.end)?;
-        let next = self.free_sectors(txn, first_whole / SECTOR..last_whole / SECTOR)?;
-        Ok(next.map(|number| number * SECTOR).filter(|offset| *offset < last_whole))
-    }
-}
 
 impl Node {
     /// Runs `change` on a file and stores it, once no truncation of it is unfinished.

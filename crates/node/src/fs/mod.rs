@@ -7,20 +7,24 @@
 mod access;
 mod ahead;
 mod attrs;
+mod contents;
 mod data;
 mod file;
 mod names;
+mod new;
 mod overtaken;
 mod read;
 mod rename;
+mod seek;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller};
 pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SetAttr, SetTime, Usage};
 pub use self::file::File;
-pub use self::names::{New, Owner};
+pub use self::new::{New, Owner};
 pub use self::overtaken::Overtaken;
-pub use self::read::{SectorCache, Whence};
+pub use self::read::SectorCache;
 pub use self::rename::Rename;
+pub use self::seek::Whence;
 pub use self::xattrs::Existing;

@@ -3,73 +3,17 @@
 //! Each name is an entry in its directory and a way back from the file: in the inode for the first
 //! name, and in a link item for each other. Searches find paths by those.
 
-use bytes::Bytes;
-use shoal_format::inode::{FileType, Inode};
+use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
-use shoal_format::limits::{MAX_LINKS, MAX_NAME, MAX_SYMLINK};
+use shoal_format::limits::{MAX_LINKS, MAX_NAME};
 use shoal_format::lock::Intent;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
-use super::attrs::SET_GID;
-use super::xattrs::check_xattr;
-use super::{Attr, File};
+use super::{Attr, File, New};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Owner {
-    pub uid: u32,
-    pub gid: u32,
-}
-
-/// What to make.
-#[derive(Debug, Clone, Copy)]
-pub struct New<'a> {
-    pub file_type: FileType,
-    pub mode: u16,
-    /// Taken off `mode`, unless the directory has a default ACL.
-    pub umask: u16,
-    pub owner: Owner,
-    pub rdev: u32,
-    /// Of a symbolic link.
-    pub target: &'a [u8],
-    /// Of a regular file, up to a mebibyte. With these and its attributes it appears whole or not at all.
-    pub contents: &'a [u8],
-    /// Extended attributes, tags among them, by name.
-    pub xattrs: &'a [(&'a [u8], &'a [u8])],
-    /// Leaves it open, as [`Node::open`] would.
-    pub open: bool,
-}
-
-impl<'a> New<'a> {
-    pub fn of(file_type: FileType, mode: u16) -> Self {
-        Self {
-            file_type,
-            mode,
-            umask: 0,
-            owner: Owner::default(),
-            rdev: 0,
-            target: &[],
-            contents: &[],
-            xattrs: &[],
-            open: false,
-        }
-    }
-
-    pub fn file(mode: u16) -> Self {
-        Self::of(FileType::Regular, mode)
-    }
-
-    pub fn directory(mode: u16) -> Self {
-        Self::of(FileType::Directory, mode)
-    }
-
-    pub fn symlink(target: &'a [u8]) -> Self {
-        Self { target, ..Self::of(FileType::Symlink, 0o777) }
-    }
-}
 
 /// Locks a name, and gives its key and what it names.
 pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key, Option<Entry>)> {
@@ -101,39 +45,6 @@ pub fn check_empty(txn: &mut Txn, dir: Ino) -> Step<()> {
 }
 
 impl File {
-    /// A new inode in `parent`, not yet stored and with no entry. With no name it has no link.
-    pub fn make(txn: &mut Txn, parent: &File, name: &[u8], new: &New) -> Step<File> {
-        if new.target.len() > MAX_SYMLINK {
-            return Err(Error::NameTooLong.into());
-        }
-        let mut file =
-            File::new(txn.new_ino()?, Inode::new(new.file_type, new.mode & 0o7777, txn.wall_time()));
-        (file.uid, file.gid, file.rdev) = (new.owner.uid, new.owner.gid, new.rdev);
-        (file.parent, file.name) = (parent.ino, name.into());
-        file.nlink = if name.is_empty() { 0 } else { file.nlink };
-        (file.size, file.inline) = (new.target.len() as u64, new.target.into());
-        if parent.mode & SET_GID != 0 {
-            file.gid = parent.gid;
-            file.mode |= if file.is_dir() { SET_GID } else { 0 };
-        }
-        if new.file_type != FileType::Symlink {
-            file.inherit_permissions(txn, parent, new.umask)?;
-        }
-        if !new.contents.is_empty() {
-            file.check_regular()?;
-            file.write(txn, 0, &Bytes::copy_from_slice(new.contents))?;
-        }
-        for (name, value) in new.xattrs {
-            check_xattr(name, value)?;
-            file.set_xattr(txn, name, Some(value))?;
-        }
-        if new.open {
-            txn.open(file.ino)?;
-        }
-        txn.inodes += 1;
-        Ok(file)
-    }
-
     pub fn entry(&self) -> Vec<u8> {
         Entry { ino: self.ino, file_type: self.file_type }.encode()
     }

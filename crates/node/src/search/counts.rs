@@ -17,7 +17,7 @@ use shoal_format::wire::Sought;
 use shoal_format::{Ino, Ptr, postings, tag};
 use shoal_tags::Terms;
 
-use super::sieve::Sieve;
+use super::sifter::Sifter;
 use super::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
@@ -77,8 +77,8 @@ impl Counts {
             let walked = self.walk(&mut batch, rest.clone(), suspect.take()).await?;
             if !batch.unsifted.is_empty() {
                 let inos = Vec::from_iter(BTreeSet::from_iter(batch.unsifted.iter().map(|(ino, _)| *ino)));
-                let sieve = Sieve { caller: &self.caller, under: None, trial: None, paths: false };
-                let hits = sieve.sift(&core, &inos).await?;
+                let sifter = Sifter { caller: &self.caller, under: None, trial: None, paths: false };
+                let hits = sifter.sift(&core, &inos).await?;
                 let is_seen =
                     |(ino, _): &&(Ino, usize)| hits.binary_search_by_key(ino, |hit| hit.ino).is_ok();
                 batch.unsifted.iter().filter(is_seen).for_each(|(_, place)| batch.counts[*place].files += 1);

@@ -8,7 +8,7 @@
 mod counts;
 mod paths;
 mod plan;
-mod sieve;
+mod sifter;
 mod snapshot;
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use shoal_tags::{Clause, Matches, Reach};
 
 pub use self::counts::{Count, Counts};
 use self::plan::Plan;
-use self::sieve::Sieve;
+use self::sifter::Sifter;
 use self::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
@@ -175,9 +175,9 @@ impl Progress {
         self.plan.choose(&self.node.core).await?;
         let (inos, after, matches) = self.next_matches().await?;
         let Query { filter, under, paths, caller, .. } = &self.query;
-        let sieve =
-            Sieve { caller, under: *under, trial: self.plan.needs_trial().then_some(filter), paths: *paths };
-        let mut hits = sieve.sift(&self.node.core, &inos).await?;
+        let sifter =
+            Sifter { caller, under: *under, trial: self.plan.needs_trial().then_some(filter), paths: *paths };
+        let mut hits = sifter.sift(&self.node.core, &inos).await?;
         hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
 
         self.left = if matches.is_finished() { 0 } else { self.left - hits.len() as u64 };

@@ -15,7 +15,7 @@ use shoal_tree::Layers;
 use smallvec::SmallVec;
 
 use super::Hit;
-use super::sieve::Sieve;
+use super::sifter::Sifter;
 use crate::fs::ACCESS_ACL;
 use crate::state::Core;
 use crate::{Caller, Error, Result};
@@ -36,15 +36,15 @@ pub struct Known {
     pub parent: Ino,
     name: SmallVec<[u8; 32]>,
     has_other_names: bool,
-    /// Only if the sieve has to judge it.
+    /// Only if the sifter has to judge it.
     whole: Option<Box<Inode>>,
 }
 
 impl Known {
-    pub fn decode(value: Option<&[u8]>, sieve: &Sieve) -> Result<Option<Self>> {
+    pub fn decode(value: Option<&[u8]>, sifter: &Sifter) -> Result<Option<Self>> {
         let Some(value) = value else { return Ok(None) };
         let Head { file_type, nlink, parent, name, .. } = Head::decode(value)?;
-        let is_judged = sieve.caller.uid != 0 || sieve.trial.is_some();
+        let is_judged = sifter.caller.uid != 0 || sifter.trial.is_some();
         let whole = is_judged.then(|| Inode::decode(value).map(Box::new)).transpose()?;
         let has_other_names = nlink > 1 && file_type != FileType::Directory;
         Ok((nlink > 0).then(|| Self { parent, name: SmallVec::from_slice(name), has_other_names, whole }))
@@ -57,7 +57,7 @@ impl Known {
 
 pub struct Batch<'a> {
     core: &'a Core,
-    sieve: &'a Sieve<'a>,
+    sifter: &'a Sifter<'a>,
     /// Fixed by the first read.
     pub view: Option<View>,
     inodes: Inodes,
@@ -65,15 +65,15 @@ pub struct Batch<'a> {
     acls: BTreeMap<Ino, bytes::Bytes>,
     /// Directories' paths, each ending in a slash. `None` if the caller can't get into it.
     dirs: std::collections::HashMap<Ino, Option<Vec<u8>>, FixedState>,
-    /// Those that are the sieve's directory, or below it.
+    /// Those that are the sifter's directory, or below it.
     inside: Seen,
 }
 
 impl<'a> Batch<'a> {
     /// `inodes` are laid over the view.
-    pub fn new(core: &'a Core, sieve: &'a Sieve<'a>, inodes: Inodes) -> Self {
+    pub fn new(core: &'a Core, sifter: &'a Sifter<'a>, inodes: Inodes) -> Self {
         let (view, acls, dirs, inside) = Default::default();
-        Self { core, sieve, view, inodes, acls, dirs, inside }
+        Self { core, sifter, view, inodes, acls, dirs, inside }
     }
 
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<Vec<Hit>> {
@@ -88,7 +88,7 @@ impl<'a> Batch<'a> {
         self.inodes.reserve(level.len() + level.len() / 8);
         self.load_with_ancestors(level, dirs).await?;
 
-        let passed = match self.sieve.trial {
+        let passed = match self.sifter.trial {
             Some(filter) => Some(self.try_on(filter, inos).await?),
             None => None,
         };
@@ -104,12 +104,14 @@ impl<'a> Batch<'a> {
             let name = SmallVec::<[u8; 32]>::from_slice(&inode.name);
             self.enter(parent)?;
             let path = match self.path_of(parent) {
-                _ if ino == Ino::ROOT => self.sieve.under.is_none().then(|| b".".to_vec()),
+                _ if ino == Ino::ROOT => self.sifter.under.is_none().then(|| b".".to_vec()),
                 Some(dir) => Some([dir, &name].concat()),
                 None if has_other_names => self.other_path(ino).await?,
                 None => None,
             };
-            hits.extend(path.map(|path| Hit { ino, path: if self.sieve.paths { path } else { Vec::new() } }));
+            hits.extend(
+                path.map(|path| Hit { ino, path: if self.sifter.paths { path } else { Vec::new() } }),
+            );
         }
         let depth = |path: &Vec<u8>| path.iter().filter(|byte| **byte == b'/').count();
         let mut dirs: Vec<_> =
@@ -147,13 +149,13 @@ impl<'a> Batch<'a> {
 
     /// The path of a directory that has been entered, if hits in it count.
     fn path_of(&self, dir: Ino) -> Option<&[u8]> {
-        self.dirs[&dir].as_deref().filter(|_| self.sieve.under.is_none() || self.inside.contains(&dir))
+        self.dirs[&dir].as_deref().filter(|_| self.sifter.under.is_none() || self.inside.contains(&dir))
     }
 
     fn may(&self, wanted: u16, ino: Ino, known: &Known) -> bool {
-        let Some(inode) = &known.whole else { return self.sieve.caller.uid == 0 };
+        let Some(inode) = &known.whole else { return self.sifter.caller.uid == 0 };
         let acl = || inode.xattrs.get(ACCESS_ACL).or(self.acls.get(&ino).map(|acl| &acl[..]));
-        self.sieve.caller.uid == 0 || self.sieve.caller.may(wanted, inode, acl())
+        self.sifter.caller.uid == 0 || self.sifter.caller.may(wanted, inode, acl())
     }
 
     /// Works out the path of `dir`, whose ancestors are loaded.
@@ -176,7 +178,7 @@ impl<'a> Batch<'a> {
             };
             let path = path.filter(|_| self.may(Caller::SEARCH, ino, inode));
             self.dirs.insert(ino, path);
-            if self.sieve.under == Some(ino) || self.inside.contains(&inode.parent) {
+            if self.sifter.under == Some(ino) || self.inside.contains(&inode.parent) {
                 self.inside.insert(ino);
             }
         }
@@ -207,10 +209,10 @@ impl<'a> Batch<'a> {
             let missing =
                 level.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
             for (ino, value) in self.get(missing.collect(), &seen).await? {
-                self.inodes.insert(ino, Known::decode(value.as_deref(), self.sieve)?);
+                self.inodes.insert(ino, Known::decode(value.as_deref(), self.sifter)?);
             }
             let loaded = || level.iter().filter_map(|ino| Some((*ino, self.inodes[ino].as_ref()?)));
-            let judged = loaded().take_while(|_| self.sieve.caller.uid != 0);
+            let judged = loaded().take_while(|_| self.sifter.caller.uid != 0);
             let spilled = judged.filter(|(_, inode)| inode.has_spilled());
             let acls = spilled.map(|(ino, _)| Key::xattr(ino, ACCESS_ACL)).collect();
             let mut parents: Vec<Ino> = loaded().map(|(_, inode)| inode.parent).collect();

@@ -21,7 +21,7 @@ const BATCH: usize = 2048;
 const AT_ONCE: usize = 4;
 
 /// What only a file's inode, and those above it, can tell.
-pub struct Sieve<'a> {
+pub struct Sifter<'a> {
     pub caller: &'a Caller,
     pub under: Option<Ino>,
     /// To be tried on the tags in the inode.
@@ -29,7 +29,7 @@ pub struct Sieve<'a> {
     pub paths: bool,
 }
 
-impl Sieve<'_> {
+impl Sifter<'_> {
     pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<Vec<Hit>> {
         if self.paths || self.caller.uid != 0 || self.under.is_some() || self.trial.is_some() {
             let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
@@ -41,22 +41,22 @@ impl Sieve<'_> {
 }
 
 /// The hits among `inos` that still exist, and that the caller may know of.
-async fn resolve(core: &Core, inos: &[Ino], sieve: &Sieve<'_>) -> Result<Vec<Hit>> {
+async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<Vec<Hit>> {
     let mut patching = true;
     let mut suspect = None;
     for _ in 0..=core.settings.search_restarts {
         // Taken before the view, so that whatever has left the open set by then is in the view.
-        let patched = if patching { core.with(|state| uncommitted(state, inos, sieve)) } else { Ok(None) }?;
+        let patched = if patching { core.with(|state| uncommitted(state, inos, sifter)) } else { Ok(None) }?;
         // Attributes that have spilled are not in the patch.
         let has_spilled = |inodes: &Inodes| {
             inos.iter().any(|ino| inodes.get(ino).into_iter().flatten().any(Known::has_spilled))
         };
-        let patched = patched.filter(|inodes| sieve.trial.is_none() || !has_spilled(inodes));
+        let patched = patched.filter(|inodes| sifter.trial.is_none() || !has_spilled(inodes));
         if patched.is_none() {
             core.sync().await?;
         }
         let is_patched = patched.as_ref().is_some_and(|inodes| !inodes.is_empty());
-        let mut batch = Batch::new(core, sieve, patched.unwrap_or_default());
+        let mut batch = Batch::new(core, sifter, patched.unwrap_or_default());
         match batch.resolve(inos).await {
             // A directory that our patch leads to is no longer in the view.
             Err(Error::Stale) if is_patched => patching = false,
@@ -82,7 +82,7 @@ async fn resolve(core: &Core, inos: &[Ino], sieve: &Sieve<'_>) -> Result<Vec<Hit
 ///
 /// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
 /// haven't changed.
-fn uncommitted(state: &State, inos: &[Ino], sieve: &Sieve) -> Result<Option<Inodes>> {
+fn uncommitted(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<Inodes>> {
     state.check_alive()?;
     if state.items.uncommitted().any(|changes| changes.reshapes) {
         return Ok(None);
@@ -92,7 +92,7 @@ fn uncommitted(state: &State, inos: &[Ino], sieve: &Sieve) -> Result<Option<Inod
         while !inodes.contains_key(&ino)
             && let Some(value) = state.items.changed(&Key::inode(ino))
         {
-            let inode = Known::decode(value.as_deref(), sieve)?;
+            let inode = Known::decode(value.as_deref(), sifter)?;
             let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
             inodes.insert(std::mem::replace(&mut ino, parent), inode);
         }

@@ -3,16 +3,18 @@
 //! Invariant: the log space at hand is enough for the run and the chunk of the open set. An operation
 //! that would break that fails with "no space", so a commit never does.
 
-use std::ops::Range;
+mod fit;
+mod inos;
+
 use std::sync::Arc;
 
 use shoal_env::Mark;
-use shoal_format::key::range;
-use shoal_format::limits::{INODE_GROUP, SECTOR};
+use shoal_format::limits::SECTOR;
 use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
-use shoal_format::{Extent, ExtentSet, Ino, Key, Settings};
+use shoal_format::{Extent, ExtentSet, Settings};
 
-use crate::items::Changes;
+use self::fit::{Fit, for_crumbs};
+use crate::changes::Changes;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Miss, Step};
 use crate::{Error, Result};
@@ -22,8 +24,6 @@ const RESERVE_TRIES: u32 = 40;
 
 /// Enough for the largest single write.
 const FIRST_GRANT: u64 = 2 << 20;
-
-const CRUMB_PAGE_BYTES: u64 = 256;
 
 #[derive(Default)]
 pub struct Purse {
@@ -47,46 +47,6 @@ pub struct Purse {
 pub enum Shortfall {
     Data,
     Log,
-}
-
-/// The room that a commit takes in the log.
-struct Fit {
-    /// The most in all, padding included.
-    bytes: u64,
-    /// What may go unused at the end of each extent: one page, with its largest item.
-    waste: u64,
-}
-
-impl Fit {
-    /// Of changes of `cost` in all, none above `greatest_cost`, in pages of the usual size.
-    fn usual(settings: &Settings, cost: u64, greatest_cost: u64) -> Self {
-        // Pages of a few hundred bytes are mostly pointers and separators.
-        let factor = if settings.page_bytes < SECTOR { 2 } else { 1 };
-        Self {
-            bytes: cost * factor + cost / 8 + 4 * SECTOR,
-            waste: settings.page_bytes + 3 * greatest_cost.min(8 << 10) + greatest_cost + 2 * SECTOR,
-        }
-    }
-
-    /// Likewise, as [`for_crumbs`] writes them.
-    fn in_crumbs(cost: u64, greatest_cost: u64) -> Self {
-        Self {
-            bytes: 2 * cost + cost / 8 + 4 * SECTOR,
-            waste: 4 * CRUMB_PAGE_BYTES + 3 * greatest_cost.min(8 << 10) + greatest_cost,
-        }
-    }
-
-    /// What would be left of `log` at least, if it is enough.
-    fn spare(&self, log: &ExtentSet) -> Option<u64> {
-        let roughly = log.bytes().checked_sub(log.len() as u64 * self.waste + self.bytes);
-        let usable = || log.iter().map(|extent| extent.len.saturating_sub(self.waste)).sum::<u64>();
-        roughly.or_else(|| usable().checked_sub(self.bytes))
-    }
-}
-
-/// Pages so small that single sectors can hold a commit. A full volume may have nothing else.
-fn for_crumbs(usual: &Settings) -> Settings {
-    Settings { page_bytes: CRUMB_PAGE_BYTES, list_entries: 16, ..usual.clone() }
 }
 
 impl State {
@@ -187,47 +147,6 @@ impl State {
             } else {
                 purse.data.insert(extent)
             }
-        }
-    }
-
-    /// Whether an inode number is at hand. If not, asks for more.
-    pub fn want_inos(&mut self) -> bool {
-        if self.unused_inos.is_empty() {
-            self.ask_for_inos();
-        }
-        !self.unused_inos.is_empty() || self.life.is_none()
-    }
-
-    fn ask_for_inos(&mut self) {
-        if self.life.is_some() && !self.link.awaits(|call| matches!(call, Call::Inodes { .. })) {
-            // Doubling keeps the numbers dense, though a node that goes away takes some with it.
-            let count = self.purse.inos_granted.max(INODE_GROUP).min(self.settings.inode_grant);
-            drop(self.link.call(Call::Inodes { count }, self.env.now()));
-        }
-    }
-
-    pub fn receive_inos(&mut self, inos: Range<Ino>) {
-        self.purse.inos_granted += inos.end.0 - inos.start.0;
-        self.items.know(range::inodes(inos.clone()));
-        // Each piece then falls idle soon after it is used up.
-        self.locks.split_at(
-            (inos.start.0..inos.end.0).step_by(4 * INODE_GROUP as usize).map(|ino| Key::inode(Ino(ino))),
-        );
-        self.unused_inos.push_back(inos);
-        self.signals.progress.raise();
-    }
-
-    pub fn use_ino(&mut self, ino: Ino) {
-        let inos = self.unused_inos.front_mut().expect("the number came from here");
-        assert_eq!(inos.start, ino);
-        inos.start = ino.next();
-        if inos.is_empty() {
-            self.unused_inos.pop_front();
-        }
-        // Asked for once, as the last range runs down past a mark that even the smallest one has.
-        let mark = (self.purse.inos_granted.min(self.settings.inode_grant) / 4).max(1);
-        if self.unused_inos.len() == 1 && self.unused_inos[0].end.0 - self.unused_inos[0].start.0 == mark {
-            self.ask_for_inos();
         }
     }
 }

@@ -1,0 +1,36 @@
+//! What a node asks of the cache outside it. The mount provides that.
+
+use std::ops::Range;
+
+use futures::future::BoxFuture;
+use shoal_format::Ino;
+
+use super::Revocation;
+
+/// A cache outside the node: the kernel's. No call may block.
+pub trait OuterCache: Send {
+    /// Something must go sooner than it was promised for.
+    fn revoke(&self, revocation: Revocation);
+
+    /// These inodes' promises have run out, so there is no point in keeping them.
+    fn prune(&self, inos: Vec<Ino>);
+
+    /// Resolves once it has the present attributes of those of these inodes that it has at all.
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()>;
+}
+
+/// Something in the kernel's cache.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Cached {
+    Attributes(Ino),
+    Name {
+        dir: Ino,
+        name: Vec<u8>,
+    },
+    Acls(Ino),
+    /// Pages of a file that is mapped into memory, except those in these ranges of bytes, which are sorted.
+    Pages {
+        ino: Ino,
+        except: Vec<Range<u64>>,
+    },
+}

@@ -1,0 +1,188 @@
+//! What the kernel has been told that it may cache.
+//!
+//! The kernel answers from its cache even while we are paused, so a promise is made only under a
+//! lock and never outlasts the lease. To give up the lock sooner we revoke the promise (`revoking`).
+
+mod cache;
+mod pages;
+mod revoking;
+
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use futures::future::BoxFuture;
+use shoal_env::Instant;
+use shoal_format::{Ino, Key, KeyRange, Kind};
+
+pub use self::cache::{Cached, OuterCache};
+pub use self::pages::PageUse;
+pub use self::revoking::Revocation;
+use crate::state::State;
+
+/// The kernel starts its clock when the caller next runs, which on a busy machine is well after we
+/// answered. We wait this much longer than we promised, and still revoke until `MEMORY` after.
+const SLACK: Duration = Duration::from_millis(50);
+const MEMORY: Duration = Duration::from_secs(1);
+/// A directory in which a name had to be revoked gets no promises for this long. Where nodes
+/// rename one another's files, waiting for promises to run out would be most of what they did.
+const RESTLESS: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+struct Promise {
+    /// ACLs and pages have no end until they are revoked.
+    until: Option<Instant>,
+    revoking: Option<u64>,
+    outdated: Outdated,
+}
+
+/// Whether the kernel may yet have to take in a change of our own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outdated {
+    No,
+    Yes,
+    /// Until the revocation with this serial is done.
+    Until(u64),
+}
+
+impl Promise {
+    fn new(until: Option<Instant>) -> Self {
+        Self { until, revoking: None, outdated: Outdated::No }
+    }
+}
+
+#[derive(Default)]
+pub struct Promises {
+    cache: Option<Box<dyn OuterCache>>,
+    made: BTreeMap<Key, Promise>,
+    restless: BTreeMap<Ino, Instant>,
+    /// How often the kernel has been handed each inode that it still has.
+    lookups: HashMap<Ino, u64, FixedState>,
+    /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
+    acls: VecDeque<(Instant, Ino)>,
+    busy_pages: Vec<(Ino, PageUse)>,
+    last_serial: u64,
+    awaited: bool,
+}
+
+impl Promises {
+    pub fn attach(&mut self, cache: Box<dyn OuterCache>) {
+        self.cache = Some(cache);
+    }
+
+    pub(super) fn has(&self, ino: Ino) -> bool {
+        ino == Ino::ROOT || self.lookups.contains_key(&ino)
+    }
+
+    /// Any of them may be in use without our knowing, through `O_PATH`.
+    pub(super) fn inodes(&self) -> Vec<Ino> {
+        let mut inos = Vec::from_iter(self.lookups.keys().copied().chain([Ino::ROOT]));
+        inos.sort_unstable();
+        inos
+    }
+
+    pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, ()>> {
+        self.cache.as_ref().map(|cache| cache.refresh(inos))
+    }
+
+    pub fn within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
+        self.made.range(&keys.start..&keys.end).map(|(key, _)| key.clone())
+    }
+
+    /// Whether a recall is waiting for one to run out.
+    pub fn are_awaited(&self) -> bool {
+        self.awaited
+    }
+
+    pub fn set_awaited(&mut self, awaited: bool) {
+        self.awaited = awaited;
+    }
+
+    pub fn expire(&mut self, now: Instant, opens: &BTreeMap<Ino, u32>) {
+        let expired =
+            self.made.extract_if(.., |_, promise| promise.until.is_some_and(|until| until + MEMORY <= now));
+        let inos = expired.filter(|(key, _)| key.kind == Kind::Inode).map(|(key, _)| key.ino);
+        let useless: Vec<Ino> = inos.filter(|ino| !opens.contains_key(ino)).collect();
+        if let Some(cache) = self.cache.as_ref().filter(|_| !useless.is_empty()) {
+            cache.prune(useless);
+        }
+        self.restless.retain(|_, since| now < *since + RESTLESS);
+    }
+
+    /// We have changed this, and the kernel will learn of that only from our answer.
+    pub fn outdate(&mut self, key: &Key) {
+        if let Some(promise) = self.made.get_mut(key) {
+            promise.outdated = Outdated::Yes;
+        }
+    }
+
+    pub fn outdated_within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
+        let within = self.made.range(&keys.start..&keys.end);
+        within.filter(|(_, promise)| promise.outdated != Outdated::No).map(|(key, _)| key.clone())
+    }
+
+    /// The kernel has dropped this of its own accord.
+    pub fn withdraw(&mut self, key: &Key) {
+        self.made.remove(key);
+    }
+
+    /// The kernel moves a cached name along with the file, and keeps its timeout.
+    pub fn carry_over(&mut self, from: &Key, to: Key) {
+        if let Some(until) = self.made.get(from).map(|promise| promise.until) {
+            let until = self.made.get(&to).map_or(until, |other| other.until.max(until));
+            self.made.insert(to, Promise::new(until));
+        }
+    }
+}
+
+impl State {
+    /// Lets the kernel cache the inode or entry at `key`, which is locked, for up to `time`. Gives
+    /// until when, which may be the past.
+    pub fn promise(&mut self, key: Key, time: Duration, now: Instant) -> Instant {
+        let is_restless = key.kind == Kind::Entry && self.promises.restless.contains_key(&key.ino);
+        if self.promises.cache.is_none() || is_restless || self.locks.is_recalled(&key) {
+            return Instant::default();
+        }
+        let until = now + time.min((self.lease_until - now).saturating_sub(SLACK));
+        let promise = self.promises.made.entry(key).or_insert(Promise::new(Some(until)));
+        (promise.until, promise.revoking) = (promise.until.max(Some(until)), None);
+        until
+    }
+
+    /// Notes that the kernel is about to be handed `ino`, and will say when it has forgotten it.
+    pub fn count_lookup(&mut self, ino: Ino) {
+        if self.promises.cache.is_some() {
+            *self.promises.lookups.entry(ino).or_default() += 1;
+        }
+    }
+
+    /// Only this can tell an inode that the kernel has dropped from one that it is about to take in.
+    /// True if it has none left.
+    pub fn forget_lookups(&mut self, ino: Ino, count: u64) -> bool {
+        let hash_map::Entry::Occupied(mut held) = self.promises.lookups.entry(ino) else { return true };
+        *held.get_mut() = held.get().saturating_sub(count);
+        if *held.get() > 0 {
+            return false;
+        }
+        held.remove();
+        if self.promises.made.remove(&Key::inode(ino)).is_some_and(|promise| promise.revoking.is_some()) {
+            self.answer_recalls();
+        }
+        true
+    }
+
+    /// Notes that the kernel is caching pages of a file that is locked.
+    pub fn promise_pages(&mut self, ino: Ino) {
+        let promise = self.promises.made.entry(Key::first(ino, Kind::Span)).or_insert(Promise::new(None));
+        (promise.until, promise.revoking) = (None, None);
+    }
+
+    /// Notes that the kernel is caching an ACL, or the lack of one, of a file that is locked.
+    pub fn promise_acls(&mut self, ino: Ino) {
+        let (now, promises) = (self.env.now(), &mut self.promises);
+        if promises.cache.is_some() {
+            let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new(None));
+            promises.acls.extend(before.is_none_or(|before| before.revoking.is_some()).then_some((now, ino)));
+        }
+    }
+}

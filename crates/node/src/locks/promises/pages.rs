@@ -1,0 +1,47 @@
+//! The mapped pages that the kernel keeps locked while it waits for us, and so can't drop.
+
+use std::ops::Range;
+
+use shoal_format::{Ino, Key, Kind};
+
+use crate::state::{Core, State};
+
+/// Why the kernel keeps some of a file's pages locked until we answer.
+#[derive(Clone, PartialEq, Eq)]
+pub enum PageUse {
+    Reading(Range<u64>),
+    /// Or truncating, during which it writes none back. Pages that it must write can't be dropped
+    /// until we have the lock again, so a recall doesn't wait for the file's pages at all.
+    Writing,
+}
+
+/// Counts as a use of pages until it is dropped.
+pub struct BusyPages<'a>(&'a Core, Option<(Ino, PageUse)>);
+
+impl BusyPages<'_> {
+    /// The pages' contents have been decided, and a revocation must cover them from now on.
+    pub fn end(&mut self, state: &mut State) {
+        let (ours, all) = (self.1.take(), &mut state.promises.busy_pages);
+        all.iter().position(|busy| Some(busy) == ours.as_ref()).map(|at| all.swap_remove(at));
+    }
+}
+
+impl Drop for BusyPages<'_> {
+    fn drop(&mut self) {
+        self.0.with(|state| self.end(state));
+    }
+}
+
+impl Core {
+    pub fn use_pages(&self, ino: Ino, how: PageUse) -> BusyPages<'_> {
+        self.with(|state| {
+            state.promises.busy_pages.push((ino, how.clone()));
+            // A revocation that is under way may be stuck behind these, so another is started.
+            let promise = state.promises.made.get_mut(&Key::first(ino, Kind::Span));
+            if promise.is_some_and(|promise| promise.revoking.take().is_some()) {
+                state.answer_recalls();
+            }
+        });
+        BusyPages(self, Some((ino, how)))
+    }
+}

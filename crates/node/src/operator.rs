@@ -1,0 +1,67 @@
+//! What an operator asks of the leader, through a node or without joining.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_disk::{Access, Device, Volume};
+use shoal_env::Env;
+use shoal_format::Settings;
+use shoal_format::status::Status;
+use shoal_format::wire::{Call, Greeting, Objection, Order, Purpose};
+
+use crate::state::Core;
+use crate::{Error, Node, Result, session};
+
+impl Node {
+    /// Has the leader merge all the index's sorted files into one, which drops what deleted tags still take.
+    /// Returns once that has begun. [`Node::status`] shows how it goes on.
+    pub async fn compact_index(&self) -> Result<()> {
+        self.core.call(Call::CompactIndex).await.map(drop)
+    }
+
+    /// The leader's account of the cluster. Waits out a failover, but not an outage.
+    pub async fn status(&self) -> Result<Status> {
+        let Core { env, settings, volume, .. } = &*self.core;
+        let until = env.now() + 2 * (settings.leader_timeout + settings.lease);
+        loop {
+            let asked = env.timeout(until - env.now(), ask_status(env, volume)).await;
+            match asked.unwrap_or_else(|_| Err(Error::NoLeader("it or a store is silent".into()))) {
+                Err(Error::NoLeader(_)) if env.now() < until => env.sleep(settings.heartbeat / 4).await,
+                answer => return answer,
+            }
+        }
+    }
+}
+
+/// The leader's account of the cluster, without joining it. Tries once.
+pub async fn status(env: &Env, devices: &[Arc<dyn Device>]) -> Result<Status> {
+    ask_status(env, &Volume::open(devices, Access::Observer, 0).await?).await
+}
+
+/// Has the leader change the cluster, and waits until it has. It outlasts failovers and other troubles
+/// that may pass, for about `patience`.
+pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patience: Duration) -> Result<()> {
+    let (volume, until) = (Volume::open(devices, Access::Observer, 0).await?, env.now() + patience);
+    loop {
+        let greeted = session::greet(env, &volume, patience, || Purpose::Order(order.clone())).await;
+        match greeted.map(|greeted| greeted.greeting) {
+            Err(Error::NoLeader(_)) | Ok(Greeting::Obeyed(Err(Objection { may_pass: true, .. })))
+                if env.now() < until =>
+            {
+                env.sleep(patience / 256).await
+            }
+            Ok(Greeting::Obeyed(outcome)) => {
+                return outcome.map_err(|objection| Error::Refused(objection.why));
+            }
+            other => return other.and(Err(Error::unexpected())),
+        }
+    }
+}
+
+async fn ask_status(env: &Env, volume: &Volume) -> Result<Status> {
+    match session::greet(env, volume, Settings::default().leader_timeout, || Purpose::Status).await?.greeting
+    {
+        Greeting::Status(status) => Ok(*status),
+        _ => Err(Error::unexpected()),
+    }
+}

@@ -1,0 +1,84 @@
+//! One run of an operation. Its changes join the open set all together, or not at all.
+
+use shoal_format::Extent;
+use shoal_format::limits::SECTOR;
+
+use super::op::Op;
+use super::{Effect, Miss, Step, Txn};
+use crate::pacing::FREED_COST;
+use crate::state::State;
+use crate::{Error, changes};
+
+impl<'a> Txn<'a> {
+    pub(super) fn new(state: &'a mut State, op: &'a Op<'a>) -> Self {
+        let now = state.env.now();
+        if let Some((cause, since)) = op.waiting {
+            state.meters.waited[cause as usize] += now - since;
+        }
+        let (used, writes, tags, sectors, freed, sequels) = Default::default();
+        Self { state, now, op, used, writes, tags, sectors, freed, inodes: 0, reshapes: false, sequels }
+    }
+
+    pub(super) fn run<T>(&mut self, effect: Effect, body: &mut impl FnMut(&mut Txn) -> Step<T>) -> Step<T> {
+        self.state.check_alive()?;
+        if self.state.leaving {
+            return Err(Error::Left.into());
+        }
+        if !self.state.has_lease(self.now) {
+            return Miss::Lease.stop();
+        }
+        if effect != Effect::Reads {
+            self.state.admit(self.now)?;
+        }
+        let output = body(self)?;
+        if !self.writes.is_empty() {
+            debug_assert!(effect != Effect::Reads);
+            self.apply(effect)?;
+        }
+        self.sequels.drain(..).for_each(|(sequel, ino)| sequel(self.state, ino));
+        self.state.meters.operations += 1;
+        Ok(output)
+    }
+
+    fn apply(&mut self, effect: Effect) -> Step<()> {
+        let item_costs = self.writes.iter().map(|(key, value)| changes::cost(key, value.as_ref()));
+        let costs = item_costs.chain(self.tags.iter().map(|(tag, ..)| changes::tag_cost(tag)));
+        let (sum, greatest) = costs.fold((0, 0), |(sum, greatest), cost| (sum + cost, cost.max(greatest)));
+        let state = &mut *self.state;
+        state.check_log_space(sum, greatest, effect)?;
+
+        // From here on, nothing can fail.
+        state.meters.inodes_made += self.inodes.max(0) as u64;
+        state.meters.inodes_deleted += (-self.inodes).max(0) as u64;
+        state.meters.tag_entries += self.tags.len() as u64;
+        state.meters.data_bytes += self.sectors.len() as u64 * SECTOR;
+        let was_empty = state.items.open.is_empty();
+        let mut grown: u64 = self.writes.drain(..).map(|(key, value)| state.items.set(key, value)).sum();
+        let open = &mut state.items.open;
+        if was_empty {
+            open.since = self.now;
+        }
+        grown += self.tags.drain(..).map(|entry| open.add_tag(entry)).sum::<u64>();
+        self.sectors.drain(..).for_each(|(ptr, sector)| open.add_sector(ptr, sector));
+        let pieces = open.freed.len();
+        for ptr in self.freed.drain(..) {
+            state.purse.data.extend(open.free_sector(ptr));
+        }
+        grown += open.freed.len().saturating_sub(pieces) as u64 * FREED_COST;
+        open.inodes += self.inodes;
+        open.reshapes |= self.reshapes;
+        open.are_owed |= effect != Effect::Tidies;
+        state.charge(grown, self.now);
+        if was_empty || state.is_commit_due_by_size() || state.has_data_to_send() {
+            state.signals.commit_wanted.raise();
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Txn<'_> {
+    /// Any sectors still here belong to a run that didn't succeed.
+    fn drop(&mut self) {
+        self.state.purse.data.extend(self.sectors.iter().map(|(ptr, _)| Extent::covering(ptr.addr, SECTOR)));
+    }
+}

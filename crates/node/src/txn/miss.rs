@@ -1,0 +1,56 @@
+//! What an operation can lack.
+
+use shoal_env::Instant;
+use shoal_format::lock::Intent;
+use shoal_format::wire::News;
+use shoal_format::{KeyRange, Ptr};
+use shoal_tree::Reach;
+
+use crate::Error;
+use crate::meters::Cause;
+use crate::space::Shortfall;
+use crate::state::State;
+
+/// Why an operation didn't run to its end.
+pub enum Stop {
+    Failed(Error),
+    Missed(Box<Miss>),
+}
+
+pub enum Miss {
+    Lease,
+    /// All within one inode.
+    Locks(Vec<(KeyRange, Intent)>),
+    Items(KeyRange, Reach),
+    Sector(Ptr),
+    Space(Shortfall),
+    Inodes,
+    /// The open set is full, or the backlog is at its hard limit.
+    Room,
+    Pace(Instant),
+}
+
+pub type Step<T> = std::result::Result<T, Stop>;
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Stop::Failed(error.into())
+    }
+}
+
+impl Miss {
+    pub fn stop<T>(self) -> Step<T> {
+        Err(Stop::Missed(Box::new(self)))
+    }
+
+    pub(super) fn cause(&self, state: &State) -> Cause {
+        match self {
+            Miss::Lease => Cause::Lease,
+            Miss::Locks(_) => Cause::Lock,
+            Miss::Items(..) | Miss::Sector(_) => Cause::Read,
+            Miss::Space(_) | Miss::Inodes => Cause::Space,
+            Miss::Room if state.news.pressure < News::STOP => Cause::Commit,
+            Miss::Room | Miss::Pace(_) => Cause::Backlog,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Transactions: how an operation reads and changes items.
+//!
+//! An operation is a plain function. It runs under the node's mutex, so it is atomic, and it never
+//! waits: when it lacks something it stops with a [`Miss`], its changes are dropped, the lack is made
+//! good, and it runs again from the top (`op`). So it may discover its locks in any order, and by the time
+//! it changes anything (`attempt`) it has every lock, and the space for its commit.
+
+mod attempt;
+mod miss;
+mod op;
+
+use bytes::Bytes;
+use shoal_env::Instant;
+use shoal_format::key::range;
+use shoal_format::limits::SECTOR;
+use shoal_format::lock::{Intent, Mode};
+use shoal_format::tag::Change;
+use shoal_format::{Ino, Key, KeyRange, Malformed, Ptr, Tag, Timestamp};
+use shoal_tree::Reach;
+use smallvec::SmallVec;
+
+pub use self::miss::{Miss, Step, Stop};
+use self::op::Op;
+use crate::items::{Unknown, Value};
+use crate::locks::Pins;
+use crate::state::State;
+
+/// What an operation does to the volume, which decides what may hold it back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Reads,
+    /// It must work on a full volume.
+    Deletes,
+    /// Likewise, and no program asked for it: a fence may take it unnoticed.
+    Tidies,
+    Adds,
+}
+
+/// A change to the node's own state that goes with a transaction's success.
+pub type Sequel = fn(&mut State, Ino);
+
+pub struct Txn<'a> {
+    pub state: &'a mut State,
+    pub now: Instant,
+    op: &'a Op<'a>,
+    used: Pins,
+    writes: SmallVec<[(Key, Option<Value>); 4]>,
+    tags: SmallVec<[(Tag, Ino, Change); 4]>,
+    /// Already out of the purse.
+    sectors: Vec<(Ptr, Bytes)>,
+    freed: Vec<Ptr>,
+    pub inodes: i64,
+    /// See [`crate::changes::Changes::reshapes`].
+    pub reshapes: bool,
+    sequels: SmallVec<[(Sequel, Ino); 4]>,
+}
+
+impl Txn<'_> {
+    /// Has `sequel` called if the transaction succeeds, before anything else can run.
+    pub fn afterwards(&mut self, sequel: Sequel, ino: Ino) {
+        self.sequels.push((sequel, ino));
+    }
+
+    pub fn wall_time(&self) -> Timestamp {
+        self.state.env.wall_time()
+    }
+
+    /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
+    pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
+        match self.state.locks.use_now(&keys, intent, self.op.id, self.now) {
+            Some(mode) => {
+                self.used.push((keys, intent));
+                Ok(mode)
+            }
+            None => Miss::Locks(vec![(keys, intent)]).stop(),
+        }
+    }
+
+    /// Two locks within one inode, in one round trip.
+    pub fn lock_both(&mut self, both: [(KeyRange, Intent); 2]) -> Step<()> {
+        let lacking: Vec<_> =
+            both.into_iter().filter(|(keys, to)| !self.try_lock(keys.clone(), *to)).collect();
+        if lacking.is_empty() { Ok(()) } else { Miss::Locks(lacking).stop() }
+    }
+
+    /// The same as [`Txn::lock`], if it takes no waiting.
+    pub fn try_lock(&mut self, keys: KeyRange, intent: Intent) -> bool {
+        self.lock(keys, intent).is_ok()
+    }
+
+    /// `key` must be locked.
+    pub fn get(&self, key: &Key) -> Step<Option<Value>> {
+        debug_assert!(self.used.iter().any(|(keys, _)| keys.contains(key)), "{key:?} is read without a lock");
+        match self.writes.iter().rev().find(|(written, _)| written == key) {
+            Some((_, value)) => Ok(value.clone()),
+            None => self
+                .state
+                .items
+                .get(key)
+                .or_else(|Unknown(from)| Miss::Items(from.only(), Reach::POINT).stop()),
+        }
+    }
+
+    pub fn decode<T>(
+        &self,
+        key: &Key,
+        decode: fn(&[u8]) -> std::result::Result<T, Malformed>,
+    ) -> Step<Option<T>> {
+        Ok(self.get(key)?.map(|value| decode(&value)).transpose()?)
+    }
+
+    /// The first `most` items in `keys`, which must be locked, as they were before this transaction.
+    pub fn scan(&self, keys: &KeyRange, most: usize) -> Step<Vec<(Key, Value)>> {
+        debug_assert!(
+            self.used.iter().any(|(locked, _)| range::covers(locked, keys)),
+            "{keys:?} are read without a lock"
+        );
+        self.state
+            .items
+            .scan(keys, most)
+            .or_else(|Unknown(from)| Miss::Items(from..keys.end.clone(), Reach::SCAN).stop())
+    }
+
+    pub fn put(&mut self, key: Key, value: &[u8]) -> Step<()> {
+        self.set(key, Some(value.into()))
+    }
+
+    pub fn delete(&mut self, key: Key) -> Step<()> {
+        self.set(key, None)
+    }
+
+    fn set(&mut self, key: Key, value: Option<Value>) -> Step<()> {
+        let may_write = |(keys, intent): &(KeyRange, Intent)| {
+            keys.contains(&key) && matches!(intent, Intent::Write | Intent::Stamp)
+        };
+        debug_assert!(self.used.iter().any(may_write), "{key:?} is written without a lock");
+        // The ledger needs what was there before.
+        if !self.state.items.knows(&key) {
+            return Miss::Items(key.only(), Reach::POINT).stop();
+        }
+        self.writes.push((key, value));
+        Ok(())
+    }
+
+    /// Only for a real change: the entries for one tag and file must alternate.
+    pub fn index(&mut self, tag: Tag, ino: Ino, change: Change) {
+        self.tags.push((tag, ino, change));
+    }
+
+    /// A number for a new inode, locked.
+    pub fn new_ino(&mut self) -> Step<Ino> {
+        let Some(ino) = self.state.unused_inos.front().map(|inos| inos.start) else {
+            return Miss::Inodes.stop();
+        };
+        self.lock(range::body(ino), Intent::Write)?;
+        self.afterwards(State::use_ino, ino);
+        Ok(ino)
+    }
+
+    /// A sector of a file that is locked.
+    pub fn sector(&self, ptr: Ptr) -> Step<Bytes> {
+        let fetched =
+            || self.op.sectors.iter().find(|(held, _)| *held == ptr).map(|(_, sector)| sector.clone());
+        let found = self
+            .state
+            .items
+            .unwritten(ptr.addr)
+            .cloned()
+            .or_else(fetched)
+            .or_else(|| self.op.core.sectors.get(ptr));
+        found.map_or_else(|| Miss::Sector(ptr).stop(), Ok)
+    }
+
+    /// Makes sure that so many calls of [`Txn::write_sector`] will find space.
+    pub fn reserve_sectors(&mut self, count: u64) -> Step<()> {
+        self.state.check_data_space(count * SECTOR)
+    }
+
+    /// Gives a new sector its place, to be written with the commit.
+    pub fn write_sector(&mut self, sector: Bytes) -> Ptr {
+        let place = self.state.purse.data.take_front(SECTOR).expect("sectors are reserved first");
+        let ptr = self.op.core.volume.id().point_to(place.start, &sector);
+        self.sectors.push((ptr, sector));
+        ptr
+    }
+
+    pub fn free_sector(&mut self, ptr: Ptr) {
+        self.freed.push(ptr);
+    }
+}

@@ -1,0 +1,177 @@
+//! Runs an operation until it lacks nothing, and waits in between.
+//!
+//! While it waits it *pins* locks, so that they aren't recalled before it runs again. Waiting for a
+//! lock, it pins only locks on lower inodes, which rules out deadlock. Waiting for space or the
+//! backlog, it pins none, so giving up a lock never waits for those.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use shoal_env::Instant;
+use shoal_format::wire::Reply;
+use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
+use shoal_tree::Reach;
+
+use super::{Effect, Miss, Step, Stop, Txn};
+use crate::fill::Fill;
+use crate::link::Answer;
+use crate::locks::{OpId, Pins};
+use crate::meters::Cause;
+use crate::space::Shortfall;
+use crate::state::{Core, State};
+use crate::{Error, Result};
+
+/// What an operation keeps from one run to the next.
+pub struct Op<'a> {
+    pub core: &'a Core,
+    /// Given when it first pins anything.
+    pub id: Option<OpId>,
+    pub sectors: Vec<(Ptr, Bytes)>,
+    damaged: Option<Ptr>,
+    /// The last name that it had the server read. If that came to nothing, it reads for itself.
+    looked_at: Option<Key>,
+    /// How often it has waited for each inode's locks.
+    waited: BTreeMap<Ino, u32>,
+    /// What it is waiting for, and since when.
+    pub waiting: Option<(Cause, Instant)>,
+}
+
+impl Drop for Op<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.core.with(|state| state.unpin(id));
+        }
+    }
+}
+
+/// A [`Miss`], with what could be done about it under the mutex done.
+enum Wait {
+    Lease,
+    Grant(Answer),
+    Fill(Box<Fill>),
+    Sector(Ptr),
+    Space(Shortfall),
+    Inodes,
+    Room,
+    Until(Instant),
+}
+
+impl Core {
+    pub async fn transact<T>(&self, effect: Effect, mut body: impl FnMut(&mut Txn) -> Step<T>) -> Result<T> {
+        let mut op = Op {
+            core: self,
+            id: None,
+            sectors: Vec::new(),
+            damaged: None,
+            looked_at: None,
+            waited: BTreeMap::new(),
+            waiting: None,
+        };
+        loop {
+            let (wait, outbox) = {
+                let state = &mut *self.state.lock();
+                let mut txn = Txn::new(state, &op);
+                match txn.run(effect, &mut body) {
+                    Ok(output) => return Ok(output),
+                    Err(Stop::Failed(error)) => return Err(error),
+                    Err(Stop::Missed(miss)) => {
+                        let used = std::mem::take(&mut txn.used);
+                        drop(txn);
+                        (op.prepare(state, *miss, used), state.link.outbox())
+                    }
+                }
+            };
+            if let (Wait::Grant(_), Some(outbox)) = (&wait, outbox) {
+                outbox.write_here();
+            }
+            // Boxed, so that the future of an operation that never waits stays small.
+            Box::pin(op.wait(wait, effect)).await?;
+        }
+    }
+}
+
+/// The order in which locks may be waited for. An inode's `Open` key has a rank of its own: the wait
+/// for it lasts until the file is closed, and a request that also named the body would queue ahead
+/// of every use of the open file.
+fn rank_of(keys: &KeyRange) -> (Ino, bool) {
+    (keys.start.ino, keys.start.kind != Kind::Open)
+}
+
+impl Op<'_> {
+    fn prepare(&mut self, state: &mut State, miss: Miss, mut used: Pins) -> Wait {
+        let id = *self.id.get_or_insert_with(|| state.locks.new_op());
+        // This run may have stopped short of a lock that an earlier one waited for. If that were let
+        // go, two nodes that both need a high inode and then a low one would trade them for ever.
+        for pin in state.locks.pins_of(id) {
+            if !used.contains(pin) {
+                used.push(pin.clone());
+            }
+        }
+        self.waiting = Some((miss.cause(state), state.env.now()));
+        let wait = match miss {
+            Miss::Locks(mut wanted) => {
+                let rank = rank_of(&wanted[0].0);
+                let waited = *self.waited.entry(rank.0).and_modify(|times| *times += 1).or_insert(1);
+                // Its other locks of this rank can't stay pinned. If they keep being lost in the
+                // meantime, all are asked for together.
+                for (keys, intent) in used.iter().filter(|(keys, _)| rank_of(keys) == rank && waited > 2) {
+                    match wanted.iter_mut().find(|(other, _)| other == keys) {
+                        Some((_, both)) => *both = both.with(*intent),
+                        None => wanted.push((keys.clone(), *intent)),
+                    }
+                }
+                used.retain(|(keys, _)| rank_of(keys) < rank);
+                let now = state.env.now();
+                let need = |(range, intent)| state.locks.need(range, intent, now);
+                let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
+                state.add_guesses(&mut needs, now);
+                Wait::Grant(match &needs[..] {
+                    [need] if state.should_look_with(need) => state.look(need.range.clone(), needs.pop(), id),
+                    _ => state.link.acquire(needs, id, now),
+                })
+            }
+            Miss::Items(keys, Reach::POINT)
+                if self.looked_at.as_ref() != Some(&keys.start) && state.should_look_at(&keys.start) =>
+            {
+                self.looked_at = Some(keys.start.clone());
+                Wait::Grant(state.look(keys, None, id))
+            }
+            Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
+            Miss::Sector(ptr) => Wait::Sector(ptr),
+            Miss::Lease => Wait::Lease,
+            Miss::Space(shortfall) => Wait::Space(shortfall),
+            Miss::Inodes => Wait::Inodes,
+            Miss::Room => Wait::Room,
+            Miss::Pace(until) => Wait::Until(until),
+        };
+        let keeps_locks = matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_));
+        state.pin(id, if keeps_locks { used } else { Pins::new() });
+        wait
+    }
+
+    async fn wait(&mut self, wait: Wait, effect: Effect) -> Result<()> {
+        let core = self.core;
+        match wait {
+            Wait::Lease => {
+                core.wait(|state| (state.leaving || state.has_lease(core.env.now())).then_some(())).await
+            }
+            Wait::Grant(answer) => match answer.await {
+                Ok(Reply::Refused(_)) => Err(Error::Stale),
+                _ => Ok(()),
+            },
+            Wait::Fill(fill) => core.fill(*fill).await,
+            Wait::Sector(ptr) => {
+                let read = core.read_sectors(&[ptr], &mut self.damaged).await?;
+                self.sectors.extend(read.into_iter().flatten().map(|sector| (ptr, sector)));
+                Ok(())
+            }
+            Wait::Space(shortfall) => core.get_space(shortfall, effect).await,
+            Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
+            Wait::Room => core.wait(|state| (state.life.is_none() || state.has_room()).then_some(())).await,
+            Wait::Until(time) => {
+                core.env.sleep_until(time).await;
+                Ok(())
+            }
+        }
+    }
+}
