@@ -243,9 +243,14 @@ It now asks. One that gives up before it is welcomed never learns its number, an
 waiting page, which no longer counted as being read once its contents were decided, and the recall gave up after a lease. A page that is late now counts as being read again, so
 the drop goes round it. The same trial then had no stale read in 5 rounds. That was our own run: no independent check has seen this fix, and it has no test in `./test` yet.
 
+**`copy_file_range` and `fallocate` on a file opened with `O_SYNC` saved nothing.** Found by reading; a node killed straight afterwards lost both. The kernel passes the file's
+flags only with a write, and Go's `io.Copy` and Rust's `io::copy` choose `copy_file_range` unasked. The handle now carries the flag, and the test of every form of sync has both calls.
+
 ## Open
 
 - **The test of a moved directory among other renames failed once,** on a very crowded machine, and we didn't keep its output. We guess at `ESTALE` again: a renamer that
   is starved for a tenth of a second gives no sign that it holds the kernel's lock.
 - **A node that is fenced and joins again loses its open files that have no name,** though it says that it has lost nothing. They give `ESTALE`, and `fsync` on them succeeds: 4 trials
   of 4. Such a node should end, as one that held file locks does.
+- **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
+  old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.

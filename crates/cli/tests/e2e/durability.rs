@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use nix::fcntl::OFlag;
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 
 use crate::harness::{Scratch, eventually};
 
@@ -70,7 +71,7 @@ fn nodes_agree_after_the_leader_the_writer_and_everything_are_killed() {
 
 #[test]
 fn every_form_of_sync_saves_all_that_came_before() {
-    let forms = ["fsync", "fdatasync", "directory", "O_SYNC", "syncfs", "none"];
+    let forms = ["fsync", "fdatasync", "directory", "O_SYNC", "copy", "fallocate", "syncfs", "none"];
     let cluster = Scratch::up(&format!("--nodes {} --power-loss {NO_TIMED_COMMITS}", forms.len()));
     let home = |node: usize| cluster.path(format!("D/mnt/{node}/{}", forms[node]));
     for node in 0..forms.len() {
@@ -88,6 +89,11 @@ fn every_form_of_sync_saves_all_that_came_before() {
             "fdatasync" => other(OFlag::empty()).sync_data().unwrap(),
             "directory" => File::open(home(node)).unwrap().sync_all().unwrap(),
             "O_SYNC" => other(OFlag::O_SYNC).write_all(b"x").unwrap(),
+            "copy" => {
+                let earlier = File::open(home(node).join("earlier")).unwrap();
+                assert_eq!(copy_file_range(earlier, None, other(OFlag::O_SYNC), None, 1), Ok(1));
+            }
+            "fallocate" => fallocate(other(OFlag::O_DSYNC), FallocateFlags::empty(), 0, 1).unwrap(),
             "syncfs" => nix::unistd::syncfs(other(OFlag::empty())).unwrap(),
             _ => {}
         }

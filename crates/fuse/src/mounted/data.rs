@@ -1,7 +1,7 @@
 //! A file's contents. Only mappings go through the kernel's cache of pages.
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, WriteFlags};
+use fuser::{FallocateFlags, FileHandle, WriteFlags};
 use shoal_format::Ino;
 use shoal_node::Result;
 
@@ -28,9 +28,17 @@ impl Mounted {
         if flags & libc::O_DSYNC == 0 { Ok(()) } else { self.node.sync().await }
     }
 
-    pub async fn copy(&self, asker: Asker, from: (Ino, u64), to: (Ino, u64), len: u64) -> Result<u64> {
+    pub async fn copy(
+        &self,
+        asker: Asker,
+        from: (Ino, u64),
+        to: (Ino, u64),
+        len: u64,
+        by: FileHandle,
+    ) -> Result<u64> {
         asker.drop_privileges(&self.node, to.0).await?;
-        self.node.copy(from.0, from.1, to.0, to.1, len).await
+        let copied = self.node.copy(from.0, from.1, to.0, to.1, len).await?;
+        self.sync_if_asked(by).await.map(|()| copied)
     }
 
     pub async fn allocate(
@@ -40,12 +48,16 @@ impl Mounted {
         offset: u64,
         len: u64,
         how: FallocateFlags,
+        by: FileHandle,
     ) -> Result<()> {
         asker.drop_privileges(&self.node, ino).await?;
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             self.node.allocate(ino, offset, len, !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).await?;
         }
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        if how.intersects(zeroing) { self.node.punch_hole(ino, offset, len).await } else { Ok(()) }
+        if how.intersects(zeroing) {
+            self.node.punch_hole(ino, offset, len).await?;
+        }
+        self.sync_if_asked(by).await
     }
 }

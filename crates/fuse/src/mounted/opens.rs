@@ -11,6 +11,9 @@ use super::Mounted;
 use crate::control::Conversation;
 use crate::listing::Listing;
 
+/// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
+const SYNCS: u64 = 1 << 63;
+
 #[derive(Default)]
 pub struct OpenDir {
     pub listing: Listing,
@@ -18,8 +21,15 @@ pub struct OpenDir {
 }
 
 impl Mounted {
-    pub(super) fn new_handle(&self) -> FileHandle {
-        FileHandle(self.last_handle.fetch_add(1, Ordering::Relaxed) + 1)
+    pub(super) fn new_handle(&self, flags: i32) -> FileHandle {
+        let number = self.last_handle.fetch_add(1, Ordering::Relaxed) + 1;
+        // `O_SYNC` includes this bit.
+        FileHandle(if flags & libc::O_DSYNC == 0 { number } else { number | SYNCS })
+    }
+
+    /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
+    pub(super) async fn sync_if_asked(&self, by: FileHandle) -> Result<()> {
+        if by.0 & SYNCS == 0 { Ok(()) } else { self.node.sync().await }
     }
 
     /// The kernel has just found the name missing, but another node may have made it since.
@@ -56,7 +66,7 @@ impl Mounted {
     }
 
     pub fn open_dir(&self) -> FileHandle {
-        let handle = self.new_handle();
+        let handle = self.new_handle(0);
         self.dirs.lock().insert(handle.0, Arc::default());
         handle
     }

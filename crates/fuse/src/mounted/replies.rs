@@ -62,14 +62,14 @@ impl Mounted {
                 name_time,
                 &convert::attr(attr),
                 GENERATION,
-                self.new_handle(),
+                self.new_handle(flags),
                 how,
             );
         });
     }
 
-    pub fn opened(&self, reply: ReplyOpen) {
-        reply.opened(self.new_handle(), UNCACHED);
+    pub fn opened(&self, reply: ReplyOpen, flags: i32) {
+        reply.opened(self.new_handle(flags), UNCACHED);
     }
 }
 

@@ -132,13 +132,13 @@ impl Filesystem for Requests {
     }
 
     fn tmpfile(
-        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, _: OpenFlags, _: bool, owner: Owner,
-        _: &[SecurityContext], reply: ReplyCreate,
+        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.node.create_unnamed(ino(dir), new).await,
-            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, 0));
+            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & libc::O_DSYNC));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -166,9 +166,9 @@ impl Filesystem for Requests {
             |()| reply.ok());
     }
 
-    fn open(&self, request: &Request, file: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| fs.opened(reply));
+        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| fs.opened(reply, flags));
     }
 
     fn release(
@@ -242,20 +242,20 @@ impl Filesystem for Requests {
     }
 
     fn copy_file_range(
-        &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
+        &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, by: FileHandle,
         to_offset: u64, len: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
         let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
-        answer!(requests, reply, |fs| fs.copy(asker, from, to, len).await, |copied| reply.copied(copied));
+        answer!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await, |copied| reply.copied(copied));
     }
 
     fn fallocate(
-        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u64, how: FallocateFlags,
+        &self, request: &Request, file: INodeNo, by: FileHandle, offset: u64, len: u64, how: FallocateFlags,
         reply: ReplyEmpty,
     ) {
         let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how).await, |()| reply.ok());
+        answer!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how, by).await, |()| reply.ok());
     }
 
     fn lseek(
