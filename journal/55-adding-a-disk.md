@@ -20,7 +20,7 @@ These were weighed, not measured. They differ in what can go wrong, and not in s
 4. **A signpost on each disk to the next,** written once and kept twice. A leader fences a disk, reads its signpost, and goes on.
 
 We chose the fourth. A disk is *claimed* and labelled, then gets its signpost, and only then are nodes admitted and its space
-booked (`server/changes.rs`). A crash before the signpost leaves the volume as it was, and after it the next leader finishes
+booked (`server/adding.rs`). A crash before the signpost leaves the volume as it was, and after it the next leader finishes
 the job. Nodes are told nothing: they follow the signposts when they first meet an address on a disk that they haven't opened.
 
 ## What the obvious version gets wrong

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use shoal_disk::{Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
-use shoal_format::superblock::State;
+use shoal_format::state::State;
 
 use crate::balance::Balance;
 use crate::report::Problems;

@@ -3,7 +3,7 @@
 use shoal_disk::Volume;
 use shoal_disk::recover::Recovered;
 use shoal_format::catalog::{Catalog, Segment, SortedFile};
-use shoal_format::superblock::State;
+use shoal_format::state::State;
 use shoal_format::{CommitNo, ExtentSet, Ledger};
 
 use crate::report::{Problems, demand, found};

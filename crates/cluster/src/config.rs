@@ -16,11 +16,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::executor::block_on;
-use futures::future::try_join_all;
 use nix::unistd::{getegid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_check::{Limits, Progress, Report};
 use shoal_disk::{Access, Device};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::Settings;
@@ -99,26 +97,6 @@ impl Config {
         let owner = (geteuid().as_raw(), getegid().as_raw());
         block_on(shoal_server::mkfs_for(&env, &devices, &self.settings, owner))?;
         Ok(())
-    }
-
-    /// Runs the checker on disks that are being served, if no server leads them.
-    ///
-    /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
-    pub fn check(&self, progress: &Progress) -> Result<Report> {
-        const IN_USE: &str = "the volume is in use; stop its servers first";
-        let (env, devices) = self.connect(Threads::whole_machine())?;
-        block_on(async {
-            let leads = async || {
-                try_join_all(devices.iter().map(async |it| it.open(Access::Observer).await?.lead().await))
-                    .await
-            };
-            let before = leads().await?;
-            // If the volume can't be opened, the checker says why.
-            ensure!(shoal_check::in_use(&env, &devices, &self.settings).await != Ok(true), IN_USE);
-            let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
-            ensure!(leads().await? == before, IN_USE);
-            Ok(report?)
-        })
     }
 
     /// Starts this process's threads. No store is reached until its device is opened.

@@ -14,6 +14,7 @@
 //! learn the state of a process without asking it, and they never look inside a mount.
 
 mod bar;
+mod check;
 mod config;
 mod down;
 mod manifest;
@@ -23,8 +24,7 @@ mod prometheus;
 mod start;
 mod up;
 
-use std::fs::File;
-use std::fs::{DirBuilder, OpenOptions};
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -35,11 +35,11 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use serde::Serialize;
-use shoal_check::{Limits, Progress, Report};
-use shoal_env::{RealHost, Threads};
+use shoal_env::Threads;
 use shoal_format::status::Status;
 
 pub use bar::Bar;
+pub use check::{check, check_with};
 pub use config::{Config, status};
 use manifest::{Manifest, Name};
 pub use manifest::{Role, Watch};
@@ -194,31 +194,6 @@ fn is_crash(status: ExitStatus) -> bool {
     use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
     matches!(status.signal(), Some(SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGSEGV))
         || status.code() == Some(101)
-}
-
-/// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
-pub fn check(dir: &Path) -> Result<Report> {
-    Bar::checking(|progress| check_with(dir, progress))
-}
-
-pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
-    let cluster = Cluster::open(dir)?;
-    cluster.ensure_formatted()?;
-    ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
-    for store in cluster.manifest.named(Role::Store) {
-        cluster.await_death(store)?;
-    }
-    if cluster.has_outside_disks() {
-        return cluster.access.check(progress);
-    }
-    let env = RealHost::start(Threads::whole_machine(), None)?;
-    block_on(async {
-        let mut devices = Vec::new();
-        for index in 0..cluster.manifest.stores {
-            devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
-        }
-        Ok(shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?)
-    })
 }
 
 /// The directory itself is the cluster's lock: exclusive for `up` and `down`, shared for `restart`.

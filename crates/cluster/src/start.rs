@@ -1,6 +1,6 @@
 //! Starts processes, and waits until they are ready.
 
-use std::fs::{self};
+use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};

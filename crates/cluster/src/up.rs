@@ -9,15 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Keys, Threads};
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
 use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
 use crate::{Bar, Cluster, Life, in_parallel, open_lock, wait_until};
-
-/// The smallest disk that can be formatted.
-const MIN_DISK_SIZE: u64 = 64 << 20;
 
 #[derive(Debug, Clone)]
 pub struct Plan {

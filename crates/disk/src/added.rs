@@ -6,8 +6,7 @@
 
 use std::sync::Arc;
 
-use shoal_format::limits::SECTOR;
-use shoal_format::superblock::{self, Label, SIGNPOST_OFFSETS, Signpost};
+use shoal_format::superblock::{Label, Signpost};
 
 use crate::{Access, Device, Disk, Error, Result, read_label};
 
@@ -40,18 +39,4 @@ impl Named {
                    or list its new address under `stores`";
         Err(Error::Failed { disk: name.into(), why: why.into() })
     }
-}
-
-/// From either copy on the disk with this `label`.
-pub(crate) async fn read_signpost(disk: &dyn Disk, label: &Label) -> Result<Option<Signpost>> {
-    for offset in SIGNPOST_OFFSETS {
-        let signpost = match disk.read(offset, SECTOR as usize).await {
-            Err(Error::BadSector { .. }) => continue,
-            sector => superblock::unseal::<Signpost>(&sector?).ok(),
-        };
-        if let Some(signpost) = signpost.filter(|signpost| signpost.label.follows(label)) {
-            return Ok(Some(signpost));
-        }
-    }
-    Ok(None)
 }

@@ -1,3 +1,6 @@
+//! How using a disk, or the volume on it, can fail.
+
+use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};
 
@@ -31,4 +34,11 @@ pub enum Error {
     Lost,
     #[error("the volume is full")]
     NoSpace,
+}
+
+/// For the server's own records. One is refused only if something is wrong with the volume.
+impl From<Refusal> for Error {
+    fn from(Refusal(why): Refusal) -> Self {
+        Self::Volume(why)
+    }
 }

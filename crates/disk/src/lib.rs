@@ -3,7 +3,9 @@
 mod added;
 mod address;
 mod bounds;
+mod cache;
 mod error;
+mod label;
 mod nbd;
 #[cfg_attr(not(feature = "ceph"), path = "rbd/absent.rs")]
 mod rbd;
@@ -18,14 +20,16 @@ use bytes::Bytes;
 use shoal_format::{Incarnation, Term};
 
 pub use address::{device, devices, is_rbd};
+pub use cache::Caching;
 pub use error::{Error, Result};
+pub use label::read_label;
 pub use nbd::device_over;
 #[cfg(feature = "ceph")]
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
 pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Traffic};
-pub use volume::{Caching, Volume, read_label};
+pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Space, Writes};
 
 /// A disk that isn't open yet: a way to reach it.

@@ -8,8 +8,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_format::journal::{Batch, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
+use shoal_format::state::State;
 use shoal_format::superblock::{
-    self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, State, Superblock,
+    self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
 };
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
 

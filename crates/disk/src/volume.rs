@@ -1,7 +1,5 @@
 //! A volume's disks as one address space, with verified reads and a cache of metadata blocks.
 //!
-//! The cache is keyed by pointer, checksum included, so it is never stale and never invalidated.
-//!
 //! A sector that the disk can't read is given as zeros. Everything is checksummed, so that makes it
 //! one more kind of damage, and leaves its neighbours in the same request unharmed.
 
@@ -9,37 +7,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 use shoal_format::limits::SECTOR;
-use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Signpost, Unreadable};
+use shoal_format::superblock::{Label, Signpost};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
 
-use crate::added::{Named, read_signpost};
+use crate::added::Named;
+use crate::cache::{BlockCache, Caching, new_cache};
+use crate::label::{read_label, read_signpost};
 use crate::{Access, Device, Disk, Error, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
-
-/// Whether a block that is read or written is worth keeping in memory.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Caching {
-    Keep,
-    /// For a single pass, which would only push out better things.
-    Skip,
-}
-
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<Ptr, Bytes> for BySize {
-    fn weight(&self, _: &Ptr, contents: &Bytes) -> u64 {
-        contents.len() as u64 + 128
-    }
-}
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -52,7 +32,6 @@ struct Inner {
     cache: Arc<BlockCache>,
 }
 
-type BlockCache = Cache<Ptr, Bytes, BySize, FixedState>;
 type Opened = (Arc<dyn Disk>, Label);
 
 struct Member {
@@ -284,17 +263,6 @@ impl Volume {
     }
 }
 
-fn new_cache(bytes: u64) -> Arc<BlockCache> {
-    let mut options = OptionsBuilder::new();
-    options.estimated_items_capacity((bytes / (16 << 10)).max(1) as usize).weight_capacity(bytes);
-    options.shards((bytes >> 24).clamp(1, 64) as usize);
-    // The other half is for pages that have yet to be used again. By default they get a thirtieth, and
-    // what was read ahead is gone before its turn.
-    options.hot_allocation(0.5);
-    let options = options.build().expect("both capacities are set");
-    Arc::new(Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default()))
-}
-
 async fn open_labelled(device: &Arc<dyn Device>, access: Access) -> Result<Opened> {
     let disk = device.open(access).await?;
     let unreadable = |why| Error::Unreadable { disk: device.name().to_owned(), why };
@@ -350,22 +318,4 @@ async fn read_singly(disk: &dyn Disk, addr: DiskAddr, len: usize) -> Result<(Byt
         }
     }
     Ok((Bytes::from(bytes).slice((addr.0 % SECTOR) as usize..).slice(..len), bad))
-}
-
-/// A disk's label, from either copy.
-pub async fn read_label(disk: &dyn Disk) -> Result<Result<Label, Unreadable>> {
-    let mut verdict = Unreadable::Foreign;
-    for offset in LABEL_OFFSETS.into_iter().filter(|offset| offset + SECTOR <= disk.size()) {
-        let label = match disk.read(offset, SECTOR as usize).await {
-            // Not foreign, or `mkfs` would take the disk for blank.
-            Err(Error::BadSector { .. }) => Err(Unreadable::Damaged),
-            sector => superblock::unseal::<Label>(&sector?),
-        };
-        match label {
-            Ok(label) if label.is_sane() => return Ok(Ok(label)),
-            Ok(_) => verdict = verdict.max(Unreadable::Damaged),
-            Err(why) => verdict = verdict.max(why),
-        }
-    }
-    Ok(Err(verdict))
 }

@@ -1,3 +1,5 @@
+//! Waiting for a condition on state that is behind somebody else's mutex.
+
 use event_listener::Event;
 
 /// Tells waiters that state which they care about may have changed.

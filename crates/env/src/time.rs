@@ -1,3 +1,5 @@
+//! An instant of our own, since a simulated clock can't make the standard library's.
+
 use std::ops::{Add, Sub};
 use std::time::Duration;
 

@@ -54,7 +54,7 @@ pub struct Member {
     pub counter: u64,
     pub last_commit: CommitNo,
     pub grant: ExtentSet,
-    /// By [`SpaceUse`](crate::wire::SpaceUse): how many grants it has had, and the last, in case that
+    /// By [`SpaceUse`]: how many grants it has had, and the last, in case that
     /// must be said again.
     pub last_grants: [(u64, ExtentSet); 3],
     /// Closed, and it may have left orphans that nobody has taken over.
@@ -68,6 +68,16 @@ pub enum Standing {
     Closed,
     /// The disks refuse its I/O.
     Fenced,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpaceUse {
+    /// File data, which extents of any size can hold.
+    Data,
+    /// Runs and chunks.
+    Log,
+    /// Runs and chunks that free space, which may draw on the reserve.
+    Deleting,
 }
 
 impl Accounts {

@@ -25,6 +25,7 @@ pub mod postings;
 pub mod record;
 pub mod reservation;
 pub mod settings;
+pub mod state;
 pub mod status;
 pub mod superblock;
 pub mod tag;

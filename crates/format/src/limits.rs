@@ -10,6 +10,9 @@ pub const PROTOCOL_VERSION: u32 = 4;
 /// to write, so two structures with different lifetimes never share one.
 pub const SECTOR: u64 = 4096;
 
+/// The smallest disk: room for the journal, the checkpoints, the reserve and a few nodes' grants.
+pub const MIN_DISK_SIZE: u64 = 64 << 20;
+
 /// The most that a metadata block holds before compression. The largest item, a 64 KiB extended
 /// attribute, fits on top of a full page; a decoder never allocates more than this.
 pub const MAX_BLOCK: usize = 256 << 10;
@@ -63,6 +66,9 @@ pub const INODE_GROUP: u64 = 256;
 
 /// The most ranges that the programs on one node may lock. It declares them all in one message.
 pub const MAX_FILE_LOCKS: usize = 1 << 18;
+
+/// The longest address of a server or a store. No host name and port are longer, and it fits a signpost.
+pub const MAX_ADDRESS: usize = 512;
 
 /// The largest message. A peer that announces a longer one is cut off.
 pub const MAX_MESSAGE: usize = 64 << 20;

@@ -11,7 +11,7 @@ use crate::Malformed;
 pub const MAX_REQUEST: u32 = 1 << 20;
 
 /// The most data in an option or its reply. The specification allows 4 KiB for an export's name.
-pub const MAX_OPTION: u32 = 8 << 10;
+const MAX_OPTION: u32 = 8 << 10;
 
 /// The [`Request::weight`] that our client has unanswered, at most, in changes and again in other
 /// requests. A store takes in more than both, so it never stops listening to such a client.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::SpaceUse;
 use crate::catalog::{MainTree, Position, Segment};
-use crate::wire::SpaceUse;
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -133,7 +133,7 @@ pub struct Limit {
 
 impl Limit {
     /// Above 1, it slows writers.
-    pub fn fullness(&self) -> f64 {
+    fn fullness(&self) -> f64 {
         self.waiting as f64 / self.soft as f64
     }
 }

@@ -17,18 +17,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::accounts::Accounts;
-use crate::catalog::Catalog;
 use crate::journal::JournalPos;
 use crate::limits::{FORMAT_VERSION, SECTOR};
-use crate::record::{Record, Refusal};
-use crate::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
+use crate::{DiskAddr, Extent, Ptr, VolumeId, codec};
 
 pub const LABEL_OFFSETS: [u64; 2] = [0, 64 << 10];
 pub const SUPERBLOCK_OFFSETS: [u64; 2] = [128 << 10, 192 << 10];
 pub const SIGNPOST_OFFSETS: [u64; 2] = [256 << 10, 320 << 10];
 /// What every disk keeps for itself. On the first, the journal comes after it.
-pub const HEAD_BYTES: u64 = 1 << 20;
+const HEAD_BYTES: u64 = 1 << 20;
 
 const MAGIC: &[u8; 8] = b"ShoalFS\n";
 const HEADER: usize = 24;
@@ -107,30 +104,12 @@ pub struct Superblock {
     pub volume: VolumeId,
     /// Of two valid copies, the one with the higher generation counts.
     pub generation: u64,
-    /// Which of [`Accounts::checkpoint_areas`] holds the checkpoint.
+    /// Which of the [checkpoint areas](crate::accounts::Accounts::checkpoint_areas) holds the checkpoint.
     pub area: usize,
     /// Two copies of a block that lists, as `Vec<[Ptr; 2]>`, two copies of each block of the encoded
-    /// [`State`].
+    /// [`State`](crate::state::State).
     pub checkpoint: [Ptr; 2],
     pub journal: JournalPos,
-}
-
-/// All that the server knows. A checkpoint is this, encoded.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct State {
-    pub accounts: Accounts,
-    pub catalog: Catalog,
-}
-
-impl State {
-    pub fn new(extent: ExtentSet) -> Self {
-        Self { accounts: Accounts::new(extent), catalog: Catalog::default() }
-    }
-
-    pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
-        self.accounts.apply(record)?;
-        self.catalog.apply(record)
-    }
 }
 
 /// Why a sector is no label or superblock.

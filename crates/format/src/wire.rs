@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::accounts::SpaceUse;
 use crate::catalog::{MainTree, Part, Position};
 use crate::file_lock::{FileLock, LockCall};
 use crate::key::range;
@@ -235,16 +236,6 @@ pub struct SpaceCall {
     pub bytes: u64,
     /// If no large extent is to be had for deleting, extents this long will do.
     pub crumb: u64,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SpaceUse {
-    /// File data, which extents of any size can hold.
-    Data,
-    /// Runs and chunks.
-    Log,
-    /// Runs and chunks that free space, which may draw on the reserve.
-    Deleting,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -63,9 +63,7 @@ async fn grow(leader: &Arc<Leader>, area: usize, old: &ExtentSet, bytes: u64) ->
     match loan.gather(bytes, usize::MAX).await {
         Ok(used) if used.bytes() >= bytes / 2 => {
             let space = Turnover { used: used.clone(), freed: old.clone() };
-            loan.spend(&used, Record::CheckpointGrown { area, space })
-                .await
-                .map_err(|why| Error::Volume(why.0))
+            Ok(loan.spend(&used, Record::CheckpointGrown { area, space }).await?)
         }
         Ok(_) | Err(Error::NoSpace) => {
             warn!("no room for a larger checkpoint; commits will stall unless files are deleted");

@@ -23,7 +23,7 @@ use tracing::error;
 
 use crate::backlog::Load;
 use crate::leader::Leader;
-use crate::merging::{keep_to, look_interval};
+use crate::pace::{keep_to, look_interval};
 use crate::space::{Loan, Need};
 use crate::{Work, backlog};
 

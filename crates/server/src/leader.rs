@@ -18,7 +18,7 @@ use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
-use crate::changes::{self, Offers};
+use crate::adding::{self, Offers};
 use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
@@ -92,7 +92,7 @@ impl Leader {
         // Our predecessor's last batch may be only in a disk's cache. We are about to read it and
         // act on it, so it must not vanish afterwards.
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
-        changes::take_added_disks(&volume, term, address).await?;
+        adding::take_added_disks(&volume, term, address).await?;
         let reading = volume.clone();
         let Recovered { superblock, state, journal_end, bad_copies, repairs } =
             env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await }).await?;
@@ -155,7 +155,7 @@ impl Elect {
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
             env.start(Lane::Prompt, members::reclaim(leader.clone())),
-            env.start(Lane::Prompt, changes::add_disks(leader.clone())),
+            env.start(Lane::Prompt, adding::run(leader.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),

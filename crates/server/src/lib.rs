@@ -5,6 +5,7 @@
 //! index (`compacting`) and fences nodes that have gone silent (`members`). All that it must
 //! remember is on the disk, so a standby holds nothing and any one server is enough.
 
+mod adding;
 mod backlog;
 mod census;
 mod changes;
@@ -21,6 +22,7 @@ mod members;
 mod merging;
 mod mkfs;
 mod notices;
+mod pace;
 mod published;
 mod purge;
 mod reindex;

@@ -8,10 +8,9 @@
 //! can't be undone, so it waits until the same round has failed the same way for a good while.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use shoal_disk::{Error, Result};
-use shoal_env::{Env, Instant, Mark};
+use shoal_env::{Instant, Mark};
 use shoal_format::catalog::MainTree;
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Run};
@@ -21,6 +20,7 @@ use tracing::{debug, error, warn};
 
 use crate::backlog::Load;
 use crate::leader::Leader;
+use crate::pace::{keep_to, look_interval};
 use crate::space::{Loan, Need};
 use crate::{Work, backlog};
 
@@ -40,18 +40,6 @@ enum Setback {
 
 /// What the last round would have left lost, and since when rounds have said so.
 type Suspicion = Option<(Vec<KeyRange>, Instant)>;
-
-/// How often to look whether work that waits for `delay` is due.
-pub fn look_interval(delay: Duration) -> Duration {
-    (delay / 8).max(Duration::from_millis(5))
-}
-
-/// Waits until work on `amount`, which began at `started`, has kept to `per_s`, unless that is zero.
-pub async fn keep_to(env: &Env, per_s: u64, amount: u64, started: Instant) {
-    if per_s > 0 {
-        env.sleep(started + Duration::from_secs_f64(amount as f64 / per_s as f64) - env.now()).await;
-    }
-}
 
 pub async fn run(leader: Arc<Leader>) -> Result<()> {
     let Leader { env, settings, .. } = &*leader;

@@ -7,15 +7,13 @@ use shoal_disk::{Access, Area, BlockWriter, Caching, Device, Error, Packing, Res
 use shoal_env::Env;
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::journal::JournalPos;
-use shoal_format::limits::SECTOR;
-use shoal_format::superblock::{self, LABEL_OFFSETS, Label, State, Unreadable};
+use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
+use shoal_format::state::State;
+use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
 use shoal_format::{DiskAddr, ExtentSet, Ino, Key, Ledger, Settings, VolumeId, codec};
 use shoal_tree::Builder;
 
 use crate::checkpoint;
-
-/// Room for the journal, the checkpoints, the reserve and a few nodes' grants.
-const MIN_DISK: u64 = 64 << 20;
 
 /// The root directory is root's.
 pub async fn mkfs(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> Result<VolumeId> {
@@ -60,7 +58,7 @@ pub async fn mkfs_for(
 
 pub(crate) fn check_size(disk: &str, size: u64) -> Result<()> {
     let why = || format!("disk {disk} has a size that Shoal can't use; give it 64 MiB to 2 PiB");
-    if (MIN_DISK..=DiskAddr::MAX_DISK_SIZE).contains(&size) { Ok(()) } else { Err(Error::Volume(why())) }
+    if (MIN_DISK_SIZE..=DiskAddr::MAX_DISK_SIZE).contains(&size) { Ok(()) } else { Err(Error::Volume(why())) }
 }
 
 /// Checks that the disks are blank, and takes the lead on them.

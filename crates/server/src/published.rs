@@ -7,7 +7,7 @@ use shoal_format::accounts::Standing;
 use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Record;
-use shoal_format::superblock::State;
+use shoal_format::state::State;
 use shoal_format::wire::{News, View};
 use shoal_format::{CommitNo, Incarnation};
 

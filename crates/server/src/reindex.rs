@@ -95,7 +95,7 @@ async fn freeze(leader: &Leader) -> Result<Catalog> {
     let _no_compaction = leader.reindexer.compactions.write().await;
     let catalog = leader.published.read().state.catalog.clone();
     let record = Record::IndexFrozen { through: catalog.last_commit };
-    leader.journal.append(record).await.map_err(|refusal| Error::Volume(refusal.0))?;
+    leader.journal.append(record).await?;
     leader.reindexer.damaged.store(false, SeqCst);
     leader.env.mark(Mark::IndexFrozen);
     Ok(catalog)
@@ -117,7 +117,7 @@ async fn rebuild(leader: &Arc<Leader>, loan: &Arc<Loan>, catalog: &Catalog) -> R
     let freed =
         catalog.files.iter().flat_map(SortedFile::segments).flat_map(|old| old.space.iter()).collect();
     let record = Record::Reindexed { segments, space: Turnover { used: used.clone(), freed } };
-    loan.spend(&used, record).await.map_err(|refusal| Error::Volume(refusal.0))?;
+    loan.spend(&used, record).await?;
     leader.env.mark(Mark::IndexRebuilt);
     leader.compacted.raise();
     Ok(())

@@ -10,18 +10,18 @@ use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use shoal_env::{Mark, Stream, Wire};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
-use shoal_format::nbd::{self, Chunk, Request, chunk, command, error};
-use shoal_format::reservation::{Access, Answer};
+use shoal_format::nbd::{self, Request, chunk, command, error};
+use shoal_format::reservation::Access;
 
+use crate::dialect::Dialect;
 use crate::gate::Session;
-use crate::handshake::Dialect;
 use crate::{Refusal, Store};
 
 /// The weight of requests under way, and the bytes of replies not yet sent.
@@ -228,50 +228,5 @@ impl Connection {
         };
         self.wire.queue(reply.into());
         Ok(())
-    }
-}
-
-impl Dialect {
-    /// The start of a good reply, with room for a body of `len`.
-    fn header(self, cookie: u64, kind: u16, len: usize) -> Vec<u8> {
-        let mut reply = Vec::with_capacity(Chunk::BYTES + len);
-        match self {
-            Self::Simple => nbd::encode_simple_reply(cookie, 0, &mut reply),
-            _ => Chunk { kind, cookie, len: len as u32 }.encode(&mut reply),
-        }
-        reply
-    }
-
-    fn reply(self, cookie: u64, kind: u16, body: &[u8]) -> Vec<u8> {
-        let mut reply = self.header(cookie, kind, body.len());
-        reply.put_slice(body);
-        reply
-    }
-
-    /// A read's reply, and where in it the data belongs.
-    fn blank_read(self, Request { cookie, offset, len, .. }: Request) -> (Vec<u8>, usize) {
-        let mut reply = self.header(cookie, chunk::DATA, 8 + len as usize);
-        if self >= Self::Structured {
-            reply.put_u64(offset);
-        }
-        let start = reply.len();
-        reply.resize(start + len as usize, 0);
-        (reply, start)
-    }
-
-    fn answer(self, cookie: u64, answer: &Answer) -> Vec<u8> {
-        match self {
-            Self::Shoal => self.reply(cookie, chunk::ANSWER, &codec::encode(answer)),
-            _ => self.reply(cookie, chunk::NONE, &[]),
-        }
-    }
-
-    fn error(self, cookie: u64, code: u32) -> Vec<u8> {
-        if self >= Self::Structured {
-            return self.reply(cookie, chunk::ERROR, &[&code.to_be_bytes()[..], &[0, 0]].concat());
-        }
-        let mut reply = Vec::new();
-        nbd::encode_simple_reply(cookie, code, &mut reply);
-        reply
     }
 }

@@ -13,6 +13,7 @@ use std::task::Waker;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use shoal_env::Mark;
+use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
 use shoal_format::reservation::{Access, Answer, Control, Hello, Unwelcome};
 use tokio::sync::OwnedMutexGuard;
@@ -20,9 +21,6 @@ use tokio::sync::OwnedMutexGuard;
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::{Refusal, Shared};
-
-/// No host name and port are longer, and the state is saved whole.
-const MAX_ADDRESS: usize = 512;
 
 pub struct Gate {
     shared: Arc<Shared>,

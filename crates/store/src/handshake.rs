@@ -14,18 +14,11 @@ use shoal_format::reservation::{Access, Hello, Welcome};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Shared;
+use crate::dialect::Dialect;
 use crate::gate::{Gate, Session};
 
 /// No honest client needs so many.
 const MAX_OPTIONS: usize = 32;
-
-/// What a client understands. Each includes the one before.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Dialect {
-    Simple,
-    Structured,
-    Shoal,
-}
 
 pub async fn negotiate(
     shared: &Shared,

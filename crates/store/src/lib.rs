@@ -8,6 +8,7 @@
 
 mod connection;
 mod data;
+mod dialect;
 mod gate;
 mod handshake;
 mod medium;

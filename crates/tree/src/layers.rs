@@ -13,6 +13,7 @@ use shoal_format::{CommitNo, Key, KeyRange, Ptr};
 use smallvec::SmallVec;
 
 use crate::Cursor;
+use crate::lookup::{get_in_leaves, get_many};
 
 type Value = std::sync::Arc<[u8]>;
 
@@ -174,11 +175,11 @@ impl Layers {
             let mut rest = &encoded[..];
             let visit = |same: &[(Ptr, usize)]| Some((same[0].0, rest.split_off(..same.len())?));
             let leaves = in_leaves.chunk_by(|a, b| a.0 == b.0).filter_map(visit).collect();
-            crate::get_in_leaves(volume, leaves, Caching::Skip).await
+            get_in_leaves(volume, leaves, Caching::Skip).await
         };
         let reads = trees.into_iter().map(|((_, root), places)| async move {
             let encoded: Vec<Vec<u8>> = places.iter().map(|&place| keys[place].encode()).collect();
-            Ok(places.into_iter().zip(crate::get_many(volume, root, &encoded, Caching::Keep).await?))
+            Ok(places.into_iter().zip(get_many(volume, root, &encoded, Caching::Keep).await?))
         });
         let (from_leaves, from_trees) = futures::try_join!(read_leaves, try_join_all(reads))?;
         let from_leaves = in_leaves.iter().map(|(_, place)| *place).zip(from_leaves);

@@ -22,7 +22,7 @@ mod scan;
 pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach};
-pub use lookup::{cached_leaves, get, get_in_leaves, get_many};
+pub use lookup::{cached_leaves, get, get_many};
 pub use merge::{Merged, merge};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;

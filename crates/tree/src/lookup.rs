@@ -11,11 +11,7 @@ use shoal_format::{Key, KeyRange, Ptr};
 use crate::pages;
 
 pub async fn get(volume: &Volume, root: Ptr, key: &[u8], caching: Caching) -> Result<Option<Option<Bytes>>> {
-    let mut reader = pages::read(volume, root, None, caching).await?.read()?;
-    while let level @ Some(_) = reader.page().child_level() {
-        reader = pages::read(volume, reader.pass_child_for(key)?, level, caching).await?.read()?;
-    }
-    find(&mut reader, key)
+    Ok(get_many(volume, root, &[key.to_vec()], caching).await?.remove(0))
 }
 
 /// Descends a level at a time, with each level's reads in parallel. Keys may repeat.

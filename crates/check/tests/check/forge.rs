@@ -17,7 +17,8 @@ use shoal_format::inode::Inode;
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Chunk, Commit, Record, Run, Slice, Turnover};
-use shoal_format::superblock::{self, SUPERBLOCK_OFFSETS, State, Superblock};
+use shoal_format::state::State;
+use shoal_format::superblock::{self, SUPERBLOCK_OFFSETS, Superblock};
 use shoal_format::tag::Change;
 use shoal_format::{
     DiskAddr, Extent, ExtentSet, Incarnation, Ino, Key, Kind, Ledger, Ptr, Settings, Tag, codec,

@@ -11,7 +11,8 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::Record;
-use shoal_format::superblock::{self, LABEL_OFFSETS, Label, State};
+use shoal_format::state::State;
+use shoal_format::superblock::{self, LABEL_OFFSETS, Label};
 use shoal_format::tag::Change;
 use shoal_format::wire::SpaceUse;
 use shoal_format::{

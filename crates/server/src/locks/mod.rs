@@ -10,6 +10,7 @@
 //! There is no deadlock, because all of a request's needs are in one inode and are granted together,
 //! and an operation that waits keeps only locks on lower inodes from being recalled.
 
+mod busy;
 mod holds;
 #[cfg(test)]
 mod tests;
@@ -61,9 +62,7 @@ impl Waiter {
             .iter()
             .any(|ours| other.needs.iter().any(|theirs| range::overlap(&ours.range, &theirs.range)))
     }
-}
 
-impl Waiter {
     /// Whether it only wants to have a file open.
     fn opens(&self) -> bool {
         self.needs.iter().all(|need| need.range.start.kind == Kind::Open && need.intent == Intent::Read)
@@ -165,25 +164,11 @@ impl Locks {
     pub fn acquire(&mut self, holder: Holder, id: u64, needs: Vec<Need>, now: Instant) {
         trace!(?holder, id, ?needs, "acquire");
         let ino = needs[0].range.start.ino;
+        let changed = self.note_crowd(holder, &needs, now).then(|| range::body(ino));
         let queue = self.waiters.entry(ino).or_default();
-        let has = |needs: &[Need], intent| needs.iter().any(|need| need.intent == intent);
-        let (stamps, passes) = (has(&needs, Intent::Stamp), has(&needs, Intent::Pass));
-        // One node after another is no crowd, however quick. It takes two that want the directory
-        // at the same moment, one of them to change it.
-        let crowded = queue.iter().filter(|other| other.holder != holder).any(|other| {
-            has(&other.needs, Intent::Stamp) && (stamps || passes)
-                || has(&other.needs, Intent::Pass) && stamps
-        });
-        let mut changed: Vec<KeyRange> = Vec::new();
-        if (crowded || stamps && self.busy.contains_key(&ino))
-            && self.busy.insert(ino, now + self.busy_time).is_none()
-        {
-            self.actions.push(Action::BecameBusy);
-            changed.push(range::body(ino));
-        }
         let newcomer = queue.len();
         queue.push(Waiter { holder, id, needs, since: now, recalled: BTreeSet::new() });
-        self.advance(ino, &changed, Some(newcomer));
+        self.advance(ino, changed.as_slice(), Some(newcomer));
     }
 
     /// Grants `need`, which wasn't asked for, if that is in nobody's way.
@@ -208,31 +193,6 @@ impl Locks {
         }
     }
 
-    /// A node has changed these directories under joint locks.
-    pub fn stamped(&mut self, dirs: &[Ino], now: Instant) {
-        for dir in dirs {
-            self.busy.entry(*dir).and_modify(|until| *until = now + self.busy_time);
-        }
-    }
-
-    /// These holders haven't been heard lately. Others are given what goes with their locks, if that
-    /// will do: so a directory that one of them holds jointly stays busy.
-    pub fn work_round(&mut self, silent: BTreeSet<Holder>, now: Instant) {
-        if silent.is_empty() && self.silent.is_empty() {
-            return;
-        }
-        self.silent = silent;
-        let dirs = self.busy.keys().chain(self.waiters.keys()).copied();
-        for dir in Vec::from_iter(dirs.filter(|dir| self.is_held_in_silence(*dir, Mode::Joint))) {
-            self.busy.insert(dir, now + self.busy_time);
-        }
-        self.advance_all();
-    }
-
-    fn is_held_in_silence(&self, ino: Ino, mode: Mode) -> bool {
-        self.silent.iter().any(|holder| self.holds.mode_of(*holder, &Key::inode(ino)) == Some(mode))
-    }
-
     fn is_stuck(&self, waiter: &Waiter) -> bool {
         let is_stuck = |need: &Need| {
             let mode = self.mode_for(waiter.holder, need);
@@ -241,23 +201,6 @@ impl Locks {
                 .any(|hold| self.silent.contains(&hold.holder))
         };
         !self.silent.is_empty() && waiter.needs.iter().any(is_stuck)
-    }
-
-    /// Recalls the joint locks on directories that have gone quiet, so that their times are exact again.
-    pub fn tick(&mut self, now: Instant) {
-        let quiet: Vec<Ino> =
-            self.busy.extract_if(.., |_, until| *until <= now).map(|(dir, _)| dir).collect();
-        for dir in quiet {
-            let body = range::body(dir);
-            let joint =
-                self.holds.over(&body).filter(|hold| hold.mode == Mode::Joint).map(|hold| hold.holder);
-            let recall = Recall { range: body.clone(), wish: body.clone(), keep_shared: false };
-            let joint: BTreeSet<Holder> = joint.collect();
-            self.actions
-                .extend(joint.into_iter().map(|from| Action::Recall { from, recall: recall.clone() }));
-            self.advance(dir, &[body], None);
-        }
-        self.holds.tidy();
     }
 
     /// The holders that somebody is waiting for.
@@ -270,21 +213,6 @@ impl Locks {
             }
         }
         awaited
-    }
-
-    fn mode_for(&self, holder: Holder, need: &Need) -> Mode {
-        match (need.intent, self.busy.contains_key(&need.range.start.ino)) {
-            (Intent::Pass, true) if self.is_held_in_silence(need.range.start.ino, Mode::Shared) => {
-                Mode::Shared
-            }
-            (Intent::Pass | Intent::Stamp, true) => match self.holds.mode_of(holder, &need.range.start) {
-                // Asked for again along with another need. Turning it joint would cost a commit.
-                Some(Mode::Exclusive) => Mode::Exclusive,
-                _ => Mode::Joint,
-            },
-            (Intent::Pass | Intent::Read, _) => Mode::Shared,
-            (Intent::Stamp | Intent::Write, _) => Mode::Exclusive,
-        }
     }
 
     fn advance_all(&mut self) {

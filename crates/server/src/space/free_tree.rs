@@ -20,7 +20,7 @@ use super::litter::{self, DISCARD_BYTES};
 use super::rebuild::rebuild;
 use super::{Loan, Need};
 use crate::leader::Leader;
-use crate::merging::look_interval;
+use crate::pace::look_interval;
 
 /// The extents that the pool may hold when large ones run low, however few the settings allow. The
 /// trees must then live on crumbs, and what is in the free tree counts for nobody.
@@ -175,7 +175,7 @@ async fn settle_once(
         refused,
         space,
     };
-    loan.spend(&gone, Record::Settled(settlement)).await.map_err(|refusal| Error::Volume(refusal.0))?;
+    loan.spend(&gone, Record::Settled(settlement)).await?;
     let (vault, is_short) =
         (&mut *leader.treasury.vault.lock(), |extent: &Extent| extent.len < DISCARD_BYTES);
     vault.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large);

@@ -7,11 +7,11 @@
 
 use std::sync::Arc;
 
-use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
+use shoal_disk::{BlockWriter, Caching, Packing, Result, Volume};
 use shoal_env::Mark;
 use shoal_format::item::Span;
 use shoal_format::record::Record;
-use shoal_format::superblock::State;
+use shoal_format::state::State;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
 
@@ -46,7 +46,7 @@ pub async fn rebuild(leader: &Leader, loan: &Arc<Loan>) -> Result<()> {
     leader.volume.flush().await?;
 
     let record = Record::FreeTreeRebuilt { root, bytes, used: used.clone() };
-    loan.spend(&used, record).await.map_err(|refusal| Error::Volume(refusal.0))?;
+    loan.spend(&used, record).await?;
     leader.env.mark(Mark::FreeTreeRebuilt);
     Ok(())
 }

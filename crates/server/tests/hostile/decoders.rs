@@ -8,7 +8,8 @@ use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::journal::{self, Batch, JournalPos};
 use shoal_format::page::Page;
 use shoal_format::record::Record;
-use shoal_format::superblock::{self, Label, State, Superblock};
+use shoal_format::state::State;
+use shoal_format::superblock::{self, Label, Superblock};
 use shoal_format::{Extent, Filter, Ino, Key, Malformed, Tag, Term, VolumeId};
 use shoal_format::{block, codec, free, nbd, postings, reservation, wire};
 

@@ -24,7 +24,7 @@ use shoal_format::journal::{Batch, JournalPos};
 use shoal_format::limits::MAX_BLOCK;
 use shoal_format::page::Page;
 use shoal_format::record::Record;
-use shoal_format::superblock::State;
+use shoal_format::state::State;
 use shoal_format::wire::{Call, Greeting, Hello, Invitation, ToNode, ToServer};
 use shoal_format::{Ino, Settings, Tag, codec, nbd};
 use shoal_node::{New, Node, Query};

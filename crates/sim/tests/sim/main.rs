@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use shoal_disk::recover::recover;
 use shoal_disk::{Access, Volume};
+use shoal_format::state::State;
 use shoal_format::status::Status;
-use shoal_format::superblock::State;
 use shoal_format::{Ino, Settings, Tag};
 use shoal_node::{Error, FileType};
 use shoal_sim::model::Blob;

@@ -22,7 +22,7 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::files::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::common::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
 use super::{Medium, sys};
 
 const MIB: u64 = 1 << 20;

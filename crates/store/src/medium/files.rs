@@ -17,18 +17,17 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
+use rustix::fs::SeekFrom;
 use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
+use super::common::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
 use super::{Medium, parts, sys};
 
-pub(super) const SIGNATURE: &str = "shoal-store 1 ";
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
 const CHUNK_BYTES: u64 = 1 << 40;
 /// Nearly all of it is a hole, which keeps the data aligned for large pages and stripes.
 const HEADER_BYTES: u64 = 2 << 20;
-/// A write this long is sent on to the disk at once, so that the next flush finds little left to do.
-pub(super) const EAGER_BYTES: usize = 256 << 10;
 
 pub struct Files {
     path: PathBuf,
@@ -210,10 +209,10 @@ impl Medium for Files {
     fn stretch_at(&self, offset: u64) -> io::Result<(u64, bool)> {
         let (at, end) = (HEADER_BYTES + offset % CHUNK_BYTES, HEADER_BYTES + CHUNK_BYTES);
         let Some(chunk) = self.chunk(offset / CHUNK_BYTES) else { return Ok((end - at, false)) };
-        Ok(match sys::seek(&chunk.file, at, libc::SEEK_DATA)?.unwrap_or(end) {
+        Ok(match sys::seek(&chunk.file, SeekFrom::Data(at))?.unwrap_or(end) {
             data if data > at => (data - at, false),
             // A discard may have come between the two looks.
-            _ => ((sys::seek(&chunk.file, at, libc::SEEK_HOLE)?.unwrap_or(end) - at).max(1), true),
+            _ => ((sys::seek(&chunk.file, SeekFrom::Hole(at))?.unwrap_or(end) - at).max(1), true),
         })
     }
 
@@ -229,26 +228,12 @@ impl Medium for Files {
     }
 }
 
-pub(super) fn encode_count(count: u64) -> Vec<u8> {
-    [count, !count].map(u64::to_le_bytes).concat()
-}
-
-/// Zero if it is damaged.
-pub(super) fn decode_count(stamp: &[u8]) -> u64 {
-    let count = stamp.first_chunk().map_or(0, |count| u64::from_le_bytes(*count));
-    if stamp == encode_count(count) { count } else { 0 }
-}
-
 fn chunk_path(dir: &Path, index: u64) -> PathBuf {
     dir.join(format!("chunk-{index:04}"))
 }
 
 fn private() -> OpenOptions {
     OpenOptions::new().write(true).mode(0o600).clone()
-}
-
-pub(super) fn about(path: &Path, what: &str, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{what} {}: {error}", path.display()))
 }
 
 fn lock(path: &Path, how: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {

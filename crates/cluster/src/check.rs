@@ -1,0 +1,59 @@
+//! Runs the checker: on a stopped cluster's directory, or through stores that are running.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use futures::executor::block_on;
+use futures::future::try_join_all;
+use shoal_check::{Limits, Progress, Report};
+use shoal_disk::Access;
+use shoal_env::{RealHost, Threads};
+
+use crate::{Bar, Cluster, Config, Role};
+
+/// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
+pub fn check(dir: &Path) -> Result<Report> {
+    Bar::checking(|progress| check_with(dir, progress))
+}
+
+pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
+    let cluster = Cluster::open(dir)?;
+    cluster.ensure_formatted()?;
+    ensure!(!cluster.is_running(), "the volume in {} is in use; stop it with `shoal down`", dir.display());
+    for store in cluster.manifest.named(Role::Store) {
+        cluster.await_death(store)?;
+    }
+    if cluster.has_outside_disks() {
+        return cluster.access.check(progress);
+    }
+    let env = RealHost::start(Threads::whole_machine(), None)?;
+    block_on(async {
+        let mut devices = Vec::new();
+        for index in 0..cluster.manifest.stores {
+            devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
+        }
+        Ok(shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?)
+    })
+}
+
+impl Config {
+    /// Runs the checker on disks that are being served, if no server leads them.
+    ///
+    /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
+    pub fn check(&self, progress: &Progress) -> Result<Report> {
+        const IN_USE: &str = "the volume is in use; stop its servers first";
+        let (env, devices) = self.connect(Threads::whole_machine())?;
+        block_on(async {
+            let leads = async || {
+                try_join_all(devices.iter().map(async |it| it.open(Access::Observer).await?.lead().await))
+                    .await
+            };
+            let before = leads().await?;
+            // If the volume can't be opened, the checker says why.
+            ensure!(shoal_check::in_use(&env, &devices, &self.settings).await != Ok(true), IN_USE);
+            let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
+            ensure!(leads().await? == before, IN_USE);
+            Ok(report?)
+        })
+    }
+}

@@ -1,0 +1,26 @@
+//! The volume's state: the last checkpoint, with the journal's records since applied in order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ExtentSet;
+use crate::accounts::Accounts;
+use crate::catalog::Catalog;
+use crate::record::{Record, Refusal};
+
+/// All that the server knows. A checkpoint is this, encoded.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct State {
+    pub accounts: Accounts,
+    pub catalog: Catalog,
+}
+
+impl State {
+    pub fn new(extent: ExtentSet) -> Self {
+        Self { accounts: Accounts::new(extent), catalog: Catalog::default() }
+    }
+
+    pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
+        self.accounts.apply(record)?;
+        self.catalog.apply(record)
+    }
+}

@@ -1,0 +1,142 @@
+//! A disk is added in three steps, each durable before the next:
+//!
+//! 1. It is *claimed*: the leader takes the lead on it and labels it. The volume is as it was.
+//! 2. The disk before it gets a *signpost*. From now on every leader takes the lead on it, and fences on it.
+//! 3. It is *booked*: the open members are admitted, and a record puts its space in the pool.
+//!
+//! Nobody is admitted before the signpost, or a leader that didn't know of the disk could fence a node
+//! everywhere but there. A new leader books whatever has a signpost.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use shoal_disk::{Access, Error, Result, Volume, read_label};
+use shoal_env::{Mark, Signal};
+use shoal_format::limits::MAX_ADDRESS;
+use shoal_format::record::Record;
+use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS, Signpost, Unreadable};
+use shoal_format::wire::Objection;
+use shoal_format::{DiskAddr, Incarnation, Term};
+use tokio::sync::oneshot;
+use tracing::info;
+
+use crate::leader::Leader;
+use crate::mkfs::check_size;
+
+/// Disks that wait to be added, which is done one at a time.
+#[derive(Default)]
+pub struct Offers {
+    waiting: Mutex<Vec<Offer>>,
+    arrived: Signal,
+}
+
+struct Offer {
+    address: String,
+    serial: u64,
+    answer: oneshot::Sender<Result<(), Objection>>,
+}
+
+impl Offers {
+    /// Returns once the disk is part of the volume, or is refused.
+    pub async fn make(&self, address: String, serial: u64) -> Result<(), Objection> {
+        let (answer, answered) = oneshot::channel();
+        self.waiting.lock().push(Offer { address, serial, answer });
+        self.arrived.raise();
+        match answered.await {
+            Ok(outcome) => outcome,
+            Err(_leading_has_ended) => std::future::pending().await,
+        }
+    }
+}
+
+/// For a new leader, whose `volume` has just the founders, all flushed. Its predecessor can write one
+/// more signpost until it is fenced on the last disk, so each is read only after that.
+pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Result<()> {
+    while let Some(signpost) = volume.signpost().await? {
+        if !volume.open_added(&signpost, Access::Observer).await?.take_lead(term, address, None).await? {
+            return Err(Error::Fenced);
+        }
+        volume.reach(signpost.label.index).await?.flush().await?;
+    }
+    Ok(())
+}
+
+pub async fn run(leader: Arc<Leader>) -> Result<()> {
+    let Leader { env, settings, volume, offers, .. } = &*leader;
+    book_last_disk(&leader).await?;
+    loop {
+        let Offer { address, serial, answer } = offers.arrived.until(|| offers.waiting.lock().pop()).await;
+        env.mark(Mark::DiskOffered);
+        let silent =
+            |_| Error::Unreachable { disk: address.clone(), why: "it doesn't answer the leader".into() };
+        let claimed =
+            env.timeout(2 * settings.lease, claim(&leader, &address, serial)).await.map_err(silent).flatten();
+        match &claimed {
+            Ok(Some(label)) => {
+                let signpost = superblock::seal(&Signpost { address: address.clone(), label: *label });
+                let addrs = SIGNPOST_OFFSETS.map(|offset| DiskAddr::new(label.index - 1, offset));
+                try_join_all(addrs.map(|addr| volume.write(addr, signpost.clone().into()))).await?;
+                volume.flush().await?;
+                volume.reach(label.index).await?;
+                book_last_disk(&leader).await?;
+            }
+            // If we have been deposed, it is for our successor to say.
+            _ => leader.pulse.confirm().await,
+        }
+        let object = |error: Error| Objection {
+            why: error.to_string(),
+            may_pass: matches!(error, Error::Unreachable { .. }),
+        };
+        let _ = answer.send(claimed.map(drop).map_err(object));
+    }
+}
+
+/// Gives the disk's new label, or `None` if it is part of the volume already.
+async fn claim(leader: &Leader, address: &str, serial: u64) -> Result<Option<Label>> {
+    let Leader { env, volume, term, .. } = leader;
+    let refuse = |why: &str| Err(Error::Volume(format!("disk {address} {why}")));
+    let index = volume.disks().count();
+    if index == DiskAddr::MAX_DISKS || address.len() > MAX_ADDRESS {
+        return refuse("is one too many, or has too long an address");
+    }
+    let device = shoal_disk::device(env, address);
+    let disk = device.open(Access::Observer).await?;
+    let (lead, label) = (disk.lead().await?, Label { index, size: disk.size(), serial, ..*volume.label() });
+    match read_label(&*disk).await? {
+        Ok(found) if volume.labels().any(|ours| *ours == found) => return Ok(None),
+        // By its serial, this very order labelled it. Our volume's id alone could be a copy's, with data.
+        Ok(found) if found == label => {}
+        Err(Unreadable::Foreign) => {}
+        _ => return refuse("has a Shoal label already; nothing was changed. Use an empty disk"),
+    }
+    check_size(address, disk.size())?;
+    let is_ours = lead.term == *term && lead.address.as_ref() == Some(&leader.address);
+    if !is_ours && !disk.take_lead(*term, &leader.address, Some(&lead)).await? {
+        return refuse("is in use, or has been; use an empty disk");
+    }
+    let disk = device.open(Access::Leader(*term)).await?;
+    try_join_all(LABEL_OFFSETS.map(|offset| disk.write(offset, superblock::seal(&label).into()))).await?;
+    disk.flush().await?;
+    Ok(Some(label))
+}
+
+/// The disk is in `leader.volume` before the members are listed. So one that joins later is admitted there
+/// as it joins, and one that is closed later is fenced there, which no admission undoes.
+async fn book_last_disk(leader: &Leader) -> Result<()> {
+    let (disk, label) = leader.volume.disks().zip(leader.volume.labels()).last().expect("there is a disk");
+    let space = label.usable();
+    let open: Vec<Incarnation> = {
+        let accounts = &leader.published.read().state.accounts;
+        if label.is_founder() || accounts.extent.overlaps(space) {
+            return Ok(());
+        }
+        accounts.open_members().map(|(who, _)| who).collect()
+    };
+    disk.admit(&open).await?;
+    leader.journal.append(Record::DiskAdded { space }).await?;
+    leader.treasury.deposit(space);
+    info!(index = label.index, bytes = label.size, "a disk has been added");
+    leader.env.mark(Mark::DiskAdded);
+    Ok(())
+}

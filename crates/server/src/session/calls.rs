@@ -1,0 +1,134 @@
+//! Answers the calls that have to wait, for the journal or for the disk. Each may be a resend.
+
+use std::io;
+
+use shoal_env::Mark;
+use shoal_format::Ino;
+use shoal_format::key::range;
+use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS};
+use shoal_format::lock::Mode;
+use shoal_format::record::{Commit, Record, Refusal};
+use shoal_format::wire::{Call, Reply};
+use tracing::{error, info};
+
+use super::{Session, broken};
+use crate::leader::Leader;
+use crate::{notices, reindex, snapshot, space};
+
+impl Session<'_> {
+    /// `None` if the answer was a grant, which has been sent.
+    pub(super) async fn answer(&self, id: u64, call: Call) -> io::Result<Option<Reply>> {
+        let leader = self.leader;
+        let reply = match call {
+            Call::Heartbeat { .. } if leader.has_evicted(self.who) => {
+                return Err(broken("the node is evicted"));
+            }
+            Call::Heartbeat { stamped, urgent } => {
+                let now = leader.env.now();
+                self.with_roster(|roster| {
+                    roster.locks.stamped(&stamped, now);
+                    roster.seats.entry(self.who).and_modify(|seat| seat.last_heard = now);
+                })?;
+                if urgent {
+                    leader.pulse.confirm().await
+                } else {
+                    leader.pulse.confirm_at_leisure().await
+                }
+                Ok(Reply::News(leader.news()))
+            }
+            Call::FileLock(_) => unreachable!("it is handled as it is received"),
+            Call::Commit(commit) => self.commit(commit).await,
+            Call::Space(call) => space::grant(leader, self.who, call).await,
+            Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
+            Call::CompactIndex => {
+                leader.purge_wish.make().await;
+                Ok(Reply::Done)
+            }
+            Call::Damaged(ptr) => {
+                reindex::examine(leader, ptr);
+                Ok(Reply::Done)
+            }
+            Call::NewOwner(ino) => {
+                notices::announce_owner(leader, self.who, ino).await;
+                Ok(Reply::Done)
+            }
+            Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
+            Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
+            Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),
+            // Refused only if it was done already.
+            Call::Swept(who) => {
+                leader.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)
+            }
+            Call::Leave { has_orphans } => {
+                info!(event = "node_left", incarnation = self.who.0, "a node is leaving");
+                leader
+                    .journal
+                    .append(Record::Closed { who: self.who, has_orphans })
+                    .await
+                    .map(|()| Reply::Done)
+            }
+        };
+        match reply {
+            Ok(reply) => Ok(Some(reply)),
+            // It learns that it is fenced, and how far it got, when it reconnects.
+            Err(refusal) if leader.journal.ahead(|accounts| accounts.open(self.who).is_err()).0 => {
+                Err(broken(refusal))
+            }
+            Err(refusal) => {
+                error!(incarnation = %self.who, %refusal, "refused a node's request");
+                Ok(Some(Reply::Refused(refusal)))
+            }
+        }
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<Reply, Refusal> {
+        let Leader { env, journal, .. } = &**self.leader;
+        let (by, counter) = (self.who, commit.counter);
+        let (number, ticket) =
+            match journal.enqueue(Record::Committed { by, commit }, |accounts| accounts.last_commit).await {
+                Ok(queued) => {
+                    env.mark(Mark::Commit);
+                    queued
+                }
+                Err(refusal) => {
+                    match journal.ahead(|accounts| accounts.open(by).map(|m| (m.counter, m.last_commit))) {
+                        // A resend. The original may still be on its way to the disk.
+                        (Ok((last, number)), ticket) if last == counter && counter > 0 => {
+                            env.mark(Mark::DuplicateCommit);
+                            (number, ticket)
+                        }
+                        _ => return Err(refusal),
+                    }
+                }
+            };
+        journal.durable(ticket).await;
+        Ok(Reply::Committed { number, news: self.leader.news() })
+    }
+
+    async fn grant_inodes(&self, id: u64, count: u64) -> io::Result<()> {
+        let count = count.clamp(1, 1 << 24).next_multiple_of(INODE_GROUP);
+        let journal = &self.leader.journal;
+        loop {
+            let (end, ticket) =
+                journal.enqueue(Record::InodesGranted { count }, |a| a.next_ino).await.map_err(broken)?;
+            journal.durable(ticket).await;
+            let fresh = Ino(end.0 - count)..end;
+            let keys = range::inodes(fresh.clone());
+            let sent = self.with_roster(|roster| {
+                let serial = roster.locks.grant_fresh(self.holder, &keys)?;
+                self.leader.grant(
+                    roster,
+                    self.holder,
+                    id,
+                    serial,
+                    vec![(keys, Mode::Exclusive)],
+                    Some(fresh),
+                );
+                Some(())
+            });
+            if sent?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+}

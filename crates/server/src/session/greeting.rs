@@ -1,0 +1,110 @@
+//! What becomes of a hello: a node joins or resumes, or an operator gets an answer.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future;
+use shoal_env::{Mark, Outbox};
+use shoal_format::accounts::Standing;
+use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::record::Record;
+use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
+use shoal_format::{Incarnation, Key, codec};
+use tracing::{error, info};
+
+use super::broken;
+use crate::leader::Leader;
+use crate::locks::Holder;
+use crate::roster::{Declared, Unseated};
+use crate::{changes, status};
+
+/// What the record adds to a commit, and more.
+const COMMIT_OVERHEAD: u64 = 64;
+
+/// Answers a hello, and gives the member that it leaves connected.
+pub async fn greet(
+    leader: &Arc<Leader>,
+    hello: &[u8],
+    outbox: &Outbox,
+) -> io::Result<Option<(Incarnation, Holder)>> {
+    let greeting = if codec::decode_front::<u32>(hello, "hello").map_err(broken)?.0 != PROTOCOL_VERSION {
+        Greeting::WrongVersion { server: PROTOCOL_VERSION }
+    } else {
+        match codec::decode::<Hello>(hello, "hello").map_err(broken)? {
+            Hello { volume, .. } if volume != leader.volume.id() => Greeting::WrongVolume,
+            Hello { purpose: Purpose::Status, .. } => {
+                let (traffic, ()) = futures::join!(status::traffic(leader), leader.pulse.confirm());
+                Greeting::Status(Box::new(status::report(leader, traffic)))
+            }
+            Hello { purpose: Purpose::Order(order), .. } => {
+                Greeting::Obeyed(changes::obey(leader, order).await)
+            }
+            Hello { purpose: Purpose::Resume { who, .. }, .. } if leader.has_evicted(who) => {
+                Greeting::Evicted
+            }
+            Hello { purpose: Purpose::Join { name }, .. } => {
+                let who = join(leader, name).await?;
+                if !leader.has_evicted(who) {
+                    return welcome(leader, who, &Declared::default(), outbox);
+                }
+                Greeting::Evicted
+            }
+            Hello { purpose: Purpose::Resume { who, locks, file_locks, attempt }, .. } => {
+                let standing =
+                    leader.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
+                if let Some((Standing::Open, _)) = standing {
+                    leader.env.mark(Mark::LocksRedeclared);
+                    return welcome(leader, who, &Declared { locks, file_locks, attempt }, outbox);
+                }
+                // A deposed leader wouldn't know the members that joined after its time.
+                leader.pulse.confirm().await;
+                Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
+            }
+        }
+    };
+    outbox.send(&greeting);
+    Ok(None)
+}
+
+async fn join(leader: &Leader, mut name: String) -> io::Result<Incarnation> {
+    name.truncate(name.floor_char_boundary(64));
+    let joined =
+        leader.journal.enqueue(Record::Joined { name: name.clone() }, |accounts| accounts.next_incarnation);
+    let (next, ticket) = joined.await.map_err(broken)?;
+    let who = Incarnation(next.0 - 1);
+    leader.journal.durable(ticket).await;
+    let admitted = [who];
+    future::try_join_all(leader.volume.disks().map(|disk| disk.admit(&admitted))).await.map_err(broken)?;
+    info!(event = "node_joined", node = name, incarnation = who.0, "a node has joined");
+    Ok(who)
+}
+
+/// A welcome carries no lease, so it needs no confirmation that we lead.
+fn welcome(
+    leader: &Leader,
+    who: Incarnation,
+    declared: &Declared,
+    outbox: &Outbox,
+) -> io::Result<Option<(Incarnation, Holder)>> {
+    // Unused numbers are granted on the assumption that nobody holds them.
+    let unused = Key::inode(leader.published.read().state.accounts.next_ino);
+    if declared.locks.iter().any(|(keys, _)| keys.end > unused) {
+        return Err(broken("the node claims inodes that nobody was given"));
+    }
+    let (news, max_commit) = (leader.news(), leader.journal.max_record() - COMMIT_OVERHEAD);
+    leader.with_roster(|roster| {
+        // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
+        let slot = leader.published.read().state.accounts.open(who).map_err(broken)?.slot;
+        let holder = roster.connect(who, declared, outbox.clone(), leader.env.now());
+        let holder = holder.map_err(|why| {
+            if let Unseated::Clash = why {
+                error!(incarnation = %who, "a node claims another's locks, and will be fenced");
+                leader.env.mark(Mark::LocksClashed);
+            }
+            broken(format_args!("the node gets no seat: {why:?}"))
+        })?;
+        let (term, lease) = (leader.term, leader.settings.lease);
+        outbox.send(&Greeting::Welcome(Welcome { who, slot, term, lease, max_commit, news }));
+        Ok(Some((who, holder)))
+    })
+}

@@ -1,0 +1,212 @@
+//! One connection from a node. Messages about locks are handled at once and in order; calls that
+//! wait are answered as they finish.
+//!
+//! Nothing that a peer sends can make the server panic. A peer that breaks the protocol is cut off.
+
+mod calls;
+mod greeting;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
+use shoal_env::{FrameReader, Outbox, Side, Stream};
+use shoal_format::key::range;
+use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::record::Refusal;
+use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
+use shoal_format::{Incarnation, Ino, KeyRange};
+use tokio::sync::{mpsc, oneshot};
+use tracing::debug;
+
+use self::greeting::greet;
+use crate::leader::Leader;
+use crate::locks::Holder;
+use crate::looks;
+use crate::roster::Roster;
+
+/// Calls of one connection that are in progress at once. Beyond it, we stop reading.
+const MAX_CALLS: usize = 4096;
+
+/// Makes sure that the peer is one of us, and gives the rest of the connection's life.
+pub async fn secure(leader: Arc<Leader>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
+    let stream = leader.env.secure(stream, Side::Server).await?;
+    Ok(async move {
+        if let Err(error) = converse(&leader, stream).await {
+            debug!(%error, "a connection has ended");
+        }
+    })
+}
+
+async fn converse(leader: &Arc<Leader>, stream: Stream) -> io::Result<()> {
+    let (env, patience) = (&leader.env, leader.settings.absence_timeout);
+    let (mut reader, outbox, writing) = shoal_env::split(stream);
+    outbox.send(&Invitation);
+    let reading = async move {
+        let hello = env.timeout(patience, reader.read_bytes()).await??;
+        match greet(leader, &hello, &outbox).await? {
+            Some((who, holder)) => Session { leader, who, holder, outbox }.run(reader).await,
+            None => Ok(()),
+        }
+    };
+    // Once reading is done, writing ends by itself when the last words are sent.
+    futures::try_join!(reading, writing).map(drop)
+}
+
+fn broken(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}
+
+/// What a message leaves to be done.
+enum Errand {
+    Call(Call),
+    /// Once the keys are granted, if they had to be.
+    Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
+}
+
+struct Session<'a> {
+    leader: &'a Arc<Leader>,
+    who: Incarnation,
+    holder: Holder,
+    outbox: Outbox,
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let mut roster = self.leader.roster.lock();
+        roster.outboxes.remove(&self.holder);
+        roster.looks.retain(|(holder, _), _| *holder != self.holder);
+        roster.file_locks.hang_up(self.holder);
+    }
+}
+
+impl Session<'_> {
+    async fn run(&self, mut reader: FrameReader) -> io::Result<()> {
+        let (queue, mut queued) = mpsc::channel(MAX_CALLS);
+        let reading = async {
+            loop {
+                if let Some(call) = self.receive(reader.read().await?)? {
+                    queue.send(call).await.map_err(broken)?;
+                }
+            }
+        };
+        let answering = async {
+            let mut calls = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(answered) = calls.next() => answered?,
+                    Some((id, call)) = queued.recv(), if calls.len() < MAX_CALLS => calls.push(self.reply(id, call)),
+                }
+            }
+        };
+        // A peer that vanished without a word would otherwise keep this task for ever.
+        let watching = async {
+            loop {
+                self.leader.env.sleep(self.leader.settings.lease).await;
+                self.with_roster(|_| ())?;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = reading => ended,
+            ended = answering => ended,
+            ended = watching => ended,
+        }
+    }
+
+    async fn reply(&self, id: u64, errand: Errand) -> io::Result<()> {
+        let reply = match errand {
+            Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
+            Errand::Look(keys, granted) => {
+                let mode = match granted {
+                    Some(granted) => granted.await.map_err(broken)?,
+                    None => Some(Mode::Shared),
+                };
+                let found = mode.map(|mode| looks::look(self.leader, self.holder, id, keys, mode));
+                Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
+            }
+        };
+        reply.into_iter().for_each(|reply| self.outbox.send(&ToNode::Reply { id, reply }));
+        Ok(())
+    }
+
+    /// Fails once this connection no longer speaks for its member.
+    fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> io::Result<T> {
+        self.leader.with_roster(|roster| match roster.seat(self.who, self.holder) {
+            Some(_) => Ok(change(roster)),
+            None => Err(broken("the node has reconnected, or is fenced")),
+        })
+    }
+
+    /// Handles what needs no waiting, and gives back the rest.
+    fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
+        match message {
+            ToServer::Call { id, call: Call::FileLock(call) } => {
+                if call.subject().1.is_empty() {
+                    return Err(broken("a lock on no bytes"));
+                }
+                self.with_roster(|roster| roster.file_locks.call(self.holder, id, call))?;
+            }
+            ToServer::Withdraw { ino, id } => {
+                self.with_roster(|roster| roster.file_locks.withdraw(self.holder, ino, id))?
+            }
+            ToServer::CaughtUp(doubt) => {
+                self.with_roster(|roster| roster.file_locks.caught_up(self.holder, doubt))?
+            }
+            ToServer::Noted(ticket) => self.leader.notices.note(ticket, self.who),
+            // When a partition heals, a connection that the node has given up delivers what it still held.
+            ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
+            ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
+            ToServer::Release(release) => {
+                self.with_roster(|roster| roster.locks.release(self.holder, &release))?
+            }
+            ToServer::Acquire { id, needs } => {
+                if self.may_lock(id, &needs)? {
+                    self.with_roster(|roster| {
+                        roster.locks.acquire(self.holder, id, needs, self.leader.env.now())
+                    })?;
+                }
+            }
+            ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
+            ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),
+            ToServer::Look { id, keys, need: Some(need) } => {
+                if self.may_lock(id, std::slice::from_ref(&need))? {
+                    let (granted, mode) = oneshot::channel();
+                    self.with_roster(|roster| {
+                        roster.looks.insert((self.holder, id), granted);
+                        roster.locks.acquire(self.holder, id, vec![need], self.leader.env.now());
+                    })?;
+                    return Ok(Some((id, Errand::Look(keys, Some(mode)))));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// If not, the request has been refused.
+    fn may_lock(&self, id: u64, needs: &[Need]) -> io::Result<bool> {
+        let ino = inode_of(needs).ok_or_else(|| broken("a malformed request for locks"))?;
+        // Unused numbers are granted without a look at who holds them, even during recovery.
+        let exists = ino < self.leader.published.read().state.accounts.next_ino;
+        if !exists {
+            let reply = Reply::Refused(Refusal(format!("there is no inode {ino}")));
+            self.outbox.send(&ToNode::Reply { id, reply });
+        }
+        Ok(exists)
+    }
+}
+
+/// The one inode that a well-formed request is about.
+fn inode_of(needs: &[Need]) -> Option<Ino> {
+    let ino = needs.first()?.range.start.ino;
+    let is_sound = |need: &Need| {
+        !need.range.is_empty()
+            && range::covers(&range::whole(ino), &need.range)
+            && range::covers(&need.wish, &need.range)
+            && range::covers(&range::group(ino), &need.wish)
+            && (matches!(need.intent, Intent::Read | Intent::Write) || need.range == range::body(ino))
+    };
+    (needs.len() <= 64 && needs.iter().all(is_sound)).then_some(ino)
+}
