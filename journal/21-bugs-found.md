@@ -245,6 +245,8 @@ the drop goes round it. The same trial then had no stale read in 5 rounds. That 
 
 **`copy_file_range` and `fallocate` on a file opened with `O_SYNC` saved nothing.** Found by reading; a node killed straight afterwards lost both. The kernel passes the file's
 flags only with a write, and Go's `io.Copy` and Rust's `io::copy` choose `copy_file_range` unasked. The handle now carries the flag, and the test of every form of sync has both calls.
+**`shoal check --dir` refused a volume that had been given a disk.** It reads the stopped stores' directories, and had no way to one that is known only by its address.
+It now asks that store, and says so if it isn't running.
 
 ## Open
 

@@ -17,7 +17,7 @@ use crate::{Exit, print, print_json};
     after_help = "Exits with 0 if the volume is clean, 1 if it is damaged, and 2 if it can't be checked."
 )]
 pub struct Check {
-    /// A stopped cluster's directory, as given to `up`. Or else name running stores that no server leads
+    /// A stopped cluster's directory, as given to `up`; the stores of added disks must be running. Or else name running stores that no server leads
     #[arg(long, conflicts_with_all = Reach::FLAGS)]
     dir: Option<PathBuf>,
     #[arg(long)]

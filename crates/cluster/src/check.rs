@@ -7,11 +7,12 @@ use futures::executor::block_on;
 use futures::future::try_join_all;
 use shoal_check::{Limits, Progress, Report};
 use shoal_disk::Access;
-use shoal_env::{RealHost, Threads};
+use shoal_env::{Keys, RealHost, Threads};
 
 use crate::{Bar, Cluster, Config, Role};
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
+/// Disks that were added are read through their stores, which must be running.
 pub fn check(dir: &Path) -> Result<Report> {
     Bar::checking(|progress| check_with(dir, progress))
 }
@@ -26,7 +27,9 @@ pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
     if cluster.has_outside_disks() {
         return cluster.access.check(progress);
     }
-    let env = RealHost::start(Threads::whole_machine(), None)?;
+    // Only a disk that was added needs them, and its store will say so.
+    let keys = cluster.access.keys.as_deref().and_then(|keys| Keys::load(keys).ok());
+    let env = RealHost::start(Threads::whole_machine(), keys)?;
     block_on(async {
         let mut devices = Vec::new();
         for index in 0..cluster.manifest.stores {

@@ -52,6 +52,11 @@ impl Device for Offline {
     async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
         if access == Access::Observer { Ok(Arc::new(self.clone())) } else { self.refuse() }
     }
+
+    /// A disk that was added is known only by the address of its store.
+    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+        Some(shoal_disk::device(&self.env, address))
+    }
 }
 
 #[async_trait]

@@ -9,7 +9,7 @@ use crate::machines::store;
 fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     // No standby would take over unless it was handed the lead.
     let cluster = Scratch::up("--nodes 4 --servers 2 --size 2GiB --set leader_timeout=1h");
-    let (_store, address) = store(&cluster, "added", "--keys D/keys");
+    let (mut added, address) = store(&cluster, "added", "--keys D/keys");
     let written = || cluster.ok("du -sk added | cut -f1").trim().parse::<u64>().unwrap();
     let server = |name| cluster.daemon(name, "server --config D/shoal.toml --listen 127.0.0.1:0");
     let mut last_server = std::thread::scope(|scope| {
@@ -46,7 +46,10 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     cluster.signal(&["node-0", "node-1", "node-2", "node-3"], SIGTERM);
     eventually(|| (cluster.those("alive") == ["store-0"]).then_some(()));
     assert!(last_server.stop());
-    cluster.ok("shoal check --config D/shoal.toml");
+    let checked = cluster.ok("shoal check --config D/shoal.toml");
+    assert_eq!(cluster.ok("shoal down --dir D >&2; shoal check --dir D"), checked);
+    assert!(added.stop());
+    cluster.refuses("shoal check --dir D", 2, &format!("can't reach the store at {address}"));
 }
 
 #[test]
