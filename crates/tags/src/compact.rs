@@ -22,8 +22,8 @@ use crate::write::{SegmentWriter, ledger_of};
 
 /// The leaves that all inputs together hold, read ahead. Each has two reads of 2 to 64.
 const READ_AHEAD: usize = 512;
-/// The entries that are gathered, at least, before those that are settled are written.
-const BATCH: usize = 4096;
+/// The entries that are gathered before those that are settled are written, if the slice has room for so many.
+const BATCH: u64 = 4096;
 /// So many bytes of a tag count as one more entry, so that a slice of long values takes no longer than
 /// any other, and little more space.
 const ENTRY_BYTES: usize = 8;
@@ -55,7 +55,7 @@ pub async fn compact_slice(
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
     let mut room = settings.compact_slice_entries;
     let fewest = room.min(FEWEST_ENTRIES);
-    while let settled @ 1.. = inputs.gather().await? {
+    while let settled @ 1.. = inputs.gather(room).await? {
         let Inputs { tag, gathered, .. } = &mut inputs;
         let mut count = room.min(settled as u64) as usize;
         while (1..settled).contains(&count) && gathered[count].0 == gathered[count - 1].0 {
@@ -122,9 +122,10 @@ impl Inputs {
     }
 
     /// Adds to what is gathered and sorts it. Gives how many of its entries are settled: none only at the end.
-    async fn gather(&mut self) -> Result<usize> {
+    /// What is gathered beyond the slice's `room` must be read again by the next.
+    async fn gather(&mut self, room: u64) -> Result<usize> {
         // Half as many again as were left over, so that no entry is sorted more than a few times.
-        let enough = BATCH.max(self.gathered.len() * 3 / 2);
+        let enough = (room.min(BATCH) as usize).max(self.gathered.len() * 3 / 2);
         while let Some(winner) = self.order.winner() {
             let body = &mut self.bodies[winner];
             let (first, last) = (body.entries()[0].0, body.entries()[body.entries().len() - 1].0);
