@@ -110,6 +110,16 @@ pub struct SortedFile {
 /// Segments in order of position, none overlapping another.
 pub type Body = Vec<Segment>;
 
+/// Leaves of a compaction's inputs only what is not below `resume`.
+pub fn clip(inputs: &mut [Body], resume: &Position) {
+    for input in inputs {
+        input.retain(|segment| segment.part.last >= *resume);
+        if let Some(segment) = input.first_mut().filter(|segment| segment.part.first < *resume) {
+            segment.part.first = resume.clone();
+        }
+    }
+}
+
 impl SortedFile {
     /// The tier of files that are searched, but compacted no more, because one of them is damaged.
     pub const FROZEN: u8 = u8::MAX;
@@ -224,14 +234,7 @@ impl Catalog {
         file.body.extend(slice.output.clone());
         file.unmoved -= slice.moved;
         match &slice.resume {
-            Some(resume) => {
-                for input in &mut file.inputs {
-                    input.retain(|segment| segment.part.last >= *resume);
-                    if let Some(segment) = input.first_mut().filter(|segment| segment.part.first < *resume) {
-                        segment.part.first = resume.clone();
-                    }
-                }
-            }
+            Some(resume) => clip(&mut file.inputs, resume),
             None if file.body.is_empty() => drop(self.files.remove(at)),
             None => file.inputs.clear(),
         }

@@ -150,7 +150,7 @@ settings! {
     /// At most this many compactions of chunks run side by side. Each higher tier has one.
     compact_jobs: u64 = 4,
     /// A compaction publishes its work after reading this many entries, or eight times as many bytes of
-    /// tags. A failover loses no more.
+    /// tags. A failover loses no more than that and a second's work.
     compact_slice_entries: u64 = 8 * MIB,
     /// Each tier's compaction reads at most this many entries a second. 0: no limit.
     compact_entries_per_s: u64 = 0,

@@ -1,4 +1,4 @@
-//! When to compact the tag index, and which files. `shoal_tags::compact_slice` does the compacting.
+//! When to compact the tag index, and which files. [`crate::slices`] carries that out.
 //!
 //! Each tier has a lane of its own, which merges that tier's oldest files into one of the next. So
 //! only neighbours in commit order are ever merged, no two lanes want the same file, and a huge
@@ -11,52 +11,25 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
 use shoal_disk::{Error, Result};
-use shoal_env::{Lane, Mark};
-use shoal_format::catalog::{Body, Catalog, SortedFile};
-use shoal_format::record::{Record, Slice, Turnover};
-use shoal_format::{CommitNo, Ledger, Settings};
-use shoal_tags::{Sliced, compact_slice};
+use shoal_env::Mark;
+use shoal_format::Settings;
+use shoal_format::catalog::{Catalog, SortedFile};
 use tracing::error;
 
 use crate::backlog::Load;
 use crate::leader::Leader;
-use crate::pace::{keep_to, look_interval};
-use crate::space::{Loan, Need};
+use crate::pace::look_interval;
+use crate::slices::{Job, compact};
 use crate::{Work, backlog};
 
 /// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
 pub const TIERS: Range<u8> = 0..40;
-
-/// What is left to do of one compaction.
-pub struct Job {
-    first: CommitNo,
-    last: CommitNo,
-    inputs: Vec<Body>,
-    unmoved: Ledger,
-    begun: bool,
-}
-
-impl Job {
-    /// Of neighbours, oldest first.
-    pub fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
-        let files: Vec<_> = files.collect();
-        Some(Job {
-            first: files.first()?.first,
-            last: files.last()?.last,
-            inputs: files.iter().map(|file| file.body.clone()).collect(),
-            unmoved: files.iter().map(|file| file.ledger).sum(),
-            begun: false,
-        })
-    }
-
-    fn rest_of(file: &SortedFile) -> Self {
-        let SortedFile { first, last, unmoved, .. } = *file;
-        Job { first, last, inputs: file.inputs.clone(), unmoved, begun: true }
-    }
-}
+/// For so long a lane starts slices without waiting for the last to be published. A failover loses at
+/// most this and one slice, and a purge or a rebuild waits no longer for the lane.
+const STRETCH: Duration = Duration::from_secs(1);
 
 pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
     let Leader { env, .. } = &*leader;
@@ -82,7 +55,7 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
             let load = Load { count: segments().count() as u64, size: segments().map(|s| s.entries).sum() };
             leader.published.write().compacting.begin(newest.last, load, env.now());
         }
-        let outcome = compact(&leader, &jobs, &settings).await;
+        let outcome = compact(&leader, &jobs, &settings, STRETCH).await;
         if let Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) = outcome {
             leader.reindexer.report_damage();
         }
@@ -155,53 +128,4 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
     files.range(
         files.partition_point(|file| file.tier > tier)..files.partition_point(|file| file.tier >= tier),
     )
-}
-
-/// Does one slice of each job, side by side, and publishes them in order until one has failed.
-pub async fn compact(leader: &Arc<Leader>, jobs: &[Job], settings: &Settings) -> Result<()> {
-    let Leader { env, index_volume: volume, .. } = &**leader;
-    let started = env.now();
-    let loans: Vec<_> = jobs.iter().map(|_| Arc::new(Loan::new(leader, Need::Compacting))).collect();
-    let start = |(job, loan): (&Job, &Arc<Loan>)| {
-        env.mark(Mark::CompactionBegun);
-        let (volume, loan, inputs, settings) =
-            (volume.clone(), loan.clone(), job.inputs.clone(), settings.clone());
-        env.start(Lane::Bulk, async move { compact_slice(&volume, loan, &inputs, &settings).await })
-    };
-    let slices = join_all(jobs.iter().zip(&loans).map(start).collect::<Vec<_>>()).await;
-    // Also before a loan's space goes back: a write that isn't flushed may yet be sent again.
-    volume.flush().await?;
-    let read = slices.iter().flatten().map(|sliced| sliced.read).sum();
-    keep_to(env, settings.compact_entries_per_s, read, started).await;
-    for ((job, loan), sliced) in jobs.iter().zip(&loans).zip(slices) {
-        publish(leader, job, loan, sliced?).await?;
-    }
-    Ok(())
-}
-
-async fn publish(leader: &Leader, job: &Job, loan: &Loan, sliced: Sliced) -> Result<()> {
-    if sliced.resume.is_none() && sliced.moved != job.unmoved {
-        leader.env.mark(Mark::Unbalanced);
-        return Err(Error::Volume("the ledger doesn't balance".into()));
-    }
-
-    let passed = job
-        .inputs
-        .iter()
-        .flatten()
-        .filter(|input| sliced.resume.as_ref().is_none_or(|resume| input.part.last < *resume));
-    let freed = passed.flat_map(|input| input.space.iter()).collect();
-    let used = sliced.output.as_ref().map(|output| output.space.clone()).unwrap_or_default();
-    let slice = Slice {
-        first: job.first,
-        last: job.last,
-        output: sliced.output,
-        resume: sliced.resume,
-        moved: sliced.moved,
-    };
-    let record = Record::Compacted { slice, space: Turnover { used: used.clone(), freed } };
-    loan.spend(&used, record).await.map_err(|refusal| Error::Volume(refusal.0))?;
-    leader.env.mark(Mark::CompactionSlice);
-    leader.compacted.raise();
-    Ok(())
 }

@@ -30,6 +30,7 @@ mod roster;
 mod run_index;
 mod session;
 mod sketches;
+mod slices;
 mod snapshot;
 mod space;
 mod status;

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use shoal_disk::{Error, Result};
 use shoal_env::{Mark, Signal};
@@ -11,8 +12,9 @@ use shoal_format::Settings;
 use shoal_format::catalog::SortedFile;
 
 use crate::Work;
-use crate::compacting::{Job, TIERS, compact};
+use crate::compacting::TIERS;
 use crate::leader::Leader;
+use crate::slices::{Job, compact};
 
 /// The index is at rest when nothing has been added for this many times `compact_delay`.
 const REST_DELAYS: u32 = 16;
@@ -68,7 +70,7 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
             continue;
         }
         if let Some(job) = everything(&leader) {
-            match compact(&leader, &[job], &settings).await {
+            match compact(&leader, &[job], &settings, Duration::ZERO).await {
                 Ok(()) => env.mark(Mark::IndexPurged),
                 Err(Error::NoSpace) => continue,
                 Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => reindexer.report_damage(),

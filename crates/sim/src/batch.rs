@@ -112,7 +112,8 @@ fn run_watched(run: fn(u64) -> Outcome, seed: u64) -> Outcome {
     Outcome { failure: Some("a poll never returns".into()), ..Outcome::default() }
 }
 
-/// How long a thread has been ready to run but had no core. One that spins or is blocked gains none of it.
+/// How long a thread has been ready to run but had no core. One that spins gains this too on a crowded
+/// machine, but not while it runs. So it is still caught, once it has run or been blocked for [`STUCK`].
 fn time_starved(thread: &Path) -> Option<Duration> {
     let statistics = std::fs::read_to_string(thread.join("schedstat")).ok()?;
     Some(Duration::from_nanos(statistics.split(' ').nth(1)?.parse().ok()?))

@@ -27,6 +27,7 @@ pub use self::grants::grant;
 use self::litter::Litter;
 pub use self::pool::Need;
 use self::pool::{Pool, Resort};
+use crate::journal::Ticket;
 use crate::leader::Leader;
 
 /// Enough for a few nodes to delete, and for that to be merged, on the smallest volume.
@@ -173,13 +174,18 @@ impl Loan {
 
     /// Journals `record`, which takes `used` out of the pool for good.
     pub async fn spend(&self, used: &ExtentSet, record: Record) -> Result<(), Refusal> {
+        self.leader.journal.durable(self.pledge(used, record).await?).await;
+        Ok(())
+    }
+
+    /// The same, but the record is only queued.
+    pub async fn pledge(&self, used: &ExtentSet, record: Record) -> Result<Ticket, Refusal> {
         let Leader { env, journal, treasury, .. } = &*self.leader;
         let ((), ticket) = journal.enqueue(record, |_| ()).await?;
         self.taken.lock().remove_all(used);
         env.marks().add(Mark::BytesReused, treasury.vault.lock().pool.count_reuse(used));
         treasury.vault.lock().litter.forget(used);
-        journal.durable(ticket).await;
-        Ok(())
+        Ok(ticket)
     }
 }
 

@@ -124,6 +124,20 @@ fn a_slice_of_long_values_is_short() {
 }
 
 #[test]
+fn a_short_slice_of_a_common_value_reads_little() {
+    block_on(async {
+        let mut subject = Subject::new(Settings { compact_slice_entries: 2, ..Settings::default() }).await;
+        subject.toggle((1..=200).map(|ino| (tag("a=1"), ino))).await;
+        subject.compact_all().await;
+        subject.rig.empty_cache(1 << 20);
+        subject.rig.reads();
+        subject.slice(0..1).await.unwrap();
+        let reads = subject.rig.reads();
+        assert!((1..=4).contains(&reads), "{reads} reads, of a hundred segments");
+    });
+}
+
+#[test]
 fn a_value_that_one_file_in_a_thousand_has_takes_a_byte_and_a_half() {
     block_on(async {
         let (rng, mut subject) = (&mut SmallRng::seed_from_u64(1), Subject::new(Settings::default()).await);

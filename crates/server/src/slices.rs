@@ -1,0 +1,155 @@
+//! Carries out compactions: writes their slices, and publishes them.
+//!
+//! Publishing takes two flushes, one after the other. The next slice is written meanwhile, which is safe
+//! because it reads nothing that the last one frees. Slices that gather in that time share their flushes.
+//!
+//! Invariants: slices are journalled in the order in which they were written, each after it is flushed,
+//! and none after one that failed; when [`compact`] returns, all that it journalled is published.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::future::{join, join_all};
+use shoal_disk::{Error, Result};
+use shoal_env::{Lane, Mark};
+use shoal_format::catalog::{Body, Segment, SortedFile, clip};
+use shoal_format::record::{Record, Refusal, Slice, Turnover};
+use shoal_format::{CommitNo, Ledger, Settings};
+use shoal_tags::{Sliced, compact_slice};
+
+use crate::Work;
+use crate::leader::Leader;
+use crate::pace::keep_to;
+use crate::space::{Loan, Need};
+
+/// The most slices that share a flush.
+const GROUP: usize = 64;
+
+/// A slice that has yet to be flushed and published.
+type Written = (Slice, Turnover);
+
+/// What is left to do of one compaction.
+#[derive(Clone)]
+pub struct Job {
+    pub first: CommitNo,
+    pub last: CommitNo,
+    pub inputs: Vec<Body>,
+    unmoved: Ledger,
+    pub begun: bool,
+}
+
+impl Job {
+    /// Of neighbours, oldest first.
+    pub fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
+        let files: Vec<_> = files.collect();
+        Some(Job {
+            first: files.first()?.first,
+            last: files.last()?.last,
+            inputs: files.iter().map(|file| file.body.clone()).collect(),
+            unmoved: files.iter().map(|file| file.ledger).sum(),
+            begun: false,
+        })
+    }
+
+    pub fn rest_of(file: &SortedFile) -> Self {
+        let SortedFile { first, last, unmoved, .. } = *file;
+        Job { first, last, inputs: file.inputs.clone(), unmoved, begun: true }
+    }
+
+    /// Moves on past a slice, as the catalog will when that is published.
+    fn pass(&mut self, sliced: Sliced) -> Written {
+        let Sliced { output, resume, moved, .. } = sliced;
+        let is_passed = |input: &&Segment| resume.as_ref().is_none_or(|resume| input.part.last < *resume);
+        let freed =
+            self.inputs.iter().flatten().filter(is_passed).flat_map(|input| input.space.iter()).collect();
+        let used = output.as_ref().map(|output| output.space.clone()).unwrap_or_default();
+        match &resume {
+            Some(resume) => clip(&mut self.inputs, resume),
+            None => self.inputs.clear(),
+        }
+        self.unmoved -= moved;
+        (Slice { first: self.first, last: self.last, output, resume, moved }, Turnover { used, freed })
+    }
+}
+
+/// Does one slice of each job, side by side, and more until `stretch` has passed.
+pub async fn compact(
+    leader: &Arc<Leader>,
+    jobs: &[Job],
+    settings: &Settings,
+    stretch: Duration,
+) -> Result<()> {
+    let loan = Arc::new(Loan::new(leader, Need::Compacting));
+    let (sender, receiver) = unbounded();
+    let writing = write(leader, &loan, jobs.to_vec(), settings, stretch, sender);
+    let (written, published) = join(writing, publish(leader, &loan, receiver)).await;
+    if written.is_err() || published.is_err() {
+        // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
+        leader.index_volume.flush().await?;
+    }
+    published.and(written)
+}
+
+async fn write(
+    leader: &Leader,
+    loan: &Arc<Loan>,
+    mut jobs: Vec<Job>,
+    settings: &Settings,
+    stretch: Duration,
+    written: UnboundedSender<Written>,
+) -> Result<()> {
+    let Leader { env, index_volume: volume, .. } = leader;
+    let end = env.now() + stretch;
+    loop {
+        let started = env.now();
+        let start = |job: &Job| {
+            env.mark(Mark::CompactionBegun);
+            let (volume, loan, inputs, settings) =
+                (volume.clone(), loan.clone(), job.inputs.clone(), settings.clone());
+            env.start(Lane::Bulk, async move { compact_slice(&volume, loan, &inputs, &settings).await })
+        };
+        let slices = join_all(jobs.iter().map(start).collect::<Vec<_>>()).await;
+        let read = slices.iter().flatten().map(|sliced| sliced.read).sum();
+        keep_to(env, settings.compact_entries_per_s, read, started).await;
+        for (job, sliced) in jobs.iter_mut().zip(slices) {
+            let sliced = sliced?;
+            if sliced.resume.is_none() && sliced.moved != job.unmoved {
+                env.mark(Mark::Unbalanced);
+                return Err(Error::Volume("the ledger doesn't balance".into()));
+            }
+            if written.unbounded_send(job.pass(sliced)).is_err() {
+                return Ok(());
+            }
+        }
+        jobs.retain(|job| !job.inputs.is_empty());
+        // When space is short, the next slice may need what this one frees.
+        let must_wait = leader.treasury.is_low() || leader.server.holds(Work::Compacting);
+        if jobs.is_empty() || must_wait || env.now() >= end {
+            return Ok(());
+        }
+    }
+}
+
+async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Written>) -> Result<()> {
+    let mut groups = written.ready_chunks(GROUP);
+    while let Some(group) = groups.next().await {
+        leader.index_volume.flush().await?;
+        let mut tickets = Vec::new();
+        let queued = async {
+            for (slice, space) in group {
+                tickets.push(loan.pledge(&space.used.clone(), Record::Compacted { slice, space }).await?);
+            }
+            Ok(())
+        }
+        .await;
+        for ticket in tickets {
+            leader.journal.durable(ticket).await;
+            leader.env.mark(Mark::CompactionSlice);
+            leader.compacted.raise();
+        }
+        queued.map_err(|Refusal(why)| Error::Volume(why))?;
+    }
+    Ok(())
+}
