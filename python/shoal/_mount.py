@@ -90,6 +90,15 @@ class Mount(Volume[Path]):
             raise ValueError(f"{whole} is not under {self.root}")
         return whole
 
+    def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
+        try:
+            super()._create(path, contents, tags)
+        except OSError as error:
+            # A fence took the file before it had a name. The mount has joined again.
+            if error.errno != errno.ESTALE:
+                raise
+            super()._create(path, contents, tags)
+
     def _create_in_pieces(self, path: AnyPath, pieces: Iterator[bytes], tags: Tags) -> None:
         path, xattrs = self._locate(path), _native.xattrs(tags)
         try:

@@ -6,6 +6,9 @@
 //!
 //! Each node that has a file open holds its `Open` key shared, and doesn't give it up until the last
 //! close. Taking that key exclusively is thus how we wait for a file to be closed everywhere.
+//!
+//! A fence ends that hold as a crash would, so a file with no name may be freed while it is open here.
+//! Then every call on it fails, and so must a sync of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,7 +26,7 @@ use tracing::warn;
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Step, Txn};
-use crate::{Error, Result};
+use crate::{Error, Node, Result};
 
 /// Orphan items that one transaction takes over.
 const SWEEP_STEP: usize = 128;
@@ -33,6 +36,8 @@ pub struct Orphans {
     /// The files that we have an orphan item for, and whether a job is at work on each.
     kept: BTreeMap<Ino, bool>,
     jobs: BTreeSet<Job>,
+    /// Files that were open when we were fenced, and haven't been found whole since.
+    unconfirmed: BTreeSet<Ino>,
     /// How often we have joined again.
     fences: u64,
 }
@@ -51,8 +56,13 @@ impl Orphans {
     }
 
     /// The last incarnation's orphans are for a sweeper to find.
-    pub fn start_anew(&mut self) {
-        *self = Self { kept: BTreeMap::new(), jobs: [Job::Reopen].into(), fences: self.fences + 1 };
+    pub fn start_anew(&mut self, open: BTreeSet<Ino>) {
+        let (kept, jobs) = (BTreeMap::new(), [Job::Reopen].into());
+        *self = Self { kept, jobs, unconfirmed: open, fences: self.fences + 1 };
+    }
+
+    pub fn closed(&mut self, ino: Ino) {
+        self.unconfirmed.remove(&ino);
     }
 }
 
@@ -125,6 +135,28 @@ async fn reopen(core: &Core) -> Result<()> {
         core.transact(Effect::Reads, |txn| txn.lock(Key::open(ino).only(), Intent::Read)).await?;
     }
     Ok(())
+}
+
+impl Node {
+    /// [`Node::sync`], which also fails if this open file didn't outlast a fence.
+    pub async fn sync_file(&self, ino: Ino) -> Result<()> {
+        self.sync().await?;
+        // With nothing to commit, that asked nobody. Only a lease says that there has been no fence.
+        let is_sure =
+            |state: &mut State| state.has_lease(state.env.now()) && !state.orphans.unconfirmed.contains(&ino);
+        if self.core.with(is_sure) {
+            return Ok(());
+        }
+        let confirming = self.core.transact(Effect::Reads, |txn| {
+            if txn.state.orphans.unconfirmed.contains(&ino) {
+                txn.lock(Key::open(ino).only(), Intent::Read)?;
+                File::load(txn, ino, Intent::Pass)?;
+                txn.afterwards(|state, ino| _ = state.orphans.unconfirmed.remove(&ino), ino);
+            }
+            Ok(())
+        });
+        confirming.await
+    }
 }
 
 enum Progress {

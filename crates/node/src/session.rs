@@ -218,7 +218,7 @@ fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
             return Err(Error::LocksLost);
         } else {
             state.note_stall();
-            warn!(event = "node_rejoining", "this node was fenced, and has lost nothing; joining again");
+            warn!(event = "node_rejoining", "this node was fenced with no change uncommitted; joining again");
             core.env.mark(Mark::Rejoined);
             state.forget_life();
         }

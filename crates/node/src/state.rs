@@ -222,7 +222,7 @@ impl State {
         self.unused_inos.clear();
         self.purse = Purse::default();
         self.commits.start_counting_anew();
-        self.orphans.start_anew();
+        self.orphans.start_anew(self.opens.keys().copied().collect());
         self.signals.progress.raise();
     }
 

@@ -265,8 +265,8 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.node.seek(ino(file), offset, whence).await, |found| reply.offset(found));
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(reply);
+    fn fsync(&self, _: &Request, file: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        answer!(self, reply, |fs| fs.node.sync_file(ino(file)).await, |()| reply.ok());
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -202,6 +202,7 @@ impl Node {
                 // The kernel drops a file's pages when it is next opened.
                 state.promises.withdraw(&Key::first(ino, Kind::Span));
                 state.overtaken.closed(ino);
+                state.orphans.closed(ino);
                 state.look_at_orphan(ino);
                 state.answer_recalls();
             }

@@ -90,6 +90,8 @@ scenarios! {
         a_node_that_slept_through_a_chown_learns_of_it: "--nodes 2",
         a_paused_node_does_not_let_a_former_owner_touch_a_file: "--nodes 2",
         a_node_that_is_cut_off_takes_back_mapped_pages: "--nodes 2 --servers 1 --set lock_idle_time=1h",
+        a_page_that_waits_for_the_store_keeps_no_other_cached: "--nodes 2 --servers 1 --set lock_idle_time=1h",
+        a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does: "--nodes 2",
         a_node_that_lost_changes_fails_every_form_of_sync: "--nodes 2 --set commit_interval=1h --set lock_idle_time=1h",
     }
 }

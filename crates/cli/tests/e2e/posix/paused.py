@@ -185,6 +185,52 @@ def a_node_that_is_cut_off_takes_back_mapped_pages():
     same(mapping[:], b"new")
 
 
+def a_page_that_waits_for_the_store_keeps_no_other_cached():
+    """Pages are dropped in order, and the kernel can't drop one that is being filled."""
+
+    def is_cached(page):
+        checked(libc.mincore(ctypes.c_void_p(address + page * mmap.PAGESIZE), 1, found := ctypes.create_string_buffer(1)))
+        return found.raw[0] & 1
+
+    store, into = pid_of("store-0"), ctypes.create_string_buffer(1)
+    write(f"{M[1]}/mapped", content := os.urandom(2001 * mmap.PAGESIZE))
+    mapping = mmap.mmap(os.open(f"{M[0]}/mapped", os.O_RDWR), 0)
+    mapping.madvise(mmap.MADV_RANDOM)
+    address, slow = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), 1000 * mmap.PAGESIZE
+    same((mapping[0], mapping[-1], is_cached(1000), is_cached(2000)), (content[0], content[-1], 0, 1))
+    pause(store)
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            filling = pool.submit(ctypes.memmove, into, address + slow, 1)
+            eventually(lambda: not is_cached(2000))
+            assert not filling.done()
+        finally:
+            os.kill(store, signal.SIGCONT)
+    same(into.raw[0], content[slow])
+
+
+def a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does():
+    here, there, pid = M[0], M[1], pid_of("node-0")
+    named, ours, theirs = (os.open(f"{here}/{name}", os.O_CREAT | os.O_RDWR) for name in ("named", "ours", "theirs"))
+    unnamed = os.open(here, os.O_TMPFILE | os.O_RDWR)
+    for file in named, ours, theirs, unnamed:
+        os.write(file, b"x" * 6000)
+    os.unlink(f"{here}/ours"), os.fsync(named)
+    # In a process of its own, which has none of these files to close.
+    def free():
+        inodes = status()["inodes"]
+        pause(pid)
+        os.unlink(f"{there}/theirs")
+        eventually(lambda: status()["inodes"] == inodes - 3)
+        os.kill(pid, signal.SIGCONT)
+
+    Child(free).result()
+    calls = os.fsync, os.fdatasync, lambda file: os.pread(file, 1, 0), lambda file: os.write(file, b"y")
+    same([[outcome(lambda: call(file)) for call in calls] for file in (ours, theirs, unnamed)], [["failed"] * 4] * 3)
+    os.write(named, b"y"), os.fsync(named)
+    same(read(f"{there}/named"), b"x" * 6000 + b"y")
+
+
 def a_node_that_lost_changes_fails_every_form_of_sync():
     def syncfs():
         if ctypes.CDLL(None).syncfs(directory) != 0:
