@@ -30,10 +30,13 @@ use crate::outside;
 /// Our lookup waits for the caller only if we have mistaken what the caller is doing.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Likewise, with no sign of anybody else for this long, it is the caller that has the kernel's lock.
-const QUIET: Duration = Duration::from_millis(100);
+/// A renamer that waits for a core gives no sign, so this is about as long as a node may itself be starved.
+const QUIET: Duration = Duration::from_secs(3);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(1);
+/// A wait is counted in these, so that it is longer if we are starved.
+const TICK: Duration = Duration::from_millis(20);
 /// Or if the signs go on for this long, with no request held up for more than a moment.
-const PERSISTENCE: Duration = Duration::from_secs(10);
+const PERSISTENCE: Duration = Duration::from_secs(30);
 /// After this, a thread that has made no further request is taken to have needed no second try.
 const MEMORY: Duration = Duration::from_secs(10);
 
@@ -118,15 +121,14 @@ impl Moves {
             tables.lock().ours.remove(&thread);
             found.map(drop).map_err(|error| error.kind())
         };
-        let (mut looking, mut excused) =
-            (std::pin::pin!(env.blocking(move || outside::call(look))), env.now());
-        while env.now() - excused < PATIENCE {
-            if let Ok(found) = env.timeout(QUIET, &mut looking).await {
+        let mut looking = std::pin::pin!(env.blocking(move || outside::call(look)));
+        let mut waited = Duration::ZERO;
+        while waited < PATIENCE {
+            if let Ok(found) = env.timeout(TICK, &mut looking).await {
                 return found;
             }
-            if self.longest_wait(env.now()).is_some_and(|wait| wait > PATIENCE / 2) {
-                excused = env.now();
-            }
+            let is_excused = self.longest_wait(env.now()).is_some_and(|wait| wait > PATIENCE / 2);
+            waited = if is_excused { Duration::ZERO } else { waited + TICK };
         }
         None
     }
