@@ -112,10 +112,17 @@ impl Cluster {
         sightings.into_iter().map(describe).collect()
     }
 
-    /// Asks the leader, waiting out a failover.
+    /// Asks the leader, waiting out a failover, or a stall of processes that are all running.
     pub fn status(&self) -> Result<Status> {
-        let (env, devices) = self.access.connect(Threads::NODE)?;
-        block_on(status(&env, &devices, &self.access.settings))
+        let ((env, devices), began) = (self.access.connect(Threads::NODE)?, Instant::now());
+        loop {
+            match block_on(status(&env, &devices, &self.access.settings)) {
+                Err(_) if self.can_serve() && began.elapsed() < start::PATIENCE => {
+                    std::thread::sleep(self.access.settings.heartbeat)
+                }
+                answer => return answer,
+            }
+        }
     }
 
     /// The processes that we started and that died of a bug, not because they were killed or gave up.
