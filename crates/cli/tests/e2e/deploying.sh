@@ -73,6 +73,14 @@ END
           umount /mnt/unit'
 }
 
+new_disk_has_data() { [ "$(du -sm "$top/d/srv/shoal" | cut -f1)" -gt 4 ]; }
+# The disks take turns among all who ask for space, so a few grants in a row may be on the old one.
+reach_new_disk() {
+    for _ in 1 2 3 4; do
+        new_disk_has_data || on b 'head -c 64M /dev/urandom >> /mnt/archive/large; sync /mnt/archive'
+    done
+}
+
 checked=0
 after() {
     case $1 in
@@ -80,9 +88,9 @@ after() {
         'c# cat '*) [ "$2" = 12.5 ] ;;
         'c# shoal search '*) [ "$2" = cast ] ;;
         'd# shoal status') [[ $2 == *10.0.0.[12]:10810*b:/mnt/archive*c:/mnt/archive* ]]; check_mounting ;;
-        'c# df '*) [[ $2 == *200G* ]]; on b 'head -c 64M /dev/urandom > large; cp large /mnt/archive; sync /mnt/archive' ;;
+        'c# df '*) [[ $2 == *200G* ]]; reach_new_disk ;;
         'a# shoal evict '*) fails c 'cat /mnt/archive/cast' cat: ;;
-        'a# shoal check') [[ $2 == *'3 files'*clean* ]]; [ "$(du -sm "$top/d/srv/shoal" | cut -f1)" -gt 4 ] ;;
+        'a# shoal check') [[ $2 == *'3 files'*clean* ]]; new_disk_has_data ;;
         'd# dpkg --purge '*)
             [ "$(cd "$top/d.upper" && find . -path '*shoal*' -type f ! -path './srv/*' ! -path './etc/shoal/keys/*')" = "./root/shoal_0.1.0_amd64.deb" ] ;;
         *) return 0 ;;

@@ -36,7 +36,7 @@ fn verify(cluster: &Scratch, node: usize, name: &str) {
 #[test]
 fn nodes_agree_after_the_leader_the_writer_and_everything_are_killed() {
     let flags = format!("--nodes 2 --power-loss {NO_TIMED_COMMITS}");
-    let cluster = Scratch::up(&flags);
+    let cluster = Scratch::on_disk().with_cluster(&flags);
     write(&cluster, "calm");
     verify(&cluster, 1, "calm");
 
@@ -72,7 +72,8 @@ fn nodes_agree_after_the_leader_the_writer_and_everything_are_killed() {
 #[test]
 fn every_form_of_sync_saves_all_that_came_before() {
     let forms = ["fsync", "fdatasync", "directory", "O_SYNC", "copy", "fallocate", "syncfs", "none"];
-    let cluster = Scratch::up(&format!("--nodes {} --power-loss {NO_TIMED_COMMITS}", forms.len()));
+    let cluster =
+        Scratch::on_disk().with_cluster(&format!("--nodes {} --power-loss {NO_TIMED_COMMITS}", forms.len()));
     let home = |node: usize| cluster.path(format!("D/mnt/{node}/{}", forms[node]));
     for node in 0..forms.len() {
         fs::create_dir(home(node)).unwrap();
@@ -111,7 +112,7 @@ fn every_form_of_sync_saves_all_that_came_before() {
 
 #[test]
 fn without_a_loop_device_syncfs_saves_or_the_mount_says_that_it_cannot() {
-    let cluster = Scratch::new();
+    let cluster = Scratch::on_disk();
     let script = format!(
         "mount --bind /dev/null /dev/loop-control
          shoal up --dir D --nodes 2 {NO_TIMED_COMMITS} > /dev/null
@@ -129,7 +130,7 @@ fn without_a_loop_device_syncfs_saves_or_the_mount_says_that_it_cannot() {
 
 #[test]
 fn a_node_that_lost_changes_fails_every_write_until_it_is_restarted() {
-    let cluster = Scratch::up(&format!("--nodes 2 {NO_TIMED_COMMITS}"));
+    let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 {NO_TIMED_COMMITS}"));
     cluster.ok("echo synced > D/mnt/0/file; sync D/mnt/0/file; echo unsynced >> D/mnt/0/file");
     cluster.signal(&["node-0"], SIGSTOP);
     assert_eq!(cluster.ok("cat D/mnt/1/file"), "synced\n");
@@ -146,14 +147,14 @@ fn a_node_that_lost_changes_fails_every_write_until_it_is_restarted() {
 
 #[test]
 fn down_saves_what_was_never_synced() {
-    let cluster = Scratch::up(NO_TIMED_COMMITS);
+    let cluster = Scratch::on_disk().with_cluster(NO_TIMED_COMMITS);
     cluster.ok("echo kept > D/mnt/0/file; shoal down --dir D; shoal up --dir D");
     assert_eq!(cluster.ok("cat D/mnt/0/file"), "kept\n");
 }
 
 #[test]
 fn a_volume_spans_its_stores() {
-    let cluster = Scratch::up("--nodes 2 --stores 3 --size 384MiB --power-loss");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 2 --stores 3 --size 384MiB --power-loss");
     // More than any two of them hold.
     cluster.ok("head -c 260M /dev/urandom > big; cp big D/mnt/0/big; sync D/mnt/0/big");
     cluster.signal(&cluster.those("alive"), SIGKILL);

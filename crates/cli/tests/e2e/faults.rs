@@ -9,7 +9,7 @@ fn no_promise_breaks_under_load_and_faults() {
     let settings = "lease=1s heartbeat=80ms leader_timeout=500ms rest_time=0s merge_delay=100ms \
         compact_delay=50ms compact_fan_in=2 page_bytes=1KiB journal_bytes=1MiB";
     let flags: String = settings.split(' ').map(|setting| format!(" --set {setting}")).collect();
-    let scratch = Scratch::new();
+    let scratch = Scratch::on_disk();
     let report = scratch.json(&format!("shoal bench faults --dir D --nodes 6 --secs 30 --json{flags}"));
     assert_eq!((&report["wrong_answers"], &report["lost_synced"]), (&0.into(), &0.into()));
     assert!(report["check_clean"] == true && report["max_stall_s"].is_number(), "{report}");
@@ -24,7 +24,7 @@ fn no_promise_breaks_under_load_and_faults() {
 
 #[test]
 fn a_run_notices_files_that_vanish() {
-    let scratch = Scratch::up("--nodes 2");
+    let scratch = Scratch::on_disk().with_cluster("--nodes 2");
     scratch.ok("shoal bench faults --mounts D/mnt/0 D/mnt/1 --start $(date +%s) --secs 5 --record R &
         while kill -0 $! 2> /dev/null; do
             find D/mnt/0 -name log -size +0 -delete 2> /dev/null || true

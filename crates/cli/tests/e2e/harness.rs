@@ -2,6 +2,9 @@
 //!
 //! A test that hangs on a mount can't save itself, and one that is killed runs no destructor. So a
 //! watchdog process takes the cluster down when the test ends, dies, or has run for too long.
+//!
+//! Clusters that share a disk wait for each other's flushes, so each test's outcome would depend on its
+//! neighbours. They are kept in memory where there is room, except by tests that are about the disk.
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -10,6 +13,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::statvfs::statvfs;
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -18,6 +22,10 @@ const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 
 /// Far longer than any test takes, even on a busy machine.
 const TIME_LIMIT: Duration = Duration::from_secs(240);
+
+const MEMORY: &str = "/dev/shm";
+/// Several of the largest volumes at once.
+const ROOM: u64 = 8 << 30;
 
 const WATCHDOG: &str = r#"
     timeout "$2" cat
@@ -35,7 +43,16 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn new() -> Self {
-        let dir = tempfile::Builder::new().prefix("shoal-test-").tempdir().unwrap();
+        let has_room = statvfs(MEMORY).is_ok_and(|fs| fs.blocks_available() * fs.fragment_size() >= ROOM);
+        if has_room { Self::under(Path::new(MEMORY)) } else { Self::on_disk() }
+    }
+
+    pub fn on_disk() -> Self {
+        Self::under(&std::env::temp_dir())
+    }
+
+    fn under(parent: &Path) -> Self {
+        let dir = tempfile::Builder::new().prefix("shoal-test-").tempdir_in(parent).unwrap();
         let mut watchdog = Command::new("sh");
         watchdog
             .args(["-c", WATCHDOG, "watchdog", SHOAL, &TIME_LIMIT.as_secs().to_string()])
@@ -46,9 +63,12 @@ impl Scratch {
 
     /// After `shoal up --dir D` with these flags.
     pub fn up(flags: &str) -> Self {
-        let scratch = Self::new();
-        scratch.ok(&format!("shoal up --dir D {flags}"));
-        scratch
+        Self::new().with_cluster(flags)
+    }
+
+    pub fn with_cluster(self, flags: &str) -> Self {
+        self.ok(&format!("shoal up --dir D {flags}"));
+        self
     }
 
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {

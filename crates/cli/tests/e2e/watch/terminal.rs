@@ -89,7 +89,8 @@ fn long_work_shows_progress_on_a_terminal_and_nowhere_else() {
 #[test]
 fn compact_can_wait_and_shows_how_far_the_leader_is() {
     let slowly = "--set compact_delay=0s --set compact_slice_entries=100 --set compact_entries_per_s=1000";
-    let cluster = Scratch::up(&format!("--servers 1 {slowly}"));
+    // However many commits the files take, no lane merges them before the command does.
+    let cluster = Scratch::up(&format!("--servers 1 --set compact_fan_in=1000 {slowly}"));
     let entries = |status: &Value| -> u64 {
         status["tiers"].as_array().unwrap().iter().map(|tier| tier["entries"].as_u64().unwrap()).sum()
     };
