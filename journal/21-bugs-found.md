@@ -241,18 +241,35 @@ It now asks. One that gives up before it is welcomed never learns its number, an
 
 **Mapped pages behind one that waited for a store stayed stale,** for up to 22 s, in 7 trials of 7 by the check that followed ([22](22-faults-under-load.md)). The drop blocked on the
 waiting page, which no longer counted as being read once its contents were decided, and the recall gave up after a lease. A page that is late now counts as being read again, so
-the drop goes round it. The same trial then had no stale read in 5 rounds. That was our own run: no independent check has seen this fix, and it has no test in `./test` yet.
+the drop goes round it. The same trial then had no stale read in 5 rounds. A test now pauses the store under a page fault, and waits for a later page to go.
 
 **`copy_file_range` and `fallocate` on a file opened with `O_SYNC` saved nothing.** Found by reading; a node killed straight afterwards lost both. The kernel passes the file's
 flags only with a write, and Go's `io.Copy` and Rust's `io::copy` choose `copy_file_range` unasked. The handle now carries the flag, and the test of every form of sync has both calls.
+
 **`shoal check --dir` refused a volume that had been given a disk.** It reads the stopped stores' directories, and had no way to one that is known only by its address.
 It now asks that store, and says so if it isn't running.
 
+**A starved renamer still brought `ESTALE` to a path through a moved directory.** Its test failed once on a crowded machine, and then in 6 runs of 7 beside 30 to 100 busy
+loops on its two cores. Each time that we logged the reason, we had seen no sign of a renamer for a tenth of a second, and concluded that the caller itself held the kernel's lock. The renamer
+held it, and was waiting for a core. We now wait 3 s, about as long as a node can be starved and keep its lease, and 3 such runs of 3 pass. It is still a time limit, since the kernel doesn't
+say who has the lock. When it is the caller after all, which happened twice in 3,200 calls of eight nodes shuffling six directories, that call takes the 3 s.
+
+**`fsync` succeeded on a file that had been freed.** A node that was fenced with all its changes committed joins again. But a fence ends its hold on open files, so those with no name, unlinked or
+made with `O_TMPFILE`, are freed as if it had died. Reads gave `ESTALE`, while a sync found nothing to commit. We weighed three answers:
+
+- *End the node,* as when it held file locks. It can't know of a file that another node unlinked, so that case would remain, and every other program would lose its mount.
+- *Keep such files for a while.* That delays the space of every dead node, and still needs an answer for a longer pause. It would also seldom help: a program that is
+  writing one has uncommitted changes, and those end the node anyway.
+- *Fail every call on the file, the sync too.* We chose this. Our first version looked only at files that were open at a known fence, and its test caught a sync that
+  returned before the node had heard of it. Without a lease, `fsync` now waits for one. The Python package's `write` tries again if it still has the contents.
+
+**The end-to-end tests failed five at once, and on other runs other ones.** The log of that run is cut short. They ran 32 clusters at a time on one disk, straight after the build, and
+something waited for the disk in three quarters of each second. Freezing that disk for up to 15 s at a time failed two of the five again; 1.5 s failed none. Neither gave a wrong answer. In one the benchmark gave up
+on a leader's status after 6 s, which it no longer does. The other expects a backlog to shrink within its 12 s. For the other three, a stall is our guess. Now a test has about three cores, and its
+cluster is in memory, but for the fault run and the tests of durability. The suite takes 100 s instead of 180. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
+files before `shoal compact` did, and one that four grants in a row are never on the same disk.
+
 ## Open
 
-- **The test of a moved directory among other renames failed once,** on a very crowded machine, and we didn't keep its output. We guess at `ESTALE` again: a renamer that
-  is starved for a tenth of a second gives no sign that it holds the kernel's lock.
-- **A node that is fenced and joins again loses its open files that have no name,** though it says that it has lost nothing. They give `ESTALE`, and `fsync` on them succeeds: 4 trials
-  of 4. Such a node should end, as one that held file locks does.
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
