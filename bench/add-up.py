@@ -17,6 +17,8 @@ def quantile(counts, share):
 
 
 reports = [json.load(open(path)) for path in sys.argv[1:]]
+if len({(report["run"], report["secs"]) for report in reports}) != 1:
+    sys.exit("give the reports of one run, and of no other")
 total = {"machines": len(reports)}
 for field in "nodes", "files_per_s", "changes_per_s", "searches", "search_retries", "answers_checked", "wrong_answers":
     total[field] = round(sum(report[field] for report in reports))

@@ -24,7 +24,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from statistics import mean, median
 
-from backlog import chart
+from chart import chart
 
 STEPS = 150
 
