@@ -1,23 +1,24 @@
-//! The benchmarks, each of which checks every answer that it gets, and the demo.
+//! The benchmarks, and the demo. Each checks the answers that it gets, and its module says how closely.
 //!
-//! [`ingest`] is the main job, and [`faults`] tests the promises. The other modules are what any benchmark needs: a cluster to run on
-//! (`site`), a process for each node (`crew`), one way to use a node whether it is mounted or linked
-//! in (`client`), and a watch on the cluster while it works (`monitor`).
+//! `ingest` is the main job, and `faults` tests the promises. [`Bench`] lists the others. They share a cluster
+//! to run on (`site`), a process for each node (`crew`), one way to use a node whether it is mounted or linked
+//! in (`client`), and a watch on the cluster while it works (`monitor`, `memory`).
 
-pub mod ceiling;
+mod ceiling;
 mod client;
 mod clock;
-pub mod compact;
+mod compact;
 mod crew;
-pub mod data;
+mod data;
 pub mod demo;
 mod draw;
-pub mod faults;
-pub mod fill;
-pub mod ingest;
+mod faults;
+mod fill;
+mod ingest;
 mod interrupt;
+mod memory;
 mod monitor;
-pub mod search;
+mod search;
 mod site;
 mod size;
 

@@ -86,6 +86,11 @@ impl SiteArgs {
         Self { dir, mounts: Vec::new(), config: None, nodes: Some(nodes), via: Some(Via::Library), cluster }
     }
 
+    /// For a benchmark that has only library nodes. False if mounts were asked for.
+    pub fn default_to_library(&mut self) -> bool {
+        self.mounts.is_empty() && *self.via.get_or_insert(Via::Library) == Via::Library
+    }
+
     pub fn node_count(&self) -> u32 {
         self.nodes.unwrap_or(self.mounts.len() as u32)
     }
@@ -187,9 +192,9 @@ impl Site {
         processes.into_iter().find(|process| is_mounted && process.name == name).map(|process| process.pid)
     }
 
-    /// Stops the cluster, if that is our own.
-    pub fn close(mut self) -> Result<()> {
-        self.own.take().map_or(Ok(()), |cluster| cluster.down())
+    /// Stops the cluster, if that is our own. Gives its [crashes](Cluster::crashes), those as it stopped too.
+    pub fn close(mut self) -> Result<Vec<String>> {
+        self.own.take().map_or(Ok(Vec::new()), |cluster| cluster.down().map(|()| cluster.crashes()))
     }
 }
 

@@ -15,11 +15,15 @@ use super::Client;
 
 pub struct Library(Node);
 
+/// A node with threads and connections of its own.
+pub fn join(config: &Config, name: &str) -> anyhow::Result<Node> {
+    let (env, devices) = config.connect(Threads::NODE)?;
+    Ok(block_on(Node::join(&env, devices, name, config.settings.clone()))?)
+}
+
 impl Library {
     pub fn join(config: &Path, name: &str) -> anyhow::Result<Self> {
-        let config = Config::load(config)?;
-        let (env, devices) = config.connect(Threads::NODE)?;
-        Ok(Self(block_on(Node::join(&env, devices, name, config.settings))?))
+        join(&Config::load(config)?, name).map(Self)
     }
 
     pub fn node(&self) -> &Node {
@@ -166,5 +170,20 @@ impl Client for Library {
 
     fn leave(&self) -> io::Result<()> {
         wait(self.0.leave())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+    use crate::client::errno;
+
+    #[test]
+    fn a_missing_tag_is_told_from_lost_changes_through_either_client() {
+        for (error, expected) in [(Error::NoAttribute, Errno::NODATA), (Error::Lost, Errno::IO)] {
+            assert_eq!([errno(&to_io(error)), errno(&expected.into())], [Some(expected); 2]);
+        }
     }
 }

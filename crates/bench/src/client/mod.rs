@@ -8,10 +8,11 @@ use std::io;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use shoal_format::Tag;
 
-pub use library::Library;
+pub use library::{Library, join};
 pub use mount::Mounted;
 
 /// How a process gets to its node.
@@ -69,6 +70,12 @@ pub trait Client: Sync {
     fn search(&self, tags: Vec<Tag>, limit: Option<u64>, found: impl FnMut(Vec<u8>)) -> io::Result<()>;
 
     fn leave(&self) -> io::Result<()>;
+}
+
+/// Of an error from either client. Its kind says less: `ENODATA` and `EIO` have the same.
+pub fn errno(error: &io::Error) -> Option<Errno> {
+    let of_library = || Some(error.get_ref()?.downcast_ref::<shoal_node::Error>()?.errno());
+    error.raw_os_error().or_else(of_library).map(Errno::from_raw_os_error)
 }
 
 /// The tags among a file's extended attributes. One that has no value was removed after it was listed.

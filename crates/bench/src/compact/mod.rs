@@ -16,14 +16,14 @@ use bytesize::ByteSize;
 use futures::executor::block_on;
 use rustix::process::Signal;
 use shoal_cluster::{Bar, Config};
-use shoal_env::Threads;
 use shoal_format::status::{Status, Tier};
 use shoal_node::{Existing, Node};
 
 use self::clients::Times;
 use self::files::Files;
-use crate::interrupt;
+use crate::client::join;
 use crate::site::{ClusterArgs, Site, SiteArgs, signal};
+use crate::{interrupt, memory};
 
 const LOOK: Duration = Duration::from_millis(50);
 
@@ -177,10 +177,7 @@ impl Run<'_> {
                     p99(&times, &[first.clone(), second.clone()]),
                     p99(&times, &[second.end..Instant::now()]),
                 );
-                println!(
-                    "{:11} {before:.1?} before, {during:.1?} during, {after:.1?} after",
-                    format!("{name} p99:")
-                );
+                println!("{:11} {before} before, {during} during, {after} after", format!("{name} p99:"));
             }
             Ok(())
         })
@@ -189,8 +186,7 @@ impl Run<'_> {
     /// Gives the times in which it ran under each of two leaders.
     fn watch_compaction(&self) -> Result<[Range<Instant>; 2]> {
         let pid = self.site.leader()?.pid;
-        // Has the kernel forget the peak so far.
-        std::fs::write(format!("/proc/{pid}/clear_refs"), "5")?;
+        memory::forget_peak(pid)?;
         let idle = peak_memory(pid)?;
         // This waits for any compaction that is under way.
         block_on(self.operator.compact_index())?;
@@ -300,30 +296,22 @@ impl Drop for Stopper<'_> {
     }
 }
 
-fn join(config: &Config, name: &str) -> Result<Node> {
-    let (env, devices) = config.connect(Threads::NODE)?;
-    Ok(block_on(Node::join(&env, devices, name, config.settings.clone()))?)
-}
-
 fn finish<T>(thread: ScopedJoinHandle<T>) -> T {
     thread.join().expect("a panic ends the program")
 }
 
 /// Of the calls that began and ended within one of `spans`.
-fn p99(times: &Times, spans: &[Range<Instant>]) -> Duration {
+fn p99(times: &Times, spans: &[Range<Instant>]) -> String {
     let counts = |(began, took): &&(Instant, Duration)| {
         spans.iter().any(|span| span.contains(began) && span.contains(&(*began + *took)))
     };
     let mut times: Vec<_> = times.iter().filter(counts).map(|(_, took)| *took).collect();
     times.sort();
-    times.get(times.len() * 99 / 100).copied().unwrap_or_default()
+    times.get(times.len() * 99 / 100).map_or("no call".into(), |took| format!("{took:.1?}"))
 }
 
 fn peak_memory(pid: u32) -> Result<ByteSize> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let kib =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
-    kib.map(ByteSize::kib).context("the leader has died")
+    memory::peak(pid).context("the leader has died")
 }
 
 /// What is left of the compaction of everything, whose file is in the highest tier.

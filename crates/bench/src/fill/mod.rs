@@ -29,7 +29,7 @@ use crate::ingest::args::{Payload, Shape};
 use crate::ingest::workload::{Job, Workload};
 use crate::interrupt;
 use crate::monitor::Monitor;
-use crate::site::{Site, SiteArgs, Via};
+use crate::site::{Site, SiteArgs};
 use worker::{Event, Orders, share};
 
 const MACHINES: &str = "One fill from several machines, each with its own --config";
@@ -79,9 +79,7 @@ pub(crate) fn plan_path(run: &str) -> String {
 /// Fails on a wrong answer.
 pub fn run(mut args: Args) -> Result<()> {
     interrupt::catch()?;
-    let is_library =
-        args.site.mounts.is_empty() && *args.site.via.get_or_insert(Via::Library) == Via::Library;
-    ensure!(is_library, "a fill is made by library nodes; give --dir or --config");
+    ensure!(args.site.default_to_library(), "a fill is made by library nodes; give --dir or --config");
     let job =
         Job::new(args.run.clone(), SEED, args.first_node, args.site.node_count(), args.total_nodes, shape())?;
     let site = Site::open(&args.site)?;
@@ -109,7 +107,7 @@ pub fn run(mut args: Args) -> Result<()> {
     drop((searches, filling));
     interrupt::unless_interrupted(move || probing.join().expect("the probe panicked"))?;
     drop(fill);
-    site.close()
+    site.close().map(drop)
 }
 
 struct Fill {

@@ -12,12 +12,12 @@ use futures::executor::block_on;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_cluster::Config;
-use shoal_env::Threads;
 use shoal_format::Settings;
 use shoal_node::{Error, Node};
 
 use super::board::{Board, Stage};
 use super::workload::{FileId, Job, Workload};
+use crate::client::join;
 
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -35,9 +35,8 @@ pub struct Gauge {
 impl Gauge {
     pub fn start(config: &Path, job: Job, board: Arc<Board>) -> Result<Self> {
         let config = Config::load(config)?;
-        let (env, devices) = config.connect(Threads::NODE)?;
         let settings = Settings { item_cache_bytes: 0, node_cache_bytes: 0, max_locks: 1, ..config.settings };
-        let node = block_on(Node::join(&env, devices, "gauge", settings))?;
+        let node = join(&Config { settings, ..config }, "gauge")?;
         let (sender, timings) = mpsc::channel();
         let thread = thread::spawn(move || {
             let (mut rng, writers) = (SmallRng::seed_from_u64(job.seed), job.local_writers());

@@ -93,8 +93,7 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
         Ok(())
     })?;
     drop((crew, auditing));
-    let crashes = site.cluster().map(Cluster::crashes).unwrap_or_default();
-    site.close()?;
+    let crashes = site.close()?;
 
     let (oracle, verdicts) = Bar::during("Judging the last answers", || judge.finish());
     let mut report = Report::new(args, &job, tally, verdicts, watched, earlier_runs);

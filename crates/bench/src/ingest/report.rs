@@ -79,7 +79,7 @@ pub struct Report {
     disk_bytes_written_per_file: Option<f64>,
     /// From the start until the last sync has returned.
     disk_traffic: Option<Traffic>,
-    /// Each the peak of the largest process.
+    /// Each the most that any process of the role held, at a look once a second.
     server_rss_mib: Option<f64>,
     node_rss_mib: Option<f64>,
     store_rss_mib: Option<f64>,

@@ -17,7 +17,7 @@ use super::board::{Progress, Stage};
 use super::pen::{Pen, Places};
 use super::worker::{Event, Worker};
 use super::workload::{Change, FileId};
-use crate::client::Client;
+use crate::client::{Client, errno};
 use crate::clock::Clock;
 use crate::crew::say;
 use crate::draw::mix;
@@ -137,8 +137,7 @@ impl<'a, C: Client> Writer<'a, C> {
     /// A file, or its tag, may be missing if its node was struck before it had synced it.
     fn excuse(&self, file: FileId, error: std::io::Error) -> std::io::Result<()> {
         let saved = self.worker.board.saved_by_lost(file.writer());
-        let is_missing =
-            [Errno::NOENT, Errno::STALE, Errno::NODATA].iter().any(|errno| errno.kind() == error.kind());
+        let is_missing = matches!(errno(&error), Some(Errno::NOENT | Errno::STALE | Errno::NODATA));
         if is_missing && saved.is_some_and(|saved| file.serial() >= saved.files) {
             Ok(())
         } else {

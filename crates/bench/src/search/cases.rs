@@ -1,7 +1,8 @@
 //! The kinds of search, and how one is timed and checked.
 //!
 //! Every answer must ascend. One that is within a station must have as many files as the fill put
-//! there. Of any that has paths, a sample must lead to files that match.
+//! there. Of any that has paths, a sample must lead to files that match. The other answers
+//! are not checked for files that they lack.
 
 use std::time::{Duration, Instant};
 

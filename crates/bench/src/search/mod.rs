@@ -18,8 +18,8 @@ use shoal_cluster::Bar;
 use crate::client::{Client, Library, Route};
 use crate::fill::worker::written;
 use crate::ingest::workload::{Job, Workload};
-use crate::site::{Site, SiteArgs, Via};
-use crate::{fill, interrupt};
+use crate::site::{Site, SiteArgs};
+use crate::{fill, interrupt, memory};
 
 /// The threads that find out how far the fill's writers have got.
 const SURVEYORS: usize = 16;
@@ -57,9 +57,10 @@ struct Filled {
 /// Fails on a wrong answer.
 pub fn run(mut args: Args) -> Result<()> {
     interrupt::catch()?;
-    let is_library =
-        args.site.mounts.is_empty() && *args.site.via.get_or_insert(Via::Library) == Via::Library;
-    ensure!(is_library, "these searches are made by library nodes; give --dir or --config");
+    ensure!(
+        args.site.default_to_library(),
+        "these searches are made by library nodes; give --dir or --config"
+    );
     let (site, window) = (Site::open(&args.site)?, Duration::from_secs(args.secs));
     let Route::Library(config) = &site.routes[0] else { unreachable!("that was checked") };
     let client = Library::join(config, "search")?;
@@ -84,7 +85,7 @@ pub fn run(mut args: Args) -> Result<()> {
         };
         print("crowd", Bar::during("Timing a crowd", || crowd::run(&orders, site.routes.len()))?)?;
     }
-    site.close()
+    site.close().map(drop)
 }
 
 impl Filled {
@@ -153,8 +154,7 @@ impl Line {
                 .filter_map(|(name, percent)| Some((name, at(percent)?)))
                 .collect()
         };
-        let status = std::fs::read_to_string("/proc/self/status")?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let peak = memory::peak(std::process::id()).context("Linux doesn't say what we hold")?;
         let per_s = |count: f64| (count / time.as_secs_f64()) as u64;
         Ok(Self {
             name,
@@ -167,7 +167,7 @@ impl Line {
             hits_per_s: per_s(hits as f64),
             first_hit_ms: percentiles(first),
             whole_ms: percentiles(whole),
-            peak_rss_mib: peak.context("Linux doesn't say what we hold")?.trim().parse::<u64>()? >> 10,
+            peak_rss_mib: peak.0 >> 20,
         })
     }
 }

@@ -20,7 +20,7 @@ use shoal_cluster::{Bar, Cluster, Plan};
 use shoal_env::Threads;
 use shoal_node::Node;
 
-use crate::interrupt;
+use crate::{interrupt, memory};
 
 #[derive(Debug, clap::Args)]
 pub struct Place {
@@ -69,14 +69,13 @@ impl<'a> Rig<'a> {
             let alive = self.cluster.ps().into_iter().filter(|process| process.alive);
             alive.map(|it| (it.role.to_string(), it.pid)).chain([("bench".into(), std::process::id())])
         };
-        // This sets the peak back to what is held now.
-        processes().for_each(|(_, pid)| _ = fs::write(format!("/proc/{pid}/clear_refs"), "5"));
+        processes().for_each(|(_, pid)| _ = memory::forget_peak(pid));
         let began = Instant::now();
         let count = Bar::during(step, work).with_context(|| format!("at the step `{step}`"))?;
         let (secs, mut peak_mib) = (began.elapsed().as_secs_f64(), BTreeMap::new());
         for (role, pid) in processes() {
             let most: &mut u64 = peak_mib.entry(role).or_default();
-            *most = peak_kib(pid).map_or(0, |kib| kib >> 10).max(*most);
+            *most = memory::peak(pid).map_or(0, |peak| peak.0 >> 20).max(*most);
         }
         if self.place.json {
             println!("{}", serde_json::to_string(&Step { step, secs, count, peak_mib })?);
@@ -132,9 +131,4 @@ impl Drop for Rig<'_> {
             eprintln!("shoal: can't stop the cluster: {error:#}");
         }
     }
-}
-
-fn peak_kib(pid: u32) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }
