@@ -170,10 +170,11 @@ fn the_leader_is_deposed_as_it_adds_a_disk() {
 #[test]
 fn everything_loses_power_as_a_disk_is_added() {
     let (finished, left_over) = (Cell::new(0), Cell::new(0));
-    for sends in 0..48 {
-        play(sends..sends + 1, Shape { servers: 1, ..small() }, async |cluster, [node]| {
+    // Each point thrice: whether a label is left over is luck, and one pass in 25 sees none.
+    for seed in 0..3 * 48 {
+        play(seed..seed + 1, Shape { servers: 1, ..small() }, async |cluster, [node]| {
             let (leader, store) = (cluster.leader().await, cluster.new_store(DISK));
-            leader.strike_later(Some(Mark::DiskOffered), sends as u32, Blow::PowerLoss);
+            leader.strike_later(Some(Mark::DiskOffered), seed as u32 % 48, Blow::PowerLoss);
             let _ = cluster.outside.env().timeout(SECOND, cluster.add_disk(store)).await;
             cluster.check().await;
             cluster.stores().chain(cluster.servers()).for_each(|machine| restart(cluster, machine));
