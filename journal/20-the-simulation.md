@@ -87,6 +87,39 @@ batch was again being starved by other work. Its thread went on to finish, and r
 
 The fifth (2538afd with fef0eb5, seeds from 7,000,000, on separate machines) **failed six** of 100,008. None gave a wrong answer: each was still compacting when the
 audit's deadline for draining came. In the two whose plans we read, slices were of two entries, and had become one when long values began to count for more.
-No slice is now cut so short, and four of the six pass. **7045208 and 7066982 still miss the deadline.** They have a fan-in of two and a disk of 20 ms, and publish a slice
-every tenth of a second to the end. We haven't found what else has made that slower since the fourth run, and have left the deadline as it is.
+No slice is now cut so short, and four of the six pass. 7045208 and 7066982 still missed the deadline. They have a fan-in of two and a disk of 20 ms, and published a slice
+every tenth of a second to the end.
 Of 40,000 new seeds on ac92333, 8003471 and 8035264 missed it too, with the same slices and fan-in, and none failed otherwise.
+
+## Why compaction missed the deadline
+
+We suspected the journal's horizon, checkpoints and discards. It was mainly [the merge of whole lists](40-compaction-that-keeps-up.md), which gathered 4,096 entries of a tag
+before it wrote any. A slice of two thus read all that was left of its tag, a segment at a time, and so did the next: 100 reads in the test that now counts them, which allows 4.
+A slice now gathers only what it has room for (`4f28915`).
+
+That left too little slack, and there had never been much. A lane read, wrote, flushed, journalled and flushed again, each in turn. It now writes the next slice
+meanwhile, and slices that gather share their flushes (`9da66e3`). The table has the 159 seeds among 50,000 from 9,000,000 that draw slices of two, a fan-in of two, a disk of 20 ms
+and 5,000 calls. Times are simulated, and as the audit saw them, so up to an eighth late. The deadline is 180 s, as ever.
+
+| | Ms a slice, in long drains | Seconds to drain: median | 9 in 10 | Worst | Seeds over 90 s |
+|---|---|---|---|---|---|
+| The fourth run's code (500ce84) | 38 | 3.9 | 32 | 101 | 1 |
+| Before (ce33622) | 65 | 3.9 | 56 | Missed | 6 |
+| Gathering less | 45 | 2.5 | 31 | 130 | 4 |
+| And publishing meanwhile | 19 | 0.9 | 6.5 | 36 | 0 |
+
+We didn't trace the step from 38 to 45. The four seeds now drain in 22 s at most, though their traces have changed. Of the next 500,000 seeds we ran the 3,040 that draw such slices, fan-in and calls with
+the slowest disk or network. All passed; the worst took 71 s, and the next 41. That one wasn't compacting, but merging a run a round. Of 1,039 seeds in 100,000 that
+merge so, with as many calls and as slow a world, it was also the worst, and the next took 31 s.
+
+Two other ways were not built. A floor under `compact_slice_entries` would only have taken the small slices out of the test. Merging several tiers at once would save
+rewrites, but the catalog would not raise the result's tier, so the largest file would be rewritten ever more often.
+
+The price is that a failover can lose a second's work besides one slice, and as much can be written but not yet published. A lane doesn't run ahead when space is short. In one real run with default
+slices and 27 million entries, nearly all unique, slices were at most 1.1 s apart, and 2.5 s across the kill. The leader took 127 MiB, and the index grew by 100 MiB. [Earlier](../docs/compaction.md), with 90 million, that was 1.0 s, 2.7 s, 157 and 95 MiB.
+
+## Does load change a run?
+
+Two failures on a crowded machine made us ask. Only the batch's watchdog reads a real clock, and 292 seeds run twice took the same number of steps in all. Seed 408 had missed the deadline above, on
+the code of that hour. `everything_loses_power_as_a_disk_is_added` demands that one of its 48 runs leave a labelled disk over. Under 200 other sets of seeds it failed 8 times, each for that alone,
+so any change to the code had one chance in 25 of failing it. We take that to be what was seen, but have no log of it. It now tries each point three times.

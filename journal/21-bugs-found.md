@@ -269,6 +269,11 @@ on a leader's status after 6 s, which it no longer does. The other expects a bac
 cluster is in memory, but for the fault run and the tests of durability. The suite takes 100 s instead of 180. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
 files before `shoal compact` did, and one that four grants in a row are never on the same disk.
 
+**Each short slice of a compaction read up to 4,096 entries of a common tag,** and dropped what it had no room for. With slices of two, a few seeds in 100,000 missed the
+deadline for draining. Slices of the default size hardly noticed. A slice now gathers what it can take, and the next is written while it is published ([20](20-the-simulation.md)).
+
+**The test of losing power as a disk is added reached its rarest case by luck,** and failed for want of it under one set of seeds in 25. It now makes three times as many runs.
+
 ## Open
 
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
