@@ -110,7 +110,7 @@ and 5,000 calls. Times are simulated, and as the audit saw them, so up to an eig
 
 We didn't trace the step from 38 to 45. The four seeds now drain in 22 s at most, though their traces have changed. Of the next 500,000 seeds we ran the 3,040 that draw such slices, fan-in and calls with
 the slowest disk or network. All passed; the worst took 71 s, and the next 41. That one wasn't compacting, but merging a run a round. Of 1,039 seeds in 100,000 that
-merge so, with as many calls and as slow a world, it was also the worst, and the next took 31 s.
+merge so, with as many calls and the slowest disk, it was also the worst, and the next took 31 s.
 
 Two other ways were not built. A floor under `compact_slice_entries` would only have taken the small slices out of the test. Merging several tiers at once would save
 rewrites, but the catalog would not raise the result's tier, so the largest file would be rewritten ever more often.
