@@ -273,6 +273,7 @@ files before `shoal compact` did, and one that four grants in a row are never on
 deadline for draining. Slices of the default size hardly noticed. A slice now gathers what it can take, and the next is written while it is published ([20](20-the-simulation.md)).
 
 **The test of losing power as a disk is added reached its rarest case by luck,** and failed for want of it under one set of seeds in 25. It now makes three times as many runs.
+**Any broken pipe made `shoal` exit with 0,** not only a reader of its output that had gone. Found by reading: a benchmark whose worker had died could have ended in silence.
 
 ## Open
 

@@ -32,6 +32,7 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Built without transparent huge pages, which would multiply the memory of an idle node.
 #[global_allocator]
@@ -173,8 +174,10 @@ fn main() -> ExitCode {
     }) else {
         return ExitCode::SUCCESS;
     };
-    // Whoever was reading our output has seen enough.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+    // Whoever was reading our output has seen enough. Any other broken pipe is a failure.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+        && is_output_closed()
+    {
         return ExitCode::SUCCESS;
     }
     if error.is::<query::Picture>() {
@@ -184,6 +187,10 @@ fn main() -> ExitCode {
     let message = format!("{error:#}");
     logging::last_words(&message.lines().map(str::trim).collect::<Vec<_>>().join(" "));
     error.downcast_ref::<Exit>().map_or(Exit::FAILED, |exit| exit.code).into()
+}
+
+fn is_output_closed() -> bool {
+    poll(&mut [PollFd::new(&io::stdout(), PollFlags::empty())], Some(&Timespec::default())) == Ok(1)
 }
 
 fn parse() -> Result<Command> {
