@@ -117,7 +117,8 @@ impl Cluster {
         let ((env, devices), began) = (self.access.connect(Threads::NODE)?, Instant::now());
         loop {
             match block_on(status(&env, &devices, &self.access.settings)) {
-                Err(_) if self.can_serve() && began.elapsed() < start::PATIENCE => {
+                Err(why) if self.can_serve() && began.elapsed() < start::PATIENCE => {
+                    tracing::warn!("asking for the status again, after {:.0?}: {why}", began.elapsed());
                     std::thread::sleep(self.access.settings.heartbeat)
                 }
                 answer => return answer,

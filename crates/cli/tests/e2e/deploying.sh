@@ -77,7 +77,8 @@ new_disk_has_data() { [ "$(du -sm "$top/d/srv/shoal" | cut -f1)" -gt 4 ]; }
 # The disks take turns among all who ask for space, so a few grants in a row may be on the old one.
 reach_new_disk() {
     for _ in 1 2 3 4; do
-        new_disk_has_data || on b 'head -c 64M /dev/urandom >> /mnt/archive/large; sync /mnt/archive'
+        on b 'head -c 64M /dev/urandom >> /mnt/archive/large; sync /mnt/archive'
+        ! new_disk_has_data || break
     done
 }
 

@@ -4,7 +4,8 @@
 //! watchdog process takes the cluster down when the test ends, dies, or has run for too long.
 //!
 //! Clusters that share a disk wait for each other's flushes, so each test's outcome would depend on its
-//! neighbours. They are kept in memory where there is room, except by tests that are about the disk.
+//! neighbours. They are kept in memory where there is room, except by tests of faults: those must strike
+//! while a flush takes time.
 
 use std::fs;
 use std::os::unix::process::CommandExt;

@@ -60,7 +60,7 @@ fn a_run_notices_files_that_lost_their_tags() {
 #[test]
 fn a_run_fails_if_a_process_crashes_but_not_if_it_is_killed() {
     for (signal, code) in [("ABRT", 1), ("KILL", 0)] {
-        let scratch = Scratch::new();
+        let scratch = Scratch::on_disk();
         let run = "ulimit -c 0; shoal bench ingest --dir D --nodes 1 --via library --secs 8 --rate 100";
         let output = std::thread::scope(|scope| {
             let running = scope.spawn(|| scratch.run(&format!("{run} 2> log")));
@@ -88,7 +88,7 @@ fn a_run_outlives_a_paused_leader_and_a_lost_node() {
     ];
     for (fault, mark) in runs {
         let flags = format!("--dir D --nodes 4 --secs 9 --rate 2000 --change-percent 10 {fault}");
-        let report = ingest(&Scratch::new(), &flags);
+        let report = ingest(&Scratch::on_disk(), &flags);
         assert_eq!(report["check_clean"], true);
         assert!(report["marks"][mark].as_u64() > Some(0), "{report}");
     }
@@ -118,7 +118,7 @@ fn the_writers_run_on_any_file_system() {
 
 #[test]
 fn the_demo_outlives_its_leader_and_cleans_up_even_if_interrupted() {
-    let scratch = Scratch::new();
+    let scratch = Scratch::on_disk();
     let said = scratch.ok("mkdir demo; shoal demo --dir demo --nodes 2 --secs 4 2>&1; rmdir demo");
     assert!(
         said.contains("Killed the leader") && said.contains(" 0 wrong") && said.contains("clean:"),

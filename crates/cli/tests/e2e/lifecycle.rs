@@ -13,7 +13,7 @@ fn pids(cluster: &Scratch) -> Vec<Value> {
 
 #[test]
 fn ps_and_status_describe_the_cluster() {
-    let cluster = Scratch::up("--nodes 2");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 2");
     assert_eq!(cluster.those("alive"), ["store-0", "server-0", "server-1", "server-2", "node-0", "node-1"]);
     let (node, leader) = (cluster.process("node-1"), cluster.process(&cluster.leader()));
     assert_eq!((&node["role"], &node["mount"]), (&json!("node"), &json!(cluster.path("D/mnt/1"))));
@@ -28,7 +28,7 @@ fn ps_and_status_describe_the_cluster() {
 
 #[test]
 fn ps_follows_the_lead_and_needs_nobody_to_answer() {
-    let cluster = Scratch::up("--nodes 0 --servers 2");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 0 --servers 2");
     let first = cluster.leader();
     cluster.signal(&[&first], SIGSTOP);
     let second = eventually(|| cluster.those("leader").into_iter().find(|name| *name != first));
@@ -45,7 +45,7 @@ fn ps_follows_the_lead_and_needs_nobody_to_answer() {
 
 #[test]
 fn restart_leaves_live_processes_alone() {
-    let cluster = Scratch::up("");
+    let cluster = Scratch::on_disk().with_cluster("");
     let before = pids(&cluster);
     cluster.signal(&["node-0"], SIGSTOP);
     cluster.ok("for name in node-0 server-1 store-0; do shoal restart --dir D $name; done");
@@ -56,7 +56,7 @@ fn restart_leaves_live_processes_alone() {
 
 #[test]
 fn many_restarts_at_once_start_each_process_once() {
-    let cluster = Scratch::up("--nodes 4");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 4");
     cluster.ok("echo kept > D/mnt/0/file; sync D/mnt/0/file");
     let (names, before) = (cluster.those("alive"), cluster.ps());
     cluster.signal(&names, SIGKILL);
@@ -76,7 +76,7 @@ fn many_restarts_at_once_start_each_process_once() {
 
 #[test]
 fn restarts_work_in_the_worst_order() {
-    let cluster = Scratch::up("--servers 1");
+    let cluster = Scratch::on_disk().with_cluster("--servers 1");
     cluster.ok("echo kept > D/mnt/0/file; sync D/mnt/0/file");
     cluster.signal(&cluster.those("alive"), SIGKILL);
     cluster.ok("shoal restart --dir D node-0; shoal restart --dir D server-0");
@@ -86,7 +86,7 @@ fn restarts_work_in_the_worst_order() {
 
 #[test]
 fn a_reused_pid_is_not_taken_for_ours() {
-    let cluster = Scratch::up("--nodes 0 --servers 1");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 0 --servers 1");
     cluster.ok("shoal down --dir D");
     let ours = json!({ "pid": std::process::id(), "ready": true, "leading": true, "term": 1 });
     fs::write(cluster.path("D/run/server-0.pid"), ours.to_string()).unwrap();
@@ -97,7 +97,7 @@ fn a_reused_pid_is_not_taken_for_ours() {
 
 #[test]
 fn up_mends_grows_and_shrinks_a_running_cluster() {
-    let cluster = Scratch::up("--nodes 3");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 3");
     cluster.ok("echo kept > D/mnt/2/file");
     let survivor = cluster.process("node-0");
     cluster.signal(&["node-1", &cluster.leader()], SIGKILL);
@@ -113,7 +113,7 @@ fn up_mends_grows_and_shrinks_a_running_cluster() {
 
 #[test]
 fn up_survives_being_killed_while_it_formats() {
-    let cluster = Scratch::new();
+    let cluster = Scratch::on_disk();
     // With a pipe for the store's log, `up` is held just before it formats.
     cluster.ok("shoal up --dir D --nodes 0; shoal down --dir D
          sed -i 's/formatted = true/formatted = false/' D/cluster.toml
@@ -132,7 +132,7 @@ fn up_survives_being_killed_while_it_formats() {
 
 #[test]
 fn down_ends_with_paused_processes_dead_mounts_and_no_store() {
-    let cluster = Scratch::up("--nodes 3");
+    let cluster = Scratch::on_disk().with_cluster("--nodes 3");
     cluster.ok("echo unsynced > D/mnt/2/file");
     let in_use = fs::File::open(cluster.path("D/mnt/0")).unwrap();
     cluster.signal(&["store-0", "node-0"], SIGKILL);
@@ -148,13 +148,13 @@ fn down_ends_with_paused_processes_dead_mounts_and_no_store() {
 
 #[test]
 fn the_directory_may_be_linked_oddly_named_or_copied() {
-    let cluster = Scratch::new();
+    let cluster = Scratch::on_disk();
     cluster.ok(r"mkdir $'a b\xff'; ln -s $'a b\xff' D
           shoal up --dir D/. --servers 1; echo kept > D/mnt/0/file
           (cd D/log; shoal down --dir ..)");
     assert_eq!(cluster.mounts(), 0);
 
-    let copy = Scratch::new();
+    let copy = Scratch::on_disk();
     cluster.ok(&format!("cp -a D/. {}", copy.path("D").display()));
     assert_eq!(copy.ok("shoal up --dir D > /dev/null; cat D/mnt/0/file; rm D/mnt/0/file"), "kept\n");
     assert_eq!(cluster.ok("shoal up --dir D > /dev/null; cat D/mnt/0/file"), "kept\n");
@@ -162,7 +162,7 @@ fn the_directory_may_be_linked_oddly_named_or_copied() {
 
 #[test]
 fn a_volume_belongs_to_the_user_who_made_it() {
-    let cluster = Scratch::new();
+    let cluster = Scratch::on_disk();
     cluster.ok("chmod 777 .; cp $(command -v shoal) .
          setpriv --reuid 1234 --regid 5678 --clear-groups bash -ec '
              ./shoal up --dir D --nodes 0 --servers 1; ./shoal down --dir D'

@@ -40,7 +40,7 @@ fn a_cluster_is_put_together_by_hand() {
 
 #[test]
 fn a_store_serves_a_block_device_that_was_used_before() {
-    let scratch = Scratch::new();
+    let scratch = Scratch::on_disk();
     // The device goes when its last user does.
     let device = scratch.ok("head -c 128M /dev/urandom > used; mkdir at; losetup --find --show used");
     let (device, _held) = (device.trim(), fs::File::open(device.trim()).unwrap());

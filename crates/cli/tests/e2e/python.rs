@@ -9,7 +9,7 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 fn run(file: &str, flags: &str) {
     let python = format!("{ROOT}/target/python/bin/python");
     assert!(std::fs::exists(&python).unwrap(), "the package isn't installed; run ./test");
-    let cluster = Scratch::up(&format!("--nodes 2 --servers 1 {flags}"));
+    let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {flags}"));
     let pytest = format!("'{python}' -B -m pytest -v -p no:cacheprovider --basetemp tmp");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
     let script = format!("{pytest} '{ROOT}/python/tests/test_{file}.py' &> output");

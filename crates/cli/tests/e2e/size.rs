@@ -96,6 +96,6 @@ fn a_directory_far_larger_than_the_caches_is_listed_added_to_and_removed() {
 /// The benchmark counts the fragments, before and after the free tree is rebuilt, and checks the volume.
 #[test]
 fn fragments_far_beyond_the_pool_survive_failovers_and_a_rebuilding() {
-    Scratch::new().ok("shoal bench fragments --dir D --nodes 2 --fragments 60000 --repeats 1 \
+    Scratch::on_disk().ok("shoal bench fragments --dir D --nodes 2 --fragments 60000 --repeats 1 \
          --set pool_extents=1000 --set backlog_extents=4000 --set rest_time=500ms --set merge_delay=100ms");
 }

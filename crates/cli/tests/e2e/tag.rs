@@ -33,7 +33,7 @@ fn tags_are_set_listed_and_removed_from_arguments_and_from_a_search() {
 
 #[test]
 fn a_change_outlives_its_node_unless_the_sync_was_waived() {
-    let cluster = Scratch::up(ONLY_SYNCS_COMMIT);
+    let cluster = Scratch::on_disk().with_cluster(ONLY_SYNCS_COMMIT);
     cluster.ok("cd D/mnt/0; touch a b; shoal tag set k=v a; shoal tag set --no-sync k=v b");
     cluster.signal(&["node-0"], Signal::SIGKILL);
     assert_eq!(cluster.ok("shoal search D/mnt/1 k=v"), "a\n");
@@ -77,7 +77,7 @@ fn a_mistake_changes_nothing_and_a_bad_file_stops_no_other() {
 
 #[test]
 fn changes_that_died_with_their_mount_are_not_reported_as_done() {
-    let cluster = Scratch::up(ONLY_SYNCS_COMMIT);
+    let cluster = Scratch::on_disk().with_cluster(ONLY_SYNCS_COMMIT);
     cluster.ok("touch D/mnt/0/a D/mnt/0/b; sync D/mnt/0; mkfifo names");
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.refuses("shoal tag set k=v < names", 1, "the sync failed"));

@@ -24,6 +24,9 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
         | InitFlags::FUSE_HAS_SYNCFS;
     let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
     config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
+    // Reads in the background could queue in the kernel with their pages locked. A revocation would stick
+    // at a page that we had never heard of, and leave those behind it stale. The node reads ahead by itself.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
     config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
     // Closes are sent in the background, and would otherwise queue behind slow ones.
     config.set_max_background(1024).map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))

@@ -7,7 +7,8 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let cluster = Scratch::up(flags);
+    let has_faults = ["caches", "locks", "paused", "space"].contains(&module);
+    let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
     let script = format!("PYTHONPATH='{scripts}' python3 -Buc 'import {module}; {module}.{function}()'");
@@ -91,6 +92,7 @@ scenarios! {
         a_paused_node_does_not_let_a_former_owner_touch_a_file: "--nodes 2",
         a_node_that_is_cut_off_takes_back_mapped_pages: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         a_page_that_waits_for_the_store_keeps_no_other_cached: "--nodes 2 --servers 1 --set lock_idle_time=1h",
+        nor_do_more_pages_than_the_kernel_would_ask_for_at_once: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does: "--nodes 2",
         a_node_that_lost_changes_fails_every_form_of_sync: "--nodes 2 --set commit_interval=1h --set lock_idle_time=1h",
     }

@@ -185,28 +185,37 @@ def a_node_that_is_cut_off_takes_back_mapped_pages():
     same(mapping[:], b"new")
 
 
-def a_page_that_waits_for_the_store_keeps_no_other_cached():
+def a_page_that_waits_for_the_store_keeps_no_other_cached(asked_ahead=()):
     """Pages are dropped in order, and the kernel can't drop one that is being filled."""
 
     def is_cached(page):
         checked(libc.mincore(ctypes.c_void_p(address + page * mmap.PAGESIZE), 1, found := ctypes.create_string_buffer(1)))
         return found.raw[0] & 1
 
+    def fill():
+        for page in asked_ahead:
+            libc.madvise(ctypes.c_void_p(address + page * mmap.PAGESIZE), mmap.PAGESIZE, mmap.MADV_WILLNEED)
+        ctypes.memmove(into, address + slow, 1)
+
     store, into = pid_of("store-0"), ctypes.create_string_buffer(1)
-    write(f"{M[1]}/mapped", content := os.urandom(2001 * mmap.PAGESIZE))
+    write(f"{M[1]}/mapped", content := os.urandom(9001 * mmap.PAGESIZE))
     mapping = mmap.mmap(os.open(f"{M[0]}/mapped", os.O_RDWR), 0)
     mapping.madvise(mmap.MADV_RANDOM)
     address, slow = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), 1000 * mmap.PAGESIZE
-    same((mapping[0], mapping[-1], is_cached(1000), is_cached(2000)), (content[0], content[-1], 0, 1))
+    same((mapping[0], mapping[-1], is_cached(1000), is_cached(9000)), (content[0], content[-1], 0, 1))
     pause(store)
     with ThreadPoolExecutor(1) as pool:
         try:
-            filling = pool.submit(ctypes.memmove, into, address + slow, 1)
-            eventually(lambda: not is_cached(2000))
+            filling = pool.submit(fill)
+            eventually(lambda: not is_cached(9000))
             assert not filling.done()
         finally:
             os.kill(store, signal.SIGCONT)
     same(into.raw[0], content[slow])
+
+
+def nor_do_more_pages_than_the_kernel_would_ask_for_at_once():
+    a_page_that_waits_for_the_store_keeps_no_other_cached(range(500, 8500, 4))
 
 
 def a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does():
