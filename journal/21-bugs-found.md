@@ -265,8 +265,8 @@ made with `O_TMPFILE`, are freed as if it had died. Reads gave `ESTALE`, while a
 
 **The end-to-end tests failed five at once, and on other runs other ones.** The log of that run is cut short. They ran 32 clusters at a time on one disk, straight after the build, and
 something waited for the disk in three quarters of each second. Freezing that disk for up to 15 s at a time failed two of the five again; 1.5 s failed none. Neither gave a wrong answer. In one the benchmark gave up
-on a leader's status after 6 s, which it no longer does. The other expects a backlog to shrink within its 12 s. For the other three, a stall is our guess. Now a test has about three cores, and its
-cluster is in memory, but for the fault run and the tests of durability. The suite takes 100 s instead of 180. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
+on a leader's status after 6 s, and now says so and asks again. The other expects a backlog to shrink within its 12 s. For the other three, a stall is our guess. Now a test has about three cores, and its
+cluster is in memory unless it injects faults. We had first moved most of those too; an independent check objected that a flush then takes no time, and they went back. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
 files before `shoal compact` did, and one that four grants in a row are never on the same disk.
 
 **Each short slice of a compaction read up to 4,096 entries of a common tag,** and dropped what it had no room for. With slices of two, a few seeds in 100,000 missed the
@@ -274,6 +274,11 @@ deadline for draining. Slices of the default size hardly noticed. A slice now ga
 
 **The test of losing power as a disk is added reached its rarest case by luck,** and failed for want of it under one set of seeds in 25. It now makes three times as many runs.
 **Any broken pipe made `shoal` exit with 0,** not only a reader of its output that had gone. Found by reading: a benchmark whose worker had died could have ended in silence.
+
+**Mapped pages stayed stale behind read-aheads that the kernel hadn't sent,** for 7 s in an independent check's trial, on a node that was cut off from its store. The kernel keeps only 1,024
+requests in the background, but locks the pages of the next before it queues it. Our drop can go round only the pages that we know of. A deeper queue would have moved the threshold to 65,535. Instead the
+kernel now waits for each read of pages, so we hear of all. That costs a lone reader about half its speed through `mmap` or `sendfile` (800 to 380 MiB/s, and 1,050 to 520; medians of three on a busy
+machine, the slower build also being less optimised). `read` is unaffected. Our first test for this passed without the fix, because the warden dropped the pages; it now pauses the warden.
 
 ## Open
 

@@ -8,7 +8,8 @@ use crate::machines::store;
 #[test]
 fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     // No standby would take over unless it was handed the lead.
-    let cluster = Scratch::on_disk().with_cluster("--nodes 4 --servers 2 --size 2GiB --set leader_timeout=1h");
+    let cluster =
+        Scratch::on_disk().with_cluster("--nodes 4 --servers 2 --size 2GiB --set leader_timeout=1h");
     let (mut added, address) = store(&cluster, "added", "--keys D/keys");
     let written = || cluster.ok("du -sk added | cut -f1").trim().parse::<u64>().unwrap();
     let server = |name| cluster.daemon(name, "server --config D/shoal.toml --listen 127.0.0.1:0");
@@ -54,7 +55,8 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
 
 #[test]
 fn a_mount_that_is_told_to_stop_commits_and_unmounts_though_files_are_open() {
-    let cluster = Scratch::on_disk().with_cluster("--nodes 2 --servers 1 --set commit_interval=1h --set lock_idle_time=1h");
+    let cluster = Scratch::on_disk()
+        .with_cluster("--nodes 2 --servers 1 --set commit_interval=1h --set lock_idle_time=1h");
     // Not in the root, which the other node's search will ask for.
     cluster.ok("mkdir D/mnt/0/in; shoal search D/mnt/1 k=v");
     cluster.ok("seq 9999 > D/mnt/0/in/file; setfattr -n user.tag.k -v v D/mnt/0/in/file");

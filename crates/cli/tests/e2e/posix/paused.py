@@ -185,8 +185,14 @@ def a_node_that_is_cut_off_takes_back_mapped_pages():
     same(mapping[:], b"new")
 
 
+def parent_of(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return int(read(f"/proc/{pid}/stat").rsplit(b")", 1)[1].split()[1])
+
+
 def a_page_that_waits_for_the_store_keeps_no_other_cached(asked_ahead=()):
-    """Pages are dropped in order, and the kernel can't drop one that is being filled."""
+    """Pages are dropped in order, and the kernel can't drop one that is being filled. The warden mustn't help:
+    it wouldn't if the node could still renew its lease."""
 
     def is_cached(page):
         checked(libc.mincore(ctypes.c_void_p(address + page * mmap.PAGESIZE), 1, found := ctypes.create_string_buffer(1)))
@@ -197,20 +203,23 @@ def a_page_that_waits_for_the_store_keeps_no_other_cached(asked_ahead=()):
             libc.madvise(ctypes.c_void_p(address + page * mmap.PAGESIZE), mmap.PAGESIZE, mmap.MADV_WILLNEED)
         ctypes.memmove(into, address + slow, 1)
 
-    store, into = pid_of("store-0"), ctypes.create_string_buffer(1)
+    store, node, into = pid_of("store-0"), pid_of("node-0"), ctypes.create_string_buffer(1)
+    (warden,) = (int(pid) for pid in os.listdir("/proc") if pid.isdigit() and parent_of(pid) == node)
     write(f"{M[1]}/mapped", content := os.urandom(9001 * mmap.PAGESIZE))
     mapping = mmap.mmap(os.open(f"{M[0]}/mapped", os.O_RDWR), 0)
     mapping.madvise(mmap.MADV_RANDOM)
     address, slow = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), 1000 * mmap.PAGESIZE
-    same((mapping[0], mapping[-1], is_cached(1000), is_cached(9000)), (content[0], content[-1], 0, 1))
-    pause(store)
+    others = 0, 1501, 9000
+    for page in others:
+        same((mapping[page * mmap.PAGESIZE], is_cached(page), is_cached(1000)), (content[page * mmap.PAGESIZE], 1, 0))
+    pause(warden), pause(store)
     with ThreadPoolExecutor(1) as pool:
         try:
             filling = pool.submit(fill)
-            eventually(lambda: not is_cached(9000))
+            eventually(lambda: not any(map(is_cached, others)))
             assert not filling.done()
         finally:
-            os.kill(store, signal.SIGCONT)
+            os.kill(warden, signal.SIGCONT), os.kill(store, signal.SIGCONT)
     same(into.raw[0], content[slow])
 
 
