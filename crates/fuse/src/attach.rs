@@ -93,7 +93,7 @@ fn empty_loop_device() -> io::Result<(File, String)> {
 }
 
 /// Waits if a paused daemon is there. Unlike `stat`, this is never answered from the kernel's cache.
-fn is_dead(at: &Path) -> bool {
+pub fn is_dead(at: &Path) -> bool {
     matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED))
 }
 
@@ -104,10 +104,18 @@ pub fn clear_if_dead(at: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Which file system is at `at`, without asking its daemon.
-pub fn device_at(at: &Path) -> io::Result<(u32, u32)> {
-    let status = rustix::fs::statx(CWD, at, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    Ok((status.stx_dev_major, status.stx_dev_minor))
+/// A device number goes to the next mount as soon as it is free. So does `id`, before Linux 6.8.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Identity {
+    pub device: (u32, u32),
+    id: u64,
+}
+
+/// Which mount is at `at`, without asking its daemon.
+pub fn identify(at: &Path) -> io::Result<Identity> {
+    let wanted = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let status = rustix::fs::statx(CWD, at, AtFlags::STATX_DONT_SYNC, wanted)?;
+    Ok(Identity { device: (status.stx_dev_major, status.stx_dev_minor), id: status.stx_mnt_id })
 }
 
 /// Unmounts whatever FUSE mount is at `at`: live, hung or dead, and in use or not.

@@ -92,7 +92,7 @@ pub fn session<F: Filesystem>(at: &Path, files: impl FnOnce(bool) -> F) -> io::R
 /// than the bare directory.
 pub struct Mount {
     at: PathBuf,
-    device: (u32, u32),
+    identity: attach::Identity,
     warden: Arc<Warden>,
     ended: Shared<oneshot::Receiver<()>>,
 }
@@ -117,10 +117,10 @@ impl Mount {
             async move { env.blocking(move || outside::catch_up(&path)).await }
         });
 
-        let (device, (ending, ended)) = (attach::device_at(&at)?, oneshot::channel());
+        let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _ = starting.send(warden.start(program, &node, session.as_fd(), device));
+            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device));
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }
@@ -132,7 +132,7 @@ impl Mount {
             let _ = force_unmount(&at);
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
-        Ok(Mount { device, at, warden: ours, ended: ended.shared() })
+        Ok(Mount { identity, at, warden: ours, ended: ended.shared() })
     }
 
     /// Resolves once it is unmounted, by us or by anybody, and no file on it is open any more.
@@ -142,7 +142,10 @@ impl Mount {
 
     /// Takes it out of the tree at once, if it is still there. Files that are open may fail from then on.
     pub fn unmount(&self) -> io::Result<()> {
-        let is_ours = attach::device_at(&self.at).is_ok_and(|device| device == self.device);
+        // Once our connection has ended, a mount that answers there is somebody else's.
+        let has_ended = self.ended.clone().now_or_never().is_some();
+        let is_ours = attach::identify(&self.at).is_ok_and(|found| found == self.identity)
+            && (!has_ended || attach::is_dead(&self.at));
         // No page can be dropped once the connection has been cut.
         self.warden.dismiss();
         if is_ours { force_unmount(&self.at) } else { Ok(()) }
