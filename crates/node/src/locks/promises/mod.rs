@@ -61,6 +61,8 @@ pub struct Promises {
     /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
     acls: VecDeque<(Instant, Ino)>,
     busy_pages: Vec<(Ino, PageUse)>,
+    /// Revocations of pages that nobody waits for any more, and that aren't done.
+    unfinished: BTreeMap<Ino, u64>,
     last_serial: u64,
     awaited: bool,
 }

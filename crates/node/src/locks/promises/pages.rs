@@ -41,6 +41,9 @@ impl Core {
             if promise.is_some_and(|promise| promise.revoking.take().is_some()) {
                 state.answer_recalls();
             }
+            if how != PageUse::Writing {
+                state.revoke_again_if_unfinished(ino);
+            }
         });
         BusyPages(self, Some((ino, how)))
     }

@@ -14,7 +14,7 @@ use std::sync::Weak;
 use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Cached, Outdated, PageUse, SLACK};
+use super::{Cached, Outdated, PageUse, Promises, SLACK};
 use crate::state::{Core, State};
 
 /// Dropping a name that no file can have drops nothing, but waits for the calls in its directory to end.
@@ -47,6 +47,9 @@ impl Revocation {
     pub fn done(self) {
         let Some(core) = self.core.upgrade() else { return };
         core.with(|state| {
+            if state.promises.unfinished.get(&self.key.ino) == Some(&self.serial) {
+                state.promises.unfinished.remove(&self.key.ino);
+            }
             match state.promises.made.get_mut(&self.key) {
                 Some(promise) if promise.outdated == Outdated::Until(self.serial) => {
                     promise.outdated = Outdated::No
@@ -59,6 +62,17 @@ impl Revocation {
             state.answer_recalls();
         });
     }
+}
+
+/// In order.
+fn being_read<'a>(uses: impl Iterator<Item = &'a (Ino, PageUse)>) -> Vec<Range<u64>> {
+    let reading = |(_, how): &(_, PageUse)| match how {
+        PageUse::Reading(bytes) => Some(bytes.clone()),
+        PageUse::Writing => None,
+    };
+    let mut ranges: Vec<_> = uses.filter_map(reading).collect();
+    ranges.sort_by_key(|bytes| bytes.start);
+    ranges
 }
 
 impl State {
@@ -79,18 +93,12 @@ impl State {
             let busy =
                 promises.busy_pages.iter().filter(|(ino, _)| key.kind == Kind::Span && *ino == key.ino);
             if promise.revoking.is_none() {
-                let reading = |(_, how): &(_, PageUse)| match how {
-                    PageUse::Reading(bytes) => Some(bytes.clone()),
-                    PageUse::Writing => None,
-                };
-                let mut being_read: Vec<_> = busy.clone().filter_map(reading).collect();
-                being_read.sort_by_key(|bytes| bytes.start);
                 promises.last_serial += 1;
                 promise.revoking = Some(promises.last_serial);
                 cache.revoke(Revocation {
                     key: key.clone(),
                     serial: promises.last_serial,
-                    being_read,
+                    being_read: being_read(busy.clone()),
                     only_waits: false,
                     deadline,
                     core: self.core.clone(),
@@ -105,9 +113,27 @@ impl State {
             promises.awaited = true;
             self.signals.alarm.raise();
         } else {
-            promises.made.extract_if(&keys.start..&keys.end, |_, _| true).for_each(drop);
+            let left = promises.made.extract_if(&keys.start..&keys.end, |_, _| true);
+            let pages = left.filter(|(key, _)| key.kind == Kind::Span);
+            promises.unfinished.extend(pages.filter_map(|(key, promise)| Some((key.ino, promise.revoking?))));
         }
         !waiting
+    }
+
+    /// The lock has gone, so the pages that an unfinished revocation has yet to reach may be stale.
+    pub(super) fn revoke_again_if_unfinished(&mut self, ino: Ino) {
+        let Promises { cache, unfinished, busy_pages, last_serial, .. } = &mut self.promises;
+        let (Some(cache), Some(serial)) = (cache, unfinished.get_mut(&ino)) else { return };
+        *last_serial += 1;
+        *serial = *last_serial;
+        cache.revoke(Revocation {
+            key: Key::first(ino, Kind::Span),
+            serial: *serial,
+            being_read: being_read(busy_pages.iter().filter(|(busy, _)| *busy == ino)),
+            only_waits: false,
+            deadline: self.env.now(),
+            core: self.core.clone(),
+        });
     }
 
     /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.
