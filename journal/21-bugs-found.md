@@ -280,6 +280,15 @@ requests in the background, but locks the pages of the next before it queues it.
 kernel now waits for each read of pages, so we hear of all. That costs a lone reader about half its speed through `mmap` or `sendfile` (800 to 380 MiB/s, and 1,050 to 520; medians of three on a busy
 machine, the slower build also being less optimised). `read` is unaffected. Our first test for this passed without the fix, because the warden dropped the pages; it now pauses the warden.
 
+**A page that was read again in the last eighth of a lease was never dropped,** if its node was then paused: 4 trials of 4 by the same check. The warden dropped pages a little early, once, and the node
+could still bring them back. It now drops them at the very end too, and hears of each renewal before the kernel gets a page that was read under it.
+
+**A drop that nobody waited for could stay stuck.** A recall doesn't wait for a file's pages while the kernel is truncating it or writing it back, and then we forgot the drop. A fault that waited for a store stopped it
+halfway, for 6.5 s in that check. Such a drop is now started again, round the fault.
+
+**A node that was slow to leave unmounted its successor.** After `umount M; mount M` the new mount often has the old one's device number, by which the old node knew its own. Programs then wrote to the bare
+directory. xfstests met it in two of its first four tests. We now compare the kernel's unique number for the mount, and spare any that answers after our connection has ended.
+
 ## Open
 
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the

@@ -43,8 +43,8 @@ enum Order {
     /// The kernel may have this file's ACLs, and its pages below this offset.
     Watch(Ino, u64),
     Forget(Ino),
-    /// The node is running, and its lease is good until so long after boot.
-    Until(Duration),
+    /// The node is running. Its lease is nearly over, and then over, so long after boot.
+    Until([Duration; 2]),
 }
 
 /// The node's end. A mount that maps nothing and reads no ACL sends no orders.
@@ -54,9 +54,17 @@ pub struct Warden(Mutex<Option<Post>>);
 struct Post {
     process: Child,
     watched: BTreeMap<Ino, u64>,
+    /// The end of the lease, as last reported.
+    until: Instant,
 }
 
 impl Post {
+    fn report(&mut self, until: Instant, lease: Duration) {
+        self.until = until;
+        let end = until - Instant::default();
+        self.send(Order::Until([end.saturating_sub(lease / 8), end]));
+    }
+
     fn send(&mut self, order: Order) {
         let bytes = codec::encode(&order);
         let framed = [&[bytes.len() as u8], &bytes[..]].concat();
@@ -92,7 +100,8 @@ impl Warden {
                 Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, NODE_DIED as libc::c_ulong))
             })
         };
-        *self.0.lock() = Some(Post { process: program.spawn()?, watched: BTreeMap::new() });
+        *self.0.lock() =
+            Some(Post { process: program.spawn()?, watched: BTreeMap::new(), until: Instant::default() });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone()));
         Ok(())
     }
@@ -101,30 +110,33 @@ impl Warden {
         loop {
             node.env().sleep(node.settings().heartbeat).await;
             let Some(warden) = warden.upgrade() else { return };
-            let until = Self::until(&node);
+            let until = node.lease_until();
             match &mut *warden.0.lock() {
                 Some(post) if post.watched.is_empty() => {}
-                Some(post) => post.send(until),
+                Some(post) => post.report(until, node.settings().lease),
                 None => return,
             }
         }
     }
 
-    /// A little early, so that the pages are gone by the time that the lease is.
-    fn until(node: &Node) -> Order {
-        Order::Until((node.lease_until() - Instant::default()).saturating_sub(node.settings().lease / 8))
+    /// Reads a file's ACLs, or its pages up to `end`, for the kernel to keep.
+    ///
+    /// The warden hears of the file before they are read, and of the lease that they were read under before
+    /// the kernel has them. So its last drop under that lease finds them, or waits for them.
+    pub async fn guard<T>(&self, node: &Node, ino: Ino, end: u64, reading: impl Future<Output = T>) -> T {
+        self.watch(ino, end);
+        let (read, until) = (reading.await, node.lease_until());
+        if let Some(post) = self.0.lock().as_mut().filter(|post| post.until != until) {
+            post.report(until, node.settings().lease);
+        }
+        read
     }
 
-    /// Call before the kernel is given a file's ACLs, or its pages up to `end`.
-    pub fn watch(&self, node: &Node, ino: Ino, end: u64) {
-        let until = Self::until(node);
+    fn watch(&self, ino: Ino, end: u64) {
         if let Some(post) = &mut *self.0.lock()
             && post.watched.get(&ino).is_none_or(|watched| *watched < end)
         {
             let end = end.max(SECTOR).saturating_mul(2).min(i64::MAX as u64);
-            if post.watched.is_empty() {
-                post.send(until);
-            }
             post.watched.insert(ino, end);
             post.send(Order::Watch(ino, end));
         }
@@ -166,11 +178,13 @@ pub fn run() -> io::Result<()> {
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
-    let (mut watched, mut until, mut is_swept) = (BTreeMap::new(), Instant::default(), true);
+    // It drops all a little early, to leave slack. And again at the end, since the node serves until then.
+    let (mut watched, mut until, mut sweeps) = (BTreeMap::new(), [Duration::ZERO; 2], 0);
     let mut last_heard = RealHost::now();
     loop {
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
-        let patience = (until - RealHost::now()).try_into().ok().filter(|_| !is_swept);
+        let left = until.get(sweeps).map(|due| Instant::default() + *due - RealHost::now());
+        let patience = left.and_then(|left| left.try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, patience.as_ref()))?;
         // A dead node's last orders come before its death.
         let order = match events.map(|event| !event.revents().is_empty()) {
@@ -182,21 +196,16 @@ pub fn run() -> io::Result<()> {
                 if !sweep(&connection, &watched) && is_paused {
                     break;
                 }
-                is_swept = true;
+                sweeps += 1;
                 continue;
             }
         };
         last_heard = RealHost::now();
         match order {
-            Some(Order::Watch(ino, end)) => {
-                watched.insert(ino, end);
-                is_swept = false;
-            }
+            Some(Order::Watch(ino, end)) => _ = watched.insert(ino, end),
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
-            Some(Order::Until(time)) => {
-                until = Instant::default() + time;
-                is_swept &= until <= last_heard;
-            }
+            Some(Order::Until(times)) if times == until => {}
+            Some(Order::Until(times)) => (until, sweeps) = (times, 0),
             None => {
                 sweep(&connection, &watched);
                 break;

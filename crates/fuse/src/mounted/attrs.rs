@@ -22,10 +22,11 @@ impl Mounted {
     }
 
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
-        if name.starts_with(b"system.posix_acl_") {
-            self.warden.watch(&self.node, ino, 0);
-        }
-        let value = self.node.get_xattr(ino, name).await;
+        let value = if name.starts_with(b"system.posix_acl_") {
+            self.warden.guard(&self.node, ino, 0, Box::pin(self.node.get_xattr(ino, name))).await
+        } else {
+            self.node.get_xattr(ino, name).await
+        };
         self.or_remains(value, ino, &SetAttr::default(), |_| Err(Error::NoAttribute))
     }
 

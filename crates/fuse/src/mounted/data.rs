@@ -10,10 +10,12 @@ use crate::owners::Asker;
 
 impl Mounted {
     pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
+        let reading = self.node.read_parts(ino, offset, len, for_pages);
         if for_pages {
-            self.warden.watch(&self.node, ino, offset + len as u64);
+            self.warden.guard(&self.node, ino, offset + len as u64, Box::pin(reading)).await
+        } else {
+            reading.await
         }
-        self.node.read_parts(ino, offset, len, for_pages).await
     }
 
     /// `flags` are those that the file is open with.

@@ -91,6 +91,8 @@ scenarios! {
         a_node_that_slept_through_a_chown_learns_of_it: "--nodes 2",
         a_paused_node_does_not_let_a_former_owner_touch_a_file: "--nodes 2",
         a_node_that_is_cut_off_takes_back_mapped_pages: "--nodes 2 --servers 1 --set lock_idle_time=1h",
+        a_page_that_is_read_again_as_the_lease_ends_goes_too: "--nodes 1 --servers 1 --set lease=12s --set lock_idle_time=1h",
+        a_node_that_is_slow_to_leave_spares_the_next_mount: "--nodes 2 --servers 1 --set lease=60s",
         a_page_that_waits_for_the_store_keeps_no_other_cached: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         nor_do_more_pages_than_the_kernel_would_ask_for_at_once: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does: "--nodes 2",

@@ -7,7 +7,7 @@ import re
 import select
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from cluster import *
 
@@ -183,6 +183,43 @@ def a_node_that_is_cut_off_takes_back_mapped_pages():
     same(mapping[:], b"old")
     os.pwrite(os.open(f"{M[1]}/mapped", os.O_WRONLY), b"new", 0)
     same(mapping[:], b"new")
+
+
+def a_page_that_is_read_again_as_the_lease_ends_goes_too():
+    """The warden drops it a little early, when the node can still bring it back."""
+    path, node, server, into = f"{M[0]}/mapped", pid_of("node-0"), pid_of("server-0"), ctypes.create_string_buffer(3)
+    write(path, b"old")
+    os.fsync(file := os.open(path, os.O_RDWR))
+    mapping = mmap.mmap(file, 3)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+    same(mapping[:], b"old")
+    pause(server)
+    eventually(lambda: not is_resident(path))
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            wait([pool.submit(ctypes.memmove, into, address, 3)], timeout=5)
+            pause(node)
+            eventually(lambda: not is_resident(path))
+        finally:
+            os.kill(server, signal.SIGCONT), os.kill(node, signal.SIGCONT)
+    same(into.raw, b"old")
+
+
+def a_node_that_is_slow_to_leave_spares_the_next_mount():
+    """That often has the device number which the last one has just given up."""
+    old, server = pid_of("node-0"), pid_of("server-0")
+    ended = os.pidfd_open(old)
+    pause(server)
+    checked(libc.umount(M[0].encode()))
+    pause(old)
+    os.kill(server, signal.SIGCONT)
+    new = os.pidfd_open(int(shoal("mount", M[0], "--background", "--config", "D/shoal.toml", "--log-file", "new.log")))
+    os.kill(old, signal.SIGCONT)
+    select.select([ended], [], [])
+    write(f"{M[0]}/file", b"kept")
+    same(read(f"{M[1]}/file"), b"kept")
+    signal.pidfd_send_signal(new, signal.SIGTERM)
+    select.select([new], [], [])
 
 
 def parent_of(pid):
