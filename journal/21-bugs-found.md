@@ -286,6 +286,8 @@ could still bring them back. It now drops them at the very end too, and hears of
 **A drop that nobody waited for could stay stuck.** A recall doesn't wait for a file's pages while the kernel is truncating it or writing it back, and then we forgot the drop. A fault that waited for a store stopped it
 halfway, for 6.5 s in that check. Such a drop is now started again, round the fault.
 
+**The warden could spend all its threads on one file,** if a thousand faults waited on it, and then end the mount with other files' pages still mapped, for good. The same check found it. Each file now gets its whole drop first.
+
 **A node that was slow to leave unmounted its successor.** After `umount M; mount M` the new mount often has the old one's device number, by which the old node knew its own. Programs then wrote to the bare
 directory. xfstests met it in two of its first four tests. We now compare the kernel's unique number for the mount, and spare any that answers after our connection has ended.
 

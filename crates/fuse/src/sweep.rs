@@ -18,7 +18,7 @@ use shoal_format::limits::SECTOR;
 use crate::revoker::invalidate;
 
 const PARTS: u64 = 8;
-/// The most drops that may be left waiting, each on a thread.
+/// The most drops of parts of files that may be left waiting, each on a thread.
 const MAX_STUCK: usize = 1024;
 /// How often a thread is looked at.
 const LOOK: Duration = Duration::from_micros(200);
@@ -34,15 +34,24 @@ struct Shift {
 }
 
 /// Leaves nothing readable of these files, below these offsets. False if that would take too many threads.
+///
+/// Even then every file has a drop of its own, which finishes once the connection is aborted.
 pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool {
-    let mut left: Vec<Pages> = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
+    let mut files: Vec<Pages> = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
+    let mut left =
+        Vec::from_iter(std::iter::from_fn(|| drop_until_stuck(connection, &mut files)).flat_map(parts));
     for _ in 0..MAX_STUCK {
-        let Some((ino, bytes)) = drop_until_stuck(connection, &mut left) else { return true };
-        let step = (bytes.end - bytes.start).div_ceil(PARTS).next_multiple_of(SECTOR);
-        let parts = bytes.clone().step_by(step as usize).map(|at| (ino, at..bytes.end.min(at + step)));
-        left.extend(parts.filter(|(_, part)| *part != bytes));
+        let Some(stuck) = drop_until_stuck(connection, &mut left) else { return true };
+        left.extend(parts(stuck));
     }
     false
+}
+
+/// None, of a single page.
+fn parts((ino, bytes): Pages) -> impl Iterator<Item = Pages> {
+    let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).next_multiple_of(SECTOR));
+    let parts = bytes.clone().step_by(step as usize).map(move |at| (ino, at..end.min(at + step)));
+    parts.filter(move |(_, part)| *part != bytes)
 }
 
 /// Works through `left` on a new thread, and gives the pages at which that went to sleep.
