@@ -113,6 +113,30 @@ def a_dead_nodes_mapped_pages_are_never_read_stale():
     same(os.WTERMSIG(os.waitpid(Child(look).pid, 0)[1]), signal.SIGBUS)
 
 
+def a_file_with_a_thousand_faults_keeps_no_other_mapped():
+    """The warden can't go round them all, and ends the mount."""
+
+    def fault():
+        mapping = mmap.mmap(os.open(f"{M[0]}/busy", os.O_RDWR), 0)
+        mapping.madvise(mmap.MADV_RANDOM), mapping[-1]
+        address, into = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), ctypes.create_string_buffer(1)
+        pause(pid)
+        for at in range(0, size, 8 * mmap.PAGESIZE):
+            threading.Thread(target=ctypes.memmove, args=(into, address + at, 1)).start()
+        signal.pause()
+
+    pid, size = pid_of("node-0"), 8000 * mmap.PAGESIZE
+    write(f"{M[0]}/mapped", b"old"), write(f"{M[0]}/busy", b"o" * size)
+    os.fsync(file := os.open(f"{M[0]}/mapped", os.O_RDONLY))
+    mapping = mmap.mmap(file, 3, prot=mmap.PROT_READ)
+    same(mapping[:], b"old")
+    faulting = Child(fault)
+    try:
+        eventually(lambda: not is_resident(f"{M[0]}/mapped"))
+    finally:
+        os.kill(pid, signal.SIGKILL), faulting.kill()
+
+
 def a_node_that_is_stopped_leaves_no_page_mapped():
     """So many that dropping them takes longer than leaving."""
     paths, pid = [f"{M[0]}/{number}" for number in range(400)], pid_of("node-0")
