@@ -277,8 +277,8 @@ deadline for draining. Slices of the default size hardly noticed. A slice now ga
 
 **Mapped pages stayed stale behind read-aheads that the kernel hadn't sent,** for 7 s in an independent check's trial, on a node that was cut off from its store. The kernel keeps only 1,024
 requests in the background, but locks the pages of the next before it queues it. Our drop can go round only the pages that we know of. A deeper queue would have moved the threshold to 65,535. Instead the
-kernel now waits for each read of pages, so we hear of all. That costs a lone reader about half its speed through `mmap` or `sendfile` (800 to 380 MiB/s, and 1,050 to 520; medians of three on a busy
-machine, the slower build also being less optimised). `read` is unaffected. Our first test for this passed without the fix, because the warden dropped the pages; it now pauses the warden.
+kernel now waits for each read of pages, so we hear of all. That costs a lone reader 37% of its speed through `mmap` and 22% through `sendfile` (915 to 576 MiB/s, and 1,024 to 798; medians of nine, run alternately on a
+quiet machine). `read` is unaffected. Our first test for this passed without the fix, because the warden dropped the pages; it now pauses the warden.
 
 **A page that was read again in the last eighth of a lease was never dropped,** if its node was then paused: 4 trials of 4 by the same check. The warden dropped pages a little early, once, and the node
 could still bring them back. It now drops them at the very end too, and hears of each renewal before the kernel gets a page that was read under it.
