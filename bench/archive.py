@@ -9,7 +9,8 @@
     bench/archive.py plot OUT.svg RECORD...      draws those, and what `shoal bench fill --json` printed on each machine
     bench/archive.py sizes OUT.svg RECORD...     draws what `run` printed, or the same from elsewhere; a line for each
     bench/archive.py status SHOAL CONFIG         records what the leader says, every ten seconds
-    bench/archive.py job OUT.svg STATUS MEMORY   draws that against time
+    bench/archive.py held DISK                   records the room that a store's disk really takes
+    bench/archive.py job OUT.svg STATUS MEMORY HELD...   draws those against time
 """
 import json
 import math
@@ -73,6 +74,10 @@ def check(shoal, *where):
             "check_cpu_s": round(used.ru_utime + used.ru_stime, 1), "check_mib": used.ru_maxrss >> 10}
 
 
+def room(folder):
+    return sum(file.stat().st_blocks * 512 for file in Path(folder).rglob("chunk-*"))
+
+
 def run(shoal, folder, *counts):
     def ask(*words):
         return subprocess.run([shoal, *words, "--dir", folder], stdout=subprocess.PIPE, check=True).stdout
@@ -88,7 +93,7 @@ def run(shoal, folder, *counts):
         facts = mount(shoal, config) | stall(shoal, config, 6, kill_leader)
         ask("down")
         facts |= check(shoal, "--dir", folder)
-        facts["store_bytes"] = sum(file.stat().st_blocks * 512 for file in Path(folder).rglob("chunk-*"))
+        facts["store_bytes"] = room(folder)
         print(json.dumps(facts), flush=True)
 
 
@@ -103,6 +108,12 @@ def status(shoal, config):
     while said := subprocess.run([shoal, "status", "--json", "--config", config], stdout=subprocess.PIPE).stdout:
         print(json.dumps({"time": time.time(), "status": json.loads(said)}), flush=True)
         time.sleep(10)
+
+
+def held(disk):
+    while True:
+        print(json.dumps({"time": time.time(), "bytes": room(disk)}), flush=True)
+        time.sleep(5)
 
 
 def plot(out, *records):
@@ -157,21 +168,25 @@ def sizes(out, *records):
     ], lambda step: f"{10 ** (step // 10):,}M")
 
 
-def job(out, statuses, memories):
-    lines, held = ([json.loads(line) for line in open(record)] for record in (statuses, memories))
+def job(out, *records):
+    lines, memories, *stores = ([json.loads(line) for line in open(record)] for record in records)
     each = lambda value: {"": [value(before, line) for before, line in zip(lines, lines[1:])]}
     rate = lambda a, b: (b["status"]["inodes"] - a["status"]["inodes"]) / (b["time"] - a["time"])
-    rss = lambda a, b: max(it["rss_mib"]["server"] for it in held if a["time"] <= it["time"] <= b["time"])
+    rss = lambda a, b: max(it["rss_mib"]["server"] for it in memories if a["time"] <= it["time"] <= b["time"])
+    taken = lambda line: sum(min(store, key=lambda it: abs(it["time"] - line["time"]))["bytes"] for store in stores)
+    used = lambda line: line["status"]["total_bytes"] - line["status"]["free_bytes"]
+    gib = lambda value: [value(line) / 2**30 for line in lines[1:]]
     chart(Path(out), [
         ("Thousands of files a second", each(lambda a, b: rate(a, b) / 1000)),
         ("Merge lag, s", each(lambda _, line: line["status"]["backlog"]["merge_lag_s"])),
         ("Sorted files", each(lambda _, line: sum(tier["files"] for tier in line["status"]["tiers"][1:]))),
         ("The leader, MiB", each(rss)),
+        ("GiB", {"in use": gib(used), "on the stores": gib(taken)}),
     ], lambda step: f"{(lines[step]['time'] - lines[0]['time']) / 60:.0f} min")
 
 
 if __name__ == "__main__":
-    commands = {it.__name__: it for it in (run, mount, stall, check, memory, status, plot, sizes, job)}
+    commands = {it.__name__: it for it in (run, mount, stall, check, memory, status, held, plot, sizes, job)}
     facts = commands[sys.argv[1]](*sys.argv[2:])
     if facts:
         print(json.dumps(facts))
