@@ -34,4 +34,9 @@ The fourth, which is one condition. The pool can pass its limit by one settlemen
 on the way still take room on a sparse disk.
 
 We did not look into the pool of the volume that failed, so the cause is inferred from the counters and from reproducing them. Nor do we know how much of that run's slowing was this bug: its
-free tree must have had millions of extents. **The long run should be repeated.**
+free tree must have had millions of extents.
+
+## Afterwards
+
+The long run was repeated on a new full volume, at 150,000 files a second and with the pool at its default. In 32 minutes 155 GiB were reused, as much at the end as ever. Space in use grew by 100 GiB and the stores by 104, where
+the failed run had left some 86 too many. The excess still creeps up, by about 0.1 GiB a minute. The fix has a price: leaves now go to the disk [one at a time](58-why-merging-grew-dearer.md#the-options).
