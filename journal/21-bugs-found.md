@@ -295,3 +295,7 @@ directory. xfstests met it in two of its first four tests. We now compare the ke
 
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
+- **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
+- **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
+- **A lookup that we answer with "stale" stays counted,** which leaks one entry of a map each time.
+- **The checker holds the middle level's keys against the main tree's recorded end, but not the main tree's own.**
