@@ -178,7 +178,7 @@ broken, and its binary had been replaced under it by mistake.
 ## The third check, after the last fixes
 
 ac92333 has a fix for each of the three. An independent check aimed at each directly, and ran the failed runs again with the same flags, seeds, clients and judges.
-**The three cases are mended, but it found two more.** No full hour has run since the fixes.
+**The three cases are mended, but it found two more.** No full hour ran on it.
 
 **At 240 nodes, the failed hour's flags and seed were clean for 17 minutes:** 323 faults, 4.2 million calls, no offence, and the checker clean. The longest stall was 18.3 s and the longest
 call 20.6 s. That says little, since the hour failed only in its last seconds, and this same code fails the trials below.
@@ -204,6 +204,62 @@ call 20.6 s. That says little, since the hour failed only in its last seconds, a
   and joined again as having "lost nothing". That `write` makes a file with no name and then links it, and **a node that is fenced loses its open files that have no name.**
   In a direct trial, a synced file from `O_TMPFILE` or one that was unlinked gave `ESTALE` after the node had joined again, 4 times in 4 and on the earlier code too, while `fsync` on it succeeded.
   That this is what the run met is inferred: the record doesn't say which step failed, and the call's directory had been moved 8 s earlier.
+
+## The fourth check: a clean hour, and five more ways to a stale page
+
+Another independent check attacked the latest fixes, and then their fixes. It began the failed hour three times, with the same flags, seed, clients and judge.
+The first two were stopped because a trial had broken their code, not for anything in their records. Each had 16 cores of a crowded machine.
+
+| Code | Judged | Faults | Calls | Offences | Longest stall; call | Checker |
+|---|---|---|---|---|---|---|
+| a7f4561 | 1,004 s | 253 | 3.7 million | 0 | 18.3 s; 21.7 s | clean |
+| ee73306 | 578 s | 103 | 1.6 million | 0 | 6.3 s; 34.9 s | clean |
+| 054aef8 | **the whole hour** | 903 | 13.5 million | **0** | 18.8 s; 30.1 s | clean |
+
+The hour had 331 kills, 295 partitions, 203 pauses and 74 stops. Nothing panicked, 88 mounts ended for having lost unsynced changes, and it once took 43 s until every node had synced again.
+**It had a fifth fewer faults than the hour that failed,** since the next fault often waits for that, and the machine was saturated at first.
+
+**A second judge agrees.** It was written for this, and shares no code with the first. It read the same number of calls, and found nothing wrong in 6.8 million reads of registers, 1.4 million looks at files,
+407,000 searches, 136,000 reads of logs and 126,000 counts under `flock`. It leaves out listings and the searches for a register's tag. Told that every read had begun 100 ms later, it finds 285,000 offences.
+
+**The hour would have missed all of these,** or met them only by luck: its mappings are small, and few faults wait at once. In each, a node has a page mapped, and another rewrites and syncs it.
+The counts are of rounds that then read the old bytes.
+
+| The first node | Found on | For how long | Fixed by | On 054aef8 |
+|---|---|---|---|---|
+| Is cut off from the store, with over 1,024 read-aheads waiting | 4ed8198, 3 of 3 | until the cut ended | 06cf3ea | 0 of 2 |
+| Is cut off from the leader, reads the page again as its lease ends, and is paused | a7f4561, 4 of 4; an ACL, 2 of 2 | all the pause | ee73306 | 0 of 3; 0 of 2 |
+| Is cut off from the store while it truncates the file, and faults keep coming | a7f4561, 6 of 6; without the faults, 1 of 10 | until the cut ended | 386bb64 | 0 of 2, and 0 of 6 on ee73306 |
+| Is paused or killed, with 1,000 faults or more waiting on *another* file | ee73306, 3 of 3 | for good | 054aef8 | 0 of 4 |
+| Is paused, with 400 or 2,000 faults waiting on both sides of the page | 054aef8, 2 of 2; with 100, 0 of 1 | 1.8 s; over 2.4 s | **nothing** | |
+
+The last is the time that the warden takes to go round each waiting page, on a saturated machine. [posix.md](../docs/posix.md#mappings) now gives it as a limit.
+Each trial came from reading the code near the previous fix, and each look found another, so there may well be more.
+
+**The earlier fixes held,** on 054aef8 as on the first code that each was tried on.
+
+- A page behind one that waits for a store was never stale, in 3 rounds. That test in `paused.py` fails on code from before its fix, as does the one for read-aheads.
+- After each of 6 fences, a nameless file either worked or gave `ESTALE` to every call, `fsync` included. Named files always worked.
+- None of 340 `stat`s through a moved directory failed, beside 60 busy loops on their two cores, nor did 4 that waited out a paused node or store.
+- Fourteen forms of synchronous change outlasted the death of every process, among them `copy_file_range`, `sendfile`, `splice`, `msync` and `RWF_SYNC`. An unsynced copy didn't, nor did `ftruncate` under `O_SYNC`, which isn't promised.
+
+**Queries,** each for 300 s with `--small --lanes 3`. Seed 2 is the one that failed before. No run had an offence, and every volume was clean.
+
+| Code | 4ed8198 | a7f4561 | a7f4561 | 054aef8 | 054aef8 |
+|---|---|---|---|---|---|
+| Seed | 2 | 2 | 21 | 2 | 22 |
+| Faults and changes to the cluster | 250 | 273 | 271 | 224 | 271 |
+| Changes to files | 209,914 | 172,280 | 173,652 | 122,973 | 213,047 |
+| Searches; those refused (P5) | 4,810; 173 | 3,899; 152 | 4,062; 51 | 2,402; 72 | 4,435; 68 |
+
+**What neither workload has** was tried by further clients on the mounts of a fault run with 6 nodes: ACLs, owners, sizes, large extended attributes, mappings of many pages, stores through a mapping, `sendfile` and `fcntl` locks.
+Each value had one writer, who counted up, so a read had to lie between the last synced and the last tried. In 7 minutes each on a7f4561 and 054aef8, with 343 and 377 faults,
+none of 323,000 and 353,000 reads was wrong, and none of 3,199 counts was made twice. On 054aef8, `--fill` was clean for 3 minutes, with 156 faults and 5,406 calls that found no space.
+A store that came back under load with an old disk, or with none, gave no answer and took no sync, and nothing was missing once its own disk was back.
+Searches by users other than root were not tried under faults.
+
+**The check also read the changes to tests.** It objected that tests of faults had been moved to memory, where no fault strikes during a flush, and they went back to a disk. One objection stands:
+the test that a held backlog shrinks within 12 s still counts on that time, and now runs in memory.
 
 ## Why single calls wait so long
 
