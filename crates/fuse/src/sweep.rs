@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::RealHost;
+use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 
@@ -20,6 +20,8 @@ use crate::revoker::invalidate;
 const PARTS: u64 = 8;
 /// The most drops of parts of files that may be left waiting, each on a thread.
 const MAX_STUCK: usize = 1024;
+/// After so many, time matters too. Fewer never end a mount, however starved we are.
+const FEW_STUCK: usize = 64;
 /// How often a thread is looked at.
 const LOOK: Duration = Duration::from_micros(200);
 
@@ -33,14 +35,15 @@ struct Shift {
     is_over: bool,
 }
 
-/// Leaves nothing readable of these files, below these offsets. False if that would take too many threads.
+/// Leaves nothing readable of these files, below these offsets. False if that would take too many threads,
+/// or many and longer than the lease.
 ///
 /// Even then every file has a drop of its own, which finishes once the connection is aborted.
-pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool {
+pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, lease_end: Instant) -> bool {
     let mut files: Vec<Pages> = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
     let mut left =
         Vec::from_iter(std::iter::from_fn(|| drop_until_stuck(connection, &mut files)).flat_map(parts));
-    for _ in 0..MAX_STUCK {
+    for _ in (0..MAX_STUCK).take_while(|stuck| *stuck < FEW_STUCK || RealHost::now() < lease_end) {
         let Some(stuck) = drop_until_stuck(connection, &mut left) else { return true };
         left.extend(parts(stuck));
     }

@@ -180,11 +180,12 @@ pub fn run() -> io::Result<()> {
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
     // It drops all a little early, to leave slack. And again at the end, since the node serves until then.
     let (mut watched, mut until, mut sweeps) = (BTreeMap::new(), [Duration::ZERO; 2], 0);
-    let mut last_heard = RealHost::now();
+    let (mut last_heard, mut is_unswept) = (RealHost::now(), false);
     loop {
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
-        let left = until.get(sweeps).map(|due| Instant::default() + *due - RealHost::now());
-        let patience = left.and_then(|left| left.try_into().ok());
+        let [early, end] = until.map(|time| Instant::default() + time);
+        let due = [early, end].get(sweeps).copied().or(is_unswept.then_some(last_heard + SILENT));
+        let patience = due.and_then(|due| (due - RealHost::now()).try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, patience.as_ref()))?;
         // A dead node's last orders come before its death.
         let order = match events.map(|event| !event.revents().is_empty()) {
@@ -192,8 +193,9 @@ pub fn run() -> io::Result<()> {
             [false, true] => None,
             [false, false] => {
                 // A node that is only cut off takes back what it can by itself, and must keep its mount.
-                let is_paused = RealHost::now() - last_heard > SILENT;
-                if !sweep(&connection, &watched) && is_paused {
+                let is_paused = RealHost::now() - last_heard >= SILENT;
+                is_unswept = !sweep(&connection, &watched, end);
+                if is_unswept && is_paused {
                     break;
                 }
                 sweeps += 1;
@@ -205,9 +207,9 @@ pub fn run() -> io::Result<()> {
             Some(Order::Watch(ino, end)) => _ = watched.insert(ino, end),
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
             Some(Order::Until(times)) if times == until => {}
-            Some(Order::Until(times)) => (until, sweeps) = (times, 0),
+            Some(Order::Until(times)) => (until, sweeps, is_unswept) = (times, 0, false),
             None => {
-                sweep(&connection, &watched);
+                sweep(&connection, &watched, end);
                 break;
             }
         }
