@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::{Instant, RealHost};
+use shoal_env::RealHost;
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 
@@ -36,14 +36,15 @@ struct Shift {
 }
 
 /// Leaves nothing readable of these files, below these offsets. False if that would take too many threads,
-/// or many and longer than the lease.
+/// or many and longer than `time`.
 ///
 /// Even then every file has a drop of its own, which finishes once the connection is aborted.
-pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, lease_end: Instant) -> bool {
+pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, time: Duration) -> bool {
+    let deadline = RealHost::now() + time;
     let mut files: Vec<Pages> = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
     let mut left =
         Vec::from_iter(std::iter::from_fn(|| drop_until_stuck(connection, &mut files)).flat_map(parts));
-    for _ in (0..MAX_STUCK).take_while(|stuck| *stuck < FEW_STUCK || RealHost::now() < lease_end) {
+    for _ in (0..MAX_STUCK).take_while(|stuck| *stuck < FEW_STUCK || RealHost::now() < deadline) {
         let Some(stuck) = drop_until_stuck(connection, &mut left) else { return true };
         left.extend(parts(stuck));
     }

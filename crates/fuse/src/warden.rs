@@ -180,11 +180,15 @@ pub fn run() -> io::Result<()> {
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
     // It drops all a little early, to leave slack. And again at the end, since the node serves until then.
     let (mut watched, mut until, mut sweeps) = (BTreeMap::new(), [Duration::ZERO; 2], 0);
-    let (mut last_heard, mut is_unswept) = (RealHost::now(), false);
+    // Each time it has an eighth of a lease, which is how long the leader waits beyond the end.
+    let (mut last_heard, mut is_unswept, mut slack) = (RealHost::now(), false, Duration::ZERO);
     loop {
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
-        let [early, end] = until.map(|time| Instant::default() + time);
-        let due = [early, end].get(sweeps).copied().or(is_unswept.then_some(last_heard + SILENT));
+        slack = slack.max(until[1] - until[0]);
+        let due = until
+            .get(sweeps)
+            .map(|due| Instant::default() + *due)
+            .or(is_unswept.then_some(last_heard + SILENT));
         let patience = due.and_then(|due| (due - RealHost::now()).try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, patience.as_ref()))?;
         // A dead node's last orders come before its death.
@@ -194,7 +198,7 @@ pub fn run() -> io::Result<()> {
             [false, false] => {
                 // A node that is only cut off takes back what it can by itself, and must keep its mount.
                 let is_paused = RealHost::now() - last_heard >= SILENT;
-                is_unswept = !sweep(&connection, &watched, end);
+                is_unswept = !sweep(&connection, &watched, slack);
                 if is_unswept && is_paused {
                     break;
                 }
@@ -209,7 +213,7 @@ pub fn run() -> io::Result<()> {
             Some(Order::Until(times)) if times == until => {}
             Some(Order::Until(times)) => (until, sweeps, is_unswept) = (times, 0, false),
             None => {
-                sweep(&connection, &watched, end);
+                sweep(&connection, &watched, slack);
                 break;
             }
         }
