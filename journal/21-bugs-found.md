@@ -296,6 +296,10 @@ directory. xfstests met it in two of its first four tests. We now compare the ke
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
 - **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
+  It now gives up after an eighth of a lease, and ends the mount once the node has been silent for a second. But the leader waits only that eighth. With 600 or 2,000 faults waiting on a node that is cut off from its store
+  and paused in its lease's last second, an independent check read a stale page in 10 rounds of 10, for 0.85 s at most; before, in 4 of 4, for the whole pause of 6 s. The cure is probably to ask whether the node
+  is stopped, and not to wait for its silence. That second is also fixed, though the heartbeat is a setting. Our first version gave the second sweep no time at all, and ended mounts that had two faults waiting.
+- **A node whose warden has ended its mount stays alive** for some seconds at least, with a mount that gives `ENOTCONN`.
 - **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
 - **A lookup that we answer with "stale" stays counted,** which leaks one entry of a map each time.
 - **The checker holds the middle level's keys against the main tree's recorded end, but not the main tree's own.**

@@ -279,3 +279,8 @@ It is no leak: the checker accounts for every byte. After 8 minutes the files he
 4 MiB are discarded. 700 MiB was in extents that are granted again, and 376 in crumbs of under 260 KiB, which data takes only when
 nothing larger is left. On a sparse volume of 2 PiB that is never, so **the files grow for as long as small files are overwritten and deleted:** to 4.9 GiB in the hour,
 for 0.5 live. Give a volume a `--size` that its disks can hold.
+
+## After the warden's last change
+
+[That change](21-bugs-found.md#open) followed the clean hour. An independent check then ran 600 s at 240 nodes on 4efcead, with the same seed: 196 faults, 2.5 million calls, no wrong answer, nothing synced lost, and a clean
+volume. A run on its first version was stopped after three minutes, unjudged. The late page among 400 faults did not come back with or without the change, so nothing shows that it cures that case.
