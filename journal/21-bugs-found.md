@@ -249,7 +249,7 @@ flags only with a write, and Go's `io.Copy` and Rust's `io::copy` choose `copy_f
 **`shoal check --dir` refused a volume that had been given a disk.** It reads the stopped stores' directories, and had no way to one that is known only by its address.
 It now asks that store, and says so if it isn't running.
 
-**A starved renamer still brought `ESTALE` to a path through a moved directory.** Its test failed once on a crowded machine, and then in 6 runs of 7 beside 30 to 100 busy
+**A starved renamer still brought `ESTALE` to a path through a moved directory.** Its test failed once on a crowded machine, and then in 8 runs of 10 beside 30 to 100 busy
 loops on its two cores. Each time that we logged the reason, we had seen no sign of a renamer for a tenth of a second, and concluded that the caller itself held the kernel's lock. The renamer
 held it, and was waiting for a core. We now wait 3 s, about as long as a node can be starved and keep its lease, and 3 such runs of 3 pass. It is still a time limit, since the kernel doesn't
 say who has the lock. When it is the caller after all, which happened twice in 3,200 calls of eight nodes shuffling six directories, that call takes the 3 s.
@@ -266,7 +266,8 @@ made with `O_TMPFILE`, are freed as if it had died. Reads gave `ESTALE`, while a
 **The end-to-end tests failed five at once, and on other runs other ones.** The log of that run is cut short. They ran 32 clusters at a time on one disk, straight after the build, and
 something waited for the disk in three quarters of each second. Freezing that disk for up to 15 s at a time failed two of the five again; 1.5 s failed none. Neither gave a wrong answer. In one the benchmark gave up
 on a leader's status after 6 s, and now says so and asks again. The other expects a backlog to shrink within its 12 s. For the other three, a stall is our guess. Now a test has about three cores, and its
-cluster is in memory unless it injects faults. We had first moved most of those too; an independent check objected that a flush then takes no time, and they went back. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
+cluster is in memory unless it injects faults. We had first moved most of those too; an independent check objected that a flush then takes no time, and they went back. Some that kill or pause a process did not:
+those of `watch`, `fill` and `compact`. Two more tests were simply wrong, and passed by luck: one assumed that no lane would merge its
 files before `shoal compact` did, and one that four grants in a row are never on the same disk.
 
 **Each short slice of a compaction read up to 4,096 entries of a common tag,** and dropped what it had no room for. With slices of two, a few seeds in 100,000 missed the
@@ -293,6 +294,7 @@ directory. xfstests met it in two of its first four tests. We now compare the ke
 
 ## Open
 
+- **`copy_file_range` and `sendfile` stop at the size that the kernel last heard.** After another node's append, one copied 10 bytes of 20. Calling `fstat` first avoids it.
 - **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
 - **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
