@@ -194,7 +194,10 @@ impl Tally {
         second.cluster = cluster;
         self.closed += 1;
         let (files, so_far, searches) = (second.files, self.files_written, self.searches.count());
-        format!("{:6}  {files:9}  {so_far:12}  {searches:8}  {wrong:5}{standing}", self.closed)
+        let held = if second.held { "  held" } else { "" };
+        let gauged =
+            second.stats_us.iter().max().map_or(String::new(), |us| format!("  slowest stat {us} µs"));
+        format!("{:6}  {files:9}  {so_far:12}  {searches:8}  {wrong:5}{standing}{held}{gauged}", self.closed)
     }
 }
 

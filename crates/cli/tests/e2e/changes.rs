@@ -16,9 +16,7 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     let mut last_server = std::thread::scope(|scope| {
         let load = "shoal bench faults --mounts D/mnt/{0,1,2,3} --start $(date +%s) --secs 20 --record R";
         let load = scope.spawn(|| cluster.ok(load));
-        eventually(|| {
-            (cluster.json("shoal status --dir D --json")["tags"].as_u64() > Some(20)).then_some(())
-        });
+        eventually(|| (cluster.status()["tags"].as_u64() > Some(20)).then_some(()));
 
         let before = written();
         cluster.ok(&format!("shoal add-disk --config D/shoal.toml {address}"));
@@ -66,7 +64,7 @@ fn a_mount_that_is_told_to_stop_commits_and_unmounts_though_files_are_open() {
     eventually(|| (cluster.process("node-0")["alive"] == false).then_some(()));
     assert_eq!((cluster.mounts(), &*cluster.ok("shoal search D/mnt/1 k=v")), (1, "in/file\n"));
     cluster.ok("seq 9999 | cmp - D/mnt/1/in/file");
-    assert_eq!(cluster.json("shoal status --dir D --json")["marks"].get("node_fenced"), None);
+    assert_eq!(cluster.status()["marks"].get("node_fenced"), None);
 }
 
 /// In a mount namespace of its own. Other tests make namespaces, and a copy in one would keep the mount alive.

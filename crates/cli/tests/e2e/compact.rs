@@ -6,7 +6,7 @@ use crate::harness::Scratch;
 fn the_command_gives_back_what_a_few_deleted_tags_take() {
     let scratch = Scratch::up("--nodes 1 --set compact_delay=0s");
     let entries = || {
-        let status = scratch.json("shoal status --dir D --json");
+        let status = scratch.status();
         let tiers = status["tiers"].as_array().unwrap();
         let is_settled = tiers[0]["files"] == 0 && tiers.iter().all(|tier| tier["compacting"] == false);
         is_settled.then(|| tiers.iter().map(|tier| tier["entries"].as_u64().unwrap()).sum::<u64>())

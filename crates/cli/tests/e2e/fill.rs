@@ -15,7 +15,7 @@ fn a_fill_that_is_killed_is_resumed_from_two_machines_and_ends_with_exactly_its_
     assert!(String::from_utf8_lossy(&refused.stderr).contains("begun by 2 nodes"));
 
     // No writer can have more than all of them together.
-    let begun = scratch.json("shoal status --dir D --json")["inodes"].as_u64().unwrap();
+    let begun = scratch.status()["inodes"].as_u64().unwrap();
     let files = (4 * begun).next_multiple_of(12);
     let part = format!("{fill} --nodes 1 --total-nodes 2 --files {files} --first-node");
     scratch.ok(&format!("{part} 1 & {part} 0 && wait $! && shoal down --dir D"));

@@ -130,6 +130,10 @@ impl Scratch {
         daemon
     }
 
+    pub fn status(&self) -> Value {
+        self.json("shoal status --dir D --json")
+    }
+
     pub fn ps(&self) -> Vec<Value> {
         serde_json::from_value(self.json("shoal ps --dir D --json")).unwrap()
     }

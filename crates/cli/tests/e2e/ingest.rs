@@ -1,9 +1,10 @@
 //! The main job, small. It fails by itself on a wrong answer or an unclean check, so these tests
 //! mostly make sure that there was something to check.
 
+use nix::sys::signal::Signal::{SIGUSR1, SIGUSR2};
 use serde_json::Value;
 
-use crate::harness::Scratch;
+use crate::harness::{Scratch, eventually};
 
 /// Small limits, so that a few thousand files go through merges, compactions and reused blocks.
 const SMALL: &str =
@@ -65,9 +66,7 @@ fn a_run_fails_if_a_process_crashes_but_not_if_it_is_killed() {
         let output = std::thread::scope(|scope| {
             let running = scope.spawn(|| scratch.run(&format!("{run} 2> log")));
             scratch.ok("until grep -qs '^ *1  ' log; do sleep 0.1; done");
-            let processes = scratch.json("shoal ps --dir D --json");
-            let server = processes.as_array().unwrap().iter().find(|process| process["name"] == "server-2");
-            scratch.ok(&format!("kill -{signal} {}", server.unwrap()["pid"]));
+            scratch.ok(&format!("kill -{signal} {}", scratch.process("server-2")["pid"]));
             running.join().unwrap()
         });
         let said = scratch.ok("cat log");
@@ -143,22 +142,61 @@ fn the_ceiling_is_measured_beside_our_rate_and_leaves_no_mount() {
 }
 
 #[test]
-fn held_work_piles_up_while_the_gauge_reads_and_goes_on_once_released() {
-    for (work, waiting) in [("merging", "runs"), ("compaction", "chunks")] {
+fn held_work_piles_up_commit_by_commit_and_drains_once_released() {
+    for (work, waiting, toggle) in [("merging", "runs", SIGUSR1), ("compaction", "chunks", SIGUSR2)] {
+        // Unless it is held, the work begins at once.
+        let cluster = Scratch::up("--nodes 2 --servers 1 --set merge_delay=0s --set compact_delay=0s");
+        let backlog = || cluster.status()["backlog"].take();
+        let is_held = |limit: &Value| limit["work"] == work && limit["held"] == true;
+        cluster.signal(&["server-0"], toggle);
+        eventually(|| backlog()["limits"].as_array().unwrap().iter().any(is_held).then_some(()));
+
+        let mut before = 0;
+        for file in 1..=20 {
+            let found = cluster.ok(&format!(
+                "cd D/mnt; echo {file} > 0/{file}; setfattr -n user.tag.a -v x 0/{file}; sync 0/{file}
+                 cat 1/{file}; shoal search 1 a=x --count"
+            ));
+            assert_eq!(found, format!("{file}\n{file}\n"));
+            let now = backlog()[waiting].as_u64().unwrap();
+            assert!(now > std::mem::replace(&mut before, now), "{now} {waiting} wait after {file} files");
+        }
+        cluster.signal(&["server-0"], toggle);
+        eventually(|| (backlog()[waiting] == 0).then_some(()));
+        assert_eq!(cluster.down_and_check()["tags"], 20);
+    }
+}
+
+#[test]
+fn a_run_holds_work_until_five_seconds_after_enough_is_waiting() {
+    for (work, waiting, logged) in [("merging", "runs", "Merging"), ("compaction", "chunks", "Compacting")] {
         let scratch = Scratch::new();
         let flags =
             format!("--hold {work} --hold-at 1 --hold-until 1 --gauge --set scatter_leaves=0 {SMALL}");
         let report =
             ingest(&scratch, &format!("--dir D --nodes 4 --secs 12 --rate 2000 --via library {flags}"));
         let series = report["series"].as_array().unwrap();
-        let counts = |held: bool| {
-            let seconds = series[2..].iter().filter(move |second| second["held"] == held);
-            Vec::from_iter(seconds.filter_map(|second| second["backlog"][waiting].as_u64()))
-        };
-        let (during, after) = (counts(true), counts(false));
-        assert!(during.is_sorted() && during.first() < during.last(), "{work}: {during:?}");
-        assert!(after.iter().min() < during.last() && !after.is_empty(), "{work}: {during:?}, {after:?}");
-        assert!(series.iter().any(|second| second["held"] == true && second["stats_us"].is_array()));
+        let enough = (1..12).find(|&second| series[second]["backlog"][waiting].as_u64() >= Some(1));
+        let last_held = enough.unwrap_or(12) + 5;
+        for (second, seen) in series.iter().enumerate() {
+            assert_eq!(seen["held"], (1..=last_held).contains(&second), "second {second} of {series:?}");
+        }
+        let told = scratch.ok(&format!("grep -Poh 'work={logged} held=\\K\\w+' D/log/server-*.log"));
+        assert_eq!(told, if last_held < 12 { "true\nfalse\n" } else { "true\n" });
+    }
+}
+
+#[test]
+fn the_gauge_reads_while_work_is_held() {
+    for work in ["merging", "compaction"] {
+        let flags = format!("--hold {work} --hold-at 1 --gauge --set scatter_leaves=0 {SMALL}");
+        Scratch::new().ok(&format!(
+            "touch log
+            shoal bench ingest --dir D --nodes 4 --secs 200 --rate 2000 --via library {flags} 2> log &
+            until [ $(grep -c 'held  slowest stat' log) -ge 2 ]; do kill -0 $!; sleep 0.1; done
+            kill -INT $!
+            wait $! || grep interrupted log"
+        ));
     }
 }
 

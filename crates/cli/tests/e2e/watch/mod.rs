@@ -13,10 +13,6 @@ use crate::harness::{Scratch, eventually};
 const SHORT_BACKLOG: &str = "--set backlog_runs=4 --set merge_delay=50ms";
 
 impl Scratch {
-    fn status(&self) -> Value {
-        self.json("shoal status --dir D --json")
-    }
-
     /// Holds merging, and has node 0 commit in the background until that has stopped it.
     fn stop_writers(&self) {
         self.signal(&[self.leader()], Signal::SIGUSR1);
