@@ -99,7 +99,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     drop(workers);
     keeper.restore_ceph();
     interrupt::check()?;
-    site.close()?;
+    let crashes = site.close()?;
 
     let (records, dir) = ([job.record.clone()], dir.to_owned());
     let mut report = interrupt::unless_interrupted(move || {
@@ -110,7 +110,9 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
         Ok(Report { check_clean: Some(check.is_clean()), check: Some(check), ..report })
     })?;
     let deaths = keeper.deaths();
-    (report.failures, report.mounts_fenced) = (deaths.crashes, Some(deaths.fenced));
+    // The site and the keeper each see the crashes of those that they started, even during a stop.
+    report.failures = [deaths.crashes, crashes, keeper.cluster.crashes()].concat();
+    report.mounts_fenced = Some(deaths.fenced);
     report.failures.extend(ended.err().map(|error| format!("{error:#}")));
     report.faults = nemesis.injected();
     report.faults_injected = Some(report.faults.values().sum());

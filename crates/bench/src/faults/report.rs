@@ -22,7 +22,7 @@ pub struct Report {
     /// The longest time from the end of an episode of faults until every node had synced again.
     pub max_recovery_s: Option<f64>,
     pub check_clean: Option<bool>,
-    /// Processes that died by themselves, and nodes that never got anywhere again.
+    /// Processes that died by themselves or crashed when asked to stop, and nodes that never got anywhere again.
     pub failures: Vec<String>,
     pub nodes: usize,
     pub secs: f64,

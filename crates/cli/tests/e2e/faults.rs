@@ -35,3 +35,23 @@ fn a_run_notices_files_that_vanish() {
     assert_eq!(output.status.code(), Some(1));
     assert!(report["lost_synced"].as_u64() > Some(0), "{report}");
 }
+
+#[test]
+fn a_run_fails_if_a_process_crashes_as_the_cluster_stops() {
+    let scratch = Scratch::on_disk();
+    // A signal to a paused process waits until it is woken, which the final stop does first of all.
+    let output = scratch.run(
+        r#"ulimit -c 0
+        shoal bench faults --dir D --nodes 1 --secs 1 --json & run=$!
+        while kill -0 $run 2> /dev/null; do
+            if grep -qs '"ready":true' D/run/server-2.pid; then
+                server=$(shoal ps --dir D --json | grep -Po '"server-2"[^}]*"pid":\K[0-9]+(?=,"alive":true)') &&
+                kill -STOP $server && sleep 0.2 && kill -ABRT $server || true
+            fi
+            sleep 0.05
+        done
+        wait $run"#,
+    );
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!((output.status.code(), said.contains("server-2 crashed")), (Some(1), true), "{said}");
+}
