@@ -1,8 +1,8 @@
 //! `shoal mount`: a node behind FUSE.
 //!
-//! A node that has lost changes exits *without* unmounting. Programs then get errors, where on the
-//! bare directory their writes and syncs would succeed and mean nothing. For the same reason a dead
-//! mount is cleared only at the moment when the new one can take its place.
+//! A node that has lost changes, or its connection to the kernel, exits *without* unmounting. Programs then
+//! get errors, where on the bare directory their writes and syncs would succeed and mean nothing. For the same
+//! reason a dead mount is cleared only at the moment when the new one can take its place.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -80,12 +80,17 @@ impl Mount {
 
             let left = futures::select_biased! {
                 error = node.failed().fuse() => Err(error),
-                _ = daemon.unless_stopped(mount.unmounted()).fuse() => node.leave().await,
+                _ = daemon.unless_stopped(mount.ended()).fuse() => node.leave().await,
             };
             if let Err(error) = left {
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
                 return Err(Exit::with(code, format!("{at} is dead: {error}")));
             }
+            ensure!(
+                !mount.is_aborted(),
+                "{at} is dead: its connection to the kernel was aborted, by its warden or from outside. \
+                 All that had reached the node is saved; mount it again"
+            );
             mount.unmount().with_context(|| format!("can't unmount {at}"))
         })
     }

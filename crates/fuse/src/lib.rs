@@ -135,19 +135,30 @@ impl Mount {
         Ok(Mount { identity, at, warden: ours, ended: ended.shared() })
     }
 
-    /// Resolves once it is unmounted, by us or by anybody, and no file on it is open any more.
-    pub async fn unmounted(&self) {
+    /// Resolves once it is aborted; or is unmounted, by us or by anybody, and no file on it is open any more.
+    pub async fn ended(&self) {
         let _ = self.ended.clone().await;
+    }
+
+    /// Whether its connection has ended while it is still in the tree, where it fails every call.
+    pub fn is_aborted(&self) -> bool {
+        // By then, a mount that answers there is somebody else's.
+        self.has_ended() && self.is_in_place() && attach::is_dead(&self.at)
     }
 
     /// Takes it out of the tree at once, if it is still there. Files that are open may fail from then on.
     pub fn unmount(&self) -> io::Result<()> {
-        // Once our connection has ended, a mount that answers there is somebody else's.
-        let has_ended = self.ended.clone().now_or_never().is_some();
-        let is_ours = attach::identify(&self.at).is_ok_and(|found| found == self.identity)
-            && (!has_ended || attach::is_dead(&self.at));
+        let is_ours = if self.has_ended() { self.is_aborted() } else { self.is_in_place() };
         // No page can be dropped once the connection has been cut.
         self.warden.dismiss();
         if is_ours { force_unmount(&self.at) } else { Ok(()) }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.ended.clone().now_or_never().is_some()
+    }
+
+    fn is_in_place(&self) -> bool {
+        attach::identify(&self.at).is_ok_and(|found| found == self.identity)
     }
 }

@@ -1,7 +1,7 @@
 //! What one node has synced, every other sees, whatever is killed in between (P1 to P3).
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 
 use nix::fcntl::OFlag;
@@ -143,6 +143,23 @@ fn a_node_that_lost_changes_fails_every_write_until_it_is_restarted() {
 
     assert_eq!(cluster.ok("shoal restart --dir D node-0; cat D/mnt/0/file"), "synced\n");
     cluster.down_and_check();
+}
+
+#[test]
+fn a_node_whose_connection_is_aborted_saves_its_changes_and_leaves_its_mount_dead() {
+    let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 1 {NO_TIMED_COMMITS}"));
+    let said = cluster.ok(r#"mkdir M control
+        shoal mount M --config D/shoal.toml --pid-file pid 2> log & node=$!
+        until grep -qs '"ready":true' pid; do kill -0 $node; sleep 0.05; done
+        echo unsynced > M/file
+        connection=$(($(stat -c '%Hd << 20 | %Ld' M)))
+        unshare --mount sh -ec "mount -t fusectl none control; echo 1 > control/$connection/abort"
+        wait $node || echo "exit $?"
+        cat D/mnt/0/file"#);
+    assert_eq!(said, "exit 1\nunsynced\n");
+    assert!(cluster.ok("tail -n 1 log").contains("M is dead: its connection to the kernel was aborted"));
+    assert_eq!(fs::write(cluster.path("M/later"), "lost").unwrap_err().kind(), ErrorKind::NotConnected);
+    assert_eq!(cluster.status()["members"].as_array().unwrap().len(), 1);
 }
 
 #[test]
