@@ -26,6 +26,7 @@ impl Mounted {
             self.moves.note(asker.thread, found.ino, self.node.env().now());
             self.revoker.make_way(found.ino, dir);
             if self.known.is_beneath(dir, found.ino) {
+                self.withhold(found.ino);
                 return Err(Error::Stale);
             }
         }
@@ -51,6 +52,11 @@ impl Mounted {
         drop(under_way);
         self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
         Ok(())
+    }
+
+    /// The node has counted a lookup that the kernel won't hear of, and so will never forget.
+    pub(super) fn withhold(&self, ino: Ino) {
+        self.warden.forget(self.node.forget([(ino, 1)].into_iter()).into_iter());
     }
 
     pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {

@@ -39,7 +39,12 @@ impl Mounted {
                 Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
                 created => return created,
             }
-            match self.open_existing(dir, name, new.owner, flags).await {
+            let found = match self.node.lookup(dir, name).await {
+                Err(Error::NotFound) => continue,
+                found => found?,
+            };
+            let ino = found.ino;
+            match self.open_existing(found, new.owner, flags).await.inspect_err(|_| self.withhold(ino)) {
                 Err(Error::NotFound) => {}
                 opened => return opened,
             }
@@ -48,8 +53,7 @@ impl Mounted {
 
     /// The kernel takes this for a new file and checks no permissions. So we open only what the
     /// caller plainly may; "stale" makes the kernel look the name up again and decide for itself.
-    async fn open_existing(&self, dir: Ino, name: &[u8], caller: Owner, flags: i32) -> Result<Attr> {
-        let found = self.node.lookup(dir, name).await?;
+    async fn open_existing(&self, found: Attr, caller: Owner, flags: i32) -> Result<Attr> {
         let is_theirs = caller.uid == 0 || caller.uid == found.uid && found.mode & 0o600 == 0o600;
         if found.file_type != FileType::Regular || !is_theirs {
             return Err(Error::Stale);
