@@ -68,7 +68,18 @@ impl<'a> Items<'a> {
                 break;
             };
             match (Key::decode(key), value, &mut tally) {
-                (Ok(key), Some(value), _) => self.held = Some((key, value.to_vec())),
+                (Ok(key), Some(value), tally) => {
+                    if let Some(tally) =
+                        tally.as_mut().filter(|_| key.ino >= self.subject.state.catalog.main.end)
+                    {
+                        found!(
+                            tally.problems,
+                            Structure,
+                            "the main tree has {key:?} beyond its end, where readers miss it"
+                        );
+                    }
+                    self.held = Some((key, value.to_vec()));
+                }
                 (Ok(key), None, Some(tally)) => {
                     found!(tally.problems, Structure, "the main tree has a tombstone for {key:?}");
                 }

@@ -14,7 +14,7 @@ use shoal_format::superblock::{LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
 use shoal_format::{DiskAddr, Ino, Key, Ptr, Term, codec};
 
 use crate::forge::Forge;
-use crate::sample::{BIG, sample, tight_limits};
+use crate::sample::{BIG, TRIMMED, sample, tight_limits};
 use crate::{assert_mentions, assert_names};
 
 /// The pages on the way down to a tree's first leaf.
@@ -71,13 +71,23 @@ fn the_middle_level_counts_and_its_pages_are_checked() {
     let middle = put(&mut forge, page.finish(0));
     // The item is now there alone.
     forge.state.catalog.main.root = forge.update(forge.state.catalog.main.root, &[(key, None)]);
-    (forge.state.catalog.main.middle.root, forge.state.catalog.main.end) = (Some(middle), BIG.next());
+    forge.state.catalog.main.middle.root = Some(middle);
     assert_names(&forge.check(), &[]);
 
     forge.state.catalog.main.end = BIG;
     assert_names(&forge.check(), &[(Structure, "the middle level has a key that readers miss")]);
     forge.flip(middle.addr);
     assert_mentions(&forge.check(), &[(Checksum, &format!("the page at {middle:?} of the middle level"))]);
+}
+
+#[test]
+fn the_main_tree_has_no_key_beyond_its_end() {
+    let mut forge = sample();
+    forge.merge();
+    forge.state.catalog.main.end = TRIMMED.next();
+    assert_names(&forge.check(), &[]);
+    forge.state.catalog.main.end = TRIMMED;
+    assert_names(&forge.check(), &[(Structure, "the main tree has 903/Inode/ beyond its end")]);
 }
 
 #[test]

@@ -236,7 +236,8 @@ impl Forge {
         let runs: Vec<_> = catalog.runs.drain(..).map(|(_, run)| run).collect();
         let merging = shoal_tree::merge(&self.env, &self.volume, pool, &catalog.main, &runs, &self.settings);
         let mut merged = block_on(merging).unwrap();
-        (catalog.main.root, catalog.main.through) = (merged.root, catalog.last_commit);
+        (catalog.main.root, catalog.main.end) = (merged.root, merged.end);
+        catalog.main.through = catalog.last_commit;
         runs.iter().for_each(|run| merged.space.freed.insert_all(&run.space));
         self.turn_over(&merged.space);
     }
