@@ -292,6 +292,18 @@ halfway, for 6.5 s in that check. Such a drop is now started again, round the fa
 **A node that was slow to leave unmounted its successor.** After `umount M; mount M` the new mount often has the old one's device number, by which the old node knew its own. Programs then wrote to the bare
 directory. xfstests met it in two of its first four tests. We now compare the kernel's unique number for the mount, and spare any that answers after our connection has ended.
 
+**A node whose connection was aborted took that for an unmount.** It removed its dead mount, so that programs wrote to the bare directory, and exited with 0, so that nothing restarted it. It now
+leaves the mount and exits with an error. What we had first noticed, that it stays alive for a while, is right: it waits for the stores in order to commit, and then for its promises to run out, a lease
+at most, since it can no longer revoke them and the kernel still answers from its cache.
+
+**`shoal bench faults` overlooked a crash in a process that was being stopped,** by a fault or at the end. It now fails on those too.
+
+**A lookup that we answered with "stale" stayed counted,** and leaked an entry of a map. So did a `create` that found the name taken and couldn't open the file. Nothing outside shows the count, so this has no test.
+
+**The checker didn't hold the main tree's own keys against its recorded end,** beyond which readers don't look. The volumes that its tests forge had never had an end.
+
+**The test of held work expected a backlog to grow and shrink within 12 s.** It now counts the backlog after each commit, and waits until it has drained to nothing.
+
 ## Open
 
 - **`copy_file_range` and `sendfile` stop at the size that the kernel last heard.** After another node's append, one copied 10 bytes of 20. Calling `fstat` first avoids it.
@@ -301,7 +313,4 @@ directory. xfstests met it in two of its first four tests. We now compare the ke
   It now gives up after an eighth of a lease, and ends the mount once the node has been silent for a second. But the leader waits only that eighth. With 600 or 2,000 faults waiting on a node that is cut off from its store
   and paused in its lease's last second, an independent check read a stale page in 10 rounds of 10, for 0.85 s at most; before, in 4 of 4, for the whole pause of 6 s. The cure is probably to ask whether the node
   is stopped, and not to wait for its silence. That second is also fixed, though the heartbeat is a setting. Our first version gave the second sweep no time at all, and ended mounts that had two faults waiting.
-- **A node whose warden has ended its mount stays alive** for some seconds at least, with a mount that gives `ENOTCONN`.
 - **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
-- **A lookup that we answer with "stale" stays counted,** which leaks one entry of a map each time.
-- **The checker holds the middle level's keys against the main tree's recorded end, but not the main tree's own.**
