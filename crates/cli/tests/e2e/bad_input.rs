@@ -1,7 +1,6 @@
 //! Bad input gets one clear line and a non-zero exit, and loses nothing.
 
 use crate::harness::Scratch;
-use crate::machines::store;
 
 /// The name, time and contents of every file of the disk.
 const FINGERPRINT: &str = "find D/store -type f -printf '%p %T@ ' -exec cksum {} ';' | sort";
@@ -75,7 +74,7 @@ fn somebody_elses_directory_or_disk() {
     scratch.refuses("shoal up --dir D/thesis", 1, "directory");
     assert_eq!(scratch.ok("ls D; cat D/thesis"), "thesis\nprecious\n");
 
-    let (_store, address) = store(&scratch, "blank", "--no-tls");
+    let (_store, address) = scratch.store("blank", "256MiB", "--no-tls");
     for command in ["server --listen 127.0.0.1:0", "mount mnt", "status"] {
         scratch.refuses(&format!("shoal {command} --no-tls --store {address}"), 1, "not a Shoal disk");
     }

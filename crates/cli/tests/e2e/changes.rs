@@ -2,15 +2,14 @@
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
 
-use crate::harness::{Scratch, eventually};
-use crate::machines::store;
+use crate::harness::{NO_TIMED_COMMITS, Scratch, eventually};
 
 #[test]
 fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
     // No standby would take over unless it was handed the lead.
     let cluster =
         Scratch::on_disk().with_cluster("--nodes 4 --servers 2 --size 2GiB --set leader_timeout=1h");
-    let (mut added, address) = store(&cluster, "added", "--keys D/keys");
+    let (mut added, address) = cluster.store("added", "256MiB", "--keys D/keys");
     let written = || cluster.ok("du -sk added | cut -f1").trim().parse::<u64>().unwrap();
     let server = |name| cluster.daemon(name, "server --config D/shoal.toml --listen 127.0.0.1:0");
     let mut last_server = std::thread::scope(|scope| {
@@ -31,7 +30,7 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
         cluster.signal(&["node-3"], SIGSTOP);
         assert!(cluster.ok("shoal evict --config D/shoal.toml node-3").contains("is fenced"));
         cluster.signal(&["node-3"], SIGCONT);
-        eventually(|| (cluster.process("node-3")["alive"] == false).then_some(()));
+        cluster.await_exit("node-3");
         cluster.ok("shoal restart --dir D node-3; cmp large D/mnt/3/large");
         load.join().unwrap();
         last
@@ -53,15 +52,14 @@ fn a_disk_is_added_every_server_replaced_and_a_node_evicted_under_load() {
 
 #[test]
 fn a_mount_that_is_told_to_stop_commits_and_unmounts_though_files_are_open() {
-    let cluster = Scratch::on_disk()
-        .with_cluster("--nodes 2 --servers 1 --set commit_interval=1h --set lock_idle_time=1h");
+    let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {NO_TIMED_COMMITS}"));
     // Not in the root, which the other node's search will ask for.
     cluster.ok("mkdir D/mnt/0/in; shoal search D/mnt/1 k=v");
     cluster.ok("seq 9999 > D/mnt/0/in/file; setfattr -n user.tag.k -v v D/mnt/0/in/file");
     let _open = std::fs::File::open(cluster.path("D/mnt/0/in/file")).unwrap();
     assert_eq!(cluster.ok("shoal search D/mnt/1 k=v"), "");
     cluster.signal(&["node-0"], SIGTERM);
-    eventually(|| (cluster.process("node-0")["alive"] == false).then_some(()));
+    cluster.await_exit("node-0");
     assert_eq!((cluster.mounts(), &*cluster.ok("shoal search D/mnt/1 k=v")), (1, "in/file\n"));
     cluster.ok("seq 9999 | cmp - D/mnt/1/in/file");
     assert_eq!(cluster.status()["marks"].get("node_fenced"), None);

@@ -1,6 +1,6 @@
 //! Compacting the whole index: the command, and its benchmark, small.
 
-use crate::harness::Scratch;
+use crate::harness::{Scratch, eventually};
 
 #[test]
 fn the_command_gives_back_what_a_few_deleted_tags_take() {
@@ -11,7 +11,7 @@ fn the_command_gives_back_what_a_few_deleted_tags_take() {
         let is_settled = tiers[0]["files"] == 0 && tiers.iter().all(|tier| tier["compacting"] == false);
         is_settled.then(|| tiers.iter().map(|tier| tier["entries"].as_u64().unwrap()).sum::<u64>())
     };
-    let settled = || std::iter::repeat_with(entries).flatten().next().unwrap();
+    let settled = || eventually(entries);
     scratch.ok("cd D/mnt/0 && touch {1..20} && setfattr -n user.tag.a -v x * && sync -f .");
     assert_eq!(settled(), 20);
     scratch.ok("rm D/mnt/0/1 && sync -f D/mnt/0");

@@ -8,10 +8,7 @@ use nix::fcntl::OFlag;
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 
-use crate::harness::{Scratch, eventually};
-
-/// So that only a sync can have saved anything.
-const NO_TIMED_COMMITS: &str = "--set commit_interval=1h --set lock_idle_time=1h";
+use crate::harness::{NO_TIMED_COMMITS, Scratch};
 
 /// Writes a file too large for its inode through node 0, tags it, and syncs.
 fn write(cluster: &Scratch, name: &str) {
@@ -136,7 +133,7 @@ fn a_node_that_lost_changes_fails_every_write_until_it_is_restarted() {
     assert_eq!(cluster.ok("cat D/mnt/1/file"), "synced\n");
     cluster.signal(&["node-0"], SIGCONT);
 
-    eventually(|| (cluster.process("node-0")["alive"] == false).then_some(()));
+    cluster.await_exit("node-0");
     assert!(cluster.ok("tail -n 1 D/log/node-0.log").contains("has lost them"));
     assert!(fs::write(cluster.path("D/mnt/0/later"), "lost").is_err());
     assert!(!cluster.run("sync D/mnt/0").status.success());

@@ -24,6 +24,9 @@ const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 /// Far longer than any test takes, even on a busy machine.
 const TIME_LIMIT: Duration = Duration::from_secs(240);
 
+/// So that only a sync can have saved anything.
+pub const NO_TIMED_COMMITS: &str = "--set commit_interval=1h --set lock_idle_time=1h";
+
 const MEMORY: &str = "/dev/shm";
 /// Several of the largest volumes at once.
 const ROOM: u64 = 8 << 30;
@@ -130,6 +133,14 @@ impl Scratch {
         daemon
     }
 
+    /// A store on a port of the kernel's choosing, and its address.
+    pub fn store(&self, name: &str, size: &str, flags: &str) -> (Daemon, String) {
+        let store =
+            self.daemon(name, &format!("store --disk {name} --size {size} --listen 127.0.0.1:0 {flags}"));
+        let address = self.ok(&format!("grep -o '127.0.0.1:[0-9]*' {name}.log | tail -n 1"));
+        (store, address.trim().to_owned())
+    }
+
     pub fn status(&self) -> Value {
         self.json("shoal status --dir D --json")
     }
@@ -151,6 +162,11 @@ impl Scratch {
     /// Waits until there is one.
     pub fn leader(&self) -> String {
         eventually(|| self.those("leader").pop())
+    }
+
+    #[track_caller]
+    pub fn await_exit(&self, name: &str) {
+        eventually(|| (self.process(name)["alive"] == false).then_some(()));
     }
 
     /// To all of them at once. `SIGSTOP` takes a moment to reach every thread, and this waits for that.

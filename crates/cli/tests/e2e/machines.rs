@@ -2,22 +2,15 @@
 
 use std::fs;
 
-use crate::harness::{Daemon, Scratch};
-
-/// A store on a port of the kernel's choosing, and its address.
-pub fn store(scratch: &Scratch, name: &str, trust: &str) -> (Daemon, String) {
-    let store =
-        scratch.daemon(name, &format!("store --disk {name} --size 256MiB --listen 127.0.0.1:0 {trust}"));
-    let address = scratch.ok(&format!("grep -o '127.0.0.1:[0-9]*' {name}.log | tail -n 1"));
-    (store, address.trim().to_owned())
-}
+use crate::harness::Scratch;
 
 #[test]
 fn a_cluster_is_put_together_by_hand() {
     let scratch = Scratch::new();
     scratch.ok("shoal mkfs --make-keys keys; mkdir one two");
     assert_eq!(scratch.ok("find keys -perm /077"), "");
-    let ((_a, a), (_b, b)) = (store(&scratch, "a", "--keys keys"), store(&scratch, "b", "--keys keys"));
+    let ((_a, a), (_b, b)) =
+        (scratch.store("a", "256MiB", "--keys keys"), scratch.store("b", "256MiB", "--keys keys"));
     let flags = format!("--keys keys --store {a} --store {b}");
     let file = format!("stores = ['{b}', '{a}']\nkeys = 'keys'\n[settings]\npage_bytes = '4KiB'");
     fs::write(scratch.path("shoal.toml"), file).unwrap();
@@ -52,7 +45,7 @@ fn a_store_serves_a_block_device_that_was_used_before() {
     for (round, script) in
         ["seq 1000000 > at/file; sync at/file", "seq 1000000 | cmp - at/file"].iter().enumerate()
     {
-        let (_store, address) = store(&scratch, "a", "--no-tls --power-loss");
+        let (_store, address) = scratch.store("a", "256MiB", "--no-tls --power-loss");
         let flags = format!("--no-tls --store {address}");
         if round == 0 {
             scratch.ok(&format!("shoal mkfs {flags}"));

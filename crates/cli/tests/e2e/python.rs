@@ -2,7 +2,7 @@
 //!
 //! They use the package as `./test` last installed it.
 
-use crate::harness::Scratch;
+use crate::harness::{NO_TIMED_COMMITS, Scratch};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -24,7 +24,7 @@ fn files() {
 
 #[test]
 fn processes() {
-    run("processes", "--set commit_interval=1h --set lock_idle_time=1h");
+    run("processes", NO_TIMED_COMMITS);
 }
 
 #[test]

@@ -13,7 +13,6 @@ use shoal_format::limits::FORMAT_VERSION;
 use shoal_tree::Scan;
 
 use crate::harness::Scratch;
-use crate::machines::store;
 
 const VOLUMES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/volumes");
 const DISKS: [&str; 3] = ["disk0", "disk1", "disk2"];
@@ -56,7 +55,7 @@ fn every_kept_volume_is_clean_reads_as_it_did_and_can_be_changed() {
         let scratch = Scratch::new();
         scratch.ok(&format!("tar -xf {archive}; mkdir mnt"));
         block_on(assert_has_everything(&scratch));
-        let stores = DISKS.map(|disk| store(&scratch, disk, "--no-tls"));
+        let stores = DISKS.map(|disk| scratch.store(disk, "256MiB", "--no-tls"));
         let flags =
             format!("--no-tls --store {}", stores.each_ref().map(|(_, address)| &**address).join(","));
         let before = scratch.json(&format!("shoal check --json {flags}"));

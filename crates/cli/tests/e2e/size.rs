@@ -40,17 +40,10 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
 #[test]
 fn the_last_mebibytes_of_two_disks_of_2_pib_hold_data_items_and_tags() {
     let scratch = Scratch::new();
-    let mut config = String::from("stores = [");
-    let _stores = ["a", "b"].map(|name| {
-        let store = format!("store --disk {name} --size 2PiB --listen 127.0.0.1:0 --no-tls");
-        let store = scratch.daemon(name, &store);
-        config += &format!(
-            "'{}',",
-            scratch.ok(&format!("grep -o '127.0.0.1:[0-9]*' {name}.log | tail -n 1")).trim()
-        );
-        store
-    });
-    config += "]\ntls = false\n[settings]\npool_bytes = '32MiB'\nmerge_delay = '10ms'";
+    let [(_a, a), (_b, b)] = ["a", "b"].map(|name| scratch.store(name, "2PiB", "--no-tls"));
+    let config = format!(
+        "stores = ['{a}', '{b}']\ntls = false\n[settings]\npool_bytes = '32MiB'\nmerge_delay = '10ms'"
+    );
     fs::write(scratch.path("shoal.toml"), config).unwrap();
     scratch.ok("shoal mkfs --config shoal.toml; mkdir mnt");
     hoard(&Config::load(&scratch.path("shoal.toml")).unwrap()).unwrap();

@@ -48,7 +48,7 @@ fn keys_and_disks_are_their_owners_alone_and_tls_stays_off_only_while_asked() {
 fn a_user_can_neither_break_a_mount_by_ioctl_nor_fill_its_memory() {
     let cluster = Scratch::up("--servers 1");
     cluster.ok("chmod 755 .; touch D/mnt/0/needle; setfattr -n user.tag.k -v v D/mnt/0/needle");
-    let (mount, root_searches) = (cluster.path("D/mnt/0"), || cluster.ok("shoal search D/mnt/0 k=v"));
+    let mount = cluster.path("D/mnt/0");
     let open = || File::open(&mount).unwrap();
     let as_nobody = |work: &mut (dyn FnMut() + Send)| {
         std::thread::scope(|scope| {
@@ -83,5 +83,5 @@ fn a_user_can_neither_break_a_mount_by_ioctl_nor_fill_its_memory() {
         ioctl(&begun[0], RECEIVE, &[]).unwrap();
         ioctl(&open(), SEND, SEARCH).unwrap();
     });
-    assert_eq!(root_searches(), "needle\n");
+    assert_eq!(cluster.ok("shoal search D/mnt/0 k=v"), "needle\n");
 }

@@ -25,7 +25,7 @@ async fn say(env: &Env, address: &str, hello: &Hello) -> io::Result<Greeting> {
 #[test]
 fn a_stranger_cant_read_join_fence_or_lead() {
     let [ours, theirs, trusting] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    run(Keys::generate(ours.path()).ok(), async |env| {
+    run(Some(Keys::generate(ours.path()).unwrap()), async |env| {
         let rig = Rig::new(env, settings()).await;
         let (running, node) = (rig.serve(false, None).await, rig.join().await);
         let (listener, store) = (env.listen("127.0.0.1:0").await.unwrap(), rig.store.clone());
@@ -64,7 +64,7 @@ fn a_stranger_cant_read_join_fence_or_lead() {
 #[test]
 fn a_flood_of_idle_slow_and_noisy_strangers_keeps_nobody_out() {
     let dir = tempfile::tempdir().unwrap();
-    run(Keys::generate(dir.path()).ok(), async |env| {
+    run(Some(Keys::generate(dir.path()).unwrap()), async |env| {
         let rig = Rig::new(env, settings()).await;
         let (running, node) = (rig.serve(false, None).await, rig.join().await);
         // Nothing; a TLS record that never ends; a message that claims 64 MiB; noise.

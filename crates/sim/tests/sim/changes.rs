@@ -11,20 +11,13 @@ use shoal_format::wire::Order;
 use shoal_format::{DiskAddr, Incarnation};
 use shoal_sim::Process;
 use shoal_sim::model::Op;
-use shoal_store::{Medium, Memory};
 
 use super::*;
 
-const MIB: u64 = 1 << 20;
 const DISK: u64 = 64 * MIB;
 
 fn piece(byte: u8) -> Blob {
     Blob(vec![byte; MIB as usize].into())
-}
-
-fn restart(cluster: &Arc<Cluster>, machine: Machine) {
-    cluster.process(machine).strike(Blow::PowerLoss);
-    cluster.start(machine);
 }
 
 async fn incarnation(cluster: &Cluster, node: &Client) -> Incarnation {
@@ -434,9 +427,6 @@ fn seeds_with_an_operator_keep_every_promise() {
             }
         }
     }
-    let threads = std::thread::available_parallelism().unwrap().get();
-    let batch =
-        shoal_sim::Batch::run_with(0..200, threads, |_, _| {}, |seed| shoal_sim::run_with(seed, operate));
-    assert!(batch.failures.is_empty(), "{:#?}", batch.failures);
+    let batch = pass(0..200, |seed| shoal_sim::run_with(seed, operate));
     assert!(batch.seeds_with.get(Mark::DiskAdded) > 100 && batch.seeds_with.get(Mark::EvictionBegun) > 50);
 }

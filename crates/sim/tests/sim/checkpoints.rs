@@ -1,9 +1,8 @@
 //! Power cuts while the state is being written.
 
 use shoal_env::Mark;
-use shoal_format::limits::SECTOR;
 use shoal_format::superblock::SUPERBLOCK_OFFSETS;
-use shoal_store::{Medium, Memory, Store};
+use shoal_store::Store;
 
 use super::*;
 
@@ -31,12 +30,6 @@ async fn moments_of_a_checkpoint(cluster: &Cluster, node: &Client) -> Vec<Memory
     };
     futures::join!(working, looking);
     moments
-}
-
-fn sector(medium: &Memory, offset: u64) -> Vec<u8> {
-    let mut sector = vec![0; SECTOR as usize];
-    medium.read(offset, &mut sector).unwrap();
-    sector
 }
 
 #[test]

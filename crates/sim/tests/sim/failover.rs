@@ -45,8 +45,7 @@ fn die_between(begun: Mark, done: Mark) -> (u32, u64) {
             }
             interrupted
                 .update(|count| count + u32::from(sends < 16 && victim.count(begun) > victim.count(done)));
-            cluster.process(Machine::Store(0)).strike(Blow::PowerLoss);
-            cluster.start(Machine::Store(0));
+            restart(cluster, Machine::Store(0));
             work().await;
             assert!(cluster.world.count(Mark::LocksRedeclared) >= 2);
             assert_eq!(cluster.world.count(Mark::NodeFenced), 0);

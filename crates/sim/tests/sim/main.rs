@@ -22,13 +22,16 @@ use std::time::Duration;
 
 use shoal_disk::recover::recover;
 use shoal_disk::{Access, Volume};
+use shoal_format::limits::SECTOR;
 use shoal_format::state::State;
 use shoal_format::status::Status;
 use shoal_format::{Ino, Settings, Tag};
 use shoal_node::{Error, FileType};
 use shoal_sim::model::Blob;
-use shoal_sim::{Blow, Client, Cluster, Machine, Physics, Shape};
+use shoal_sim::{Batch, Blow, Client, Cluster, Machine, Outcome, Physics, Shape};
+use shoal_store::{Medium, Memory};
 
+const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 /// Until it is ended.
 const LONG: Duration = Duration::from_secs(100_000);
@@ -67,6 +70,15 @@ fn play<const N: usize>(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(
         });
         assert_eq!(outcome.failure, None, "under seed {seed}");
     }
+}
+
+/// Runs these seeds on all cores. Each must keep every promise.
+#[track_caller]
+fn pass(seeds: Range<u64>, run: fn(u64) -> Outcome) -> Batch {
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let batch = Batch::run_with(seeds, threads, |_, _| {}, run);
+    assert!(batch.failures.is_empty(), "by seed: {:#?}", batch.failures);
+    batch
 }
 
 fn tag(text: &str) -> Tag {
@@ -112,6 +124,18 @@ async fn drained(cluster: &Cluster) -> Status {
 async fn state(cluster: &Cluster) -> State {
     let volume = Volume::open(&cluster.devices(&cluster.outside.env()), Access::Observer, 0).await.unwrap();
     recover(&volume).await.unwrap().state
+}
+
+fn sector(medium: &Memory, offset: u64) -> Vec<u8> {
+    let mut sector = vec![0; SECTOR as usize];
+    medium.read(offset, &mut sector).unwrap();
+    sector
+}
+
+/// After a loss of power.
+fn restart(cluster: &Arc<Cluster>, machine: Machine) {
+    cluster.process(machine).strike(Blow::PowerLoss);
+    cluster.start(machine);
 }
 
 /// Cuts `one` off from `others`, both ways, until the world is healed.

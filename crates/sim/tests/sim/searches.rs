@@ -2,10 +2,8 @@
 
 use shoal_env::Mark;
 use shoal_format::Ptr;
-use shoal_format::limits::SECTOR;
 use shoal_node::Query;
 use shoal_sim::model::Op;
-use shoal_store::Medium;
 
 use super::*;
 
@@ -16,9 +14,7 @@ async fn index_roots(cluster: &Cluster) -> Vec<Ptr> {
 }
 
 fn sector_at(cluster: &Cluster, ptr: Ptr) -> Vec<u8> {
-    let mut sector = vec![0; SECTOR as usize];
-    cluster.medium(0).read(ptr.addr.offset() / SECTOR * SECTOR, &mut sector).unwrap();
-    sector
+    sector(&cluster.medium(0), ptr.addr.offset() / SECTOR * SECTOR)
 }
 
 /// Has the sorted file at `root` compacted away, and its place filled with `sector` as a file's data.

@@ -1,7 +1,11 @@
+//! Random seeds. `shoal-sim --seed` replays one that fails.
+
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{Batch, MIDDLE_SEEDS, QUERY_SEEDS, run};
+use shoal_sim::{MIDDLE_SEEDS, QUERY_SEEDS, run};
+
+use crate::pass;
 
 #[test]
 fn a_seed_gives_the_same_trace_every_time_and_no_other_seed_does() {
@@ -13,25 +17,19 @@ fn a_seed_gives_the_same_trace_every_time_and_no_other_seed_does() {
 
 #[test]
 fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let threads = std::thread::available_parallelism().unwrap().get();
-    let batch = Batch::run(0..1000, threads, |_, _| {});
-    assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
+    let batch = pass(0..1000, run);
     assert_eq!(batch.unreached(), []);
 }
 
 #[test]
 fn seeds_with_a_middle_level_keep_every_promise() {
-    let threads = std::thread::available_parallelism().unwrap().get();
-    let batch = Batch::run(MIDDLE_SEEDS..MIDDLE_SEEDS + 200, threads, |_, _| {});
-    assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
+    let batch = pass(MIDDLE_SEEDS..MIDDLE_SEEDS + 200, run);
     assert!(batch.seeds_with.get(Mark::MiddleLevel) > 100);
 }
 
 #[test]
 fn seeds_with_any_queries_keep_every_promise() {
-    let threads = std::thread::available_parallelism().unwrap().get();
-    let batch = Batch::run(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, threads, |_, _| {});
-    assert!(batch.failures.is_empty(), "replay with `--seed`: {:#?}", batch.failures);
+    let batch = pass(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, run);
     assert!(batch.seeds_with.get(Mark::SearchRestarted) > 20);
     assert!(batch.seeds_with.get(Mark::SearchLed) > 20);
 }

@@ -5,8 +5,6 @@ use shoal_sim::model::Op;
 
 use super::*;
 
-const MIB: u64 = 1 << 20;
-
 #[test]
 fn a_file_unlinked_while_open_elsewhere_lives_until_that_node_dies() {
     for unlinker_dies_first in [false, true] {

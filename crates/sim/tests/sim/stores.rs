@@ -1,7 +1,6 @@
 //! Stores that come back with less than they had.
 
 use shoal_node::Node;
-use shoal_store::Memory;
 
 use super::*;
 

@@ -5,8 +5,6 @@ use shoal_sim::model::Op;
 
 use super::*;
 
-const MIB: u64 = 1 << 20;
-
 fn streaming() -> Shape {
     let Shape { settings, .. } = small();
     let settings = Settings { node_cache_bytes: 2 * MIB, commit_data_bytes: 2 * MIB, ..settings };

@@ -55,7 +55,7 @@ fn keys_are_private_and_never_replaced() {
 #[test]
 fn a_mismatch_of_keys_is_named() {
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [ours, theirs] = dirs.each_ref().map(|dir| Keys::generate(dir.path()).ok());
+    let [ours, theirs] = dirs.each_ref().map(|dir| Some(Keys::generate(dir.path()).unwrap()));
     let cases = [
         (ours.clone(), None, "it requires TLS"),
         (None, ours.clone(), "it runs without TLS"),
@@ -74,7 +74,7 @@ fn a_mismatch_of_keys_is_named() {
 #[test]
 fn a_stranger_gets_nothing() {
     let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    run(Keys::generate(ours.path()).ok(), async |env| {
+    run(Some(Keys::generate(ours.path()).unwrap()), async |env| {
         let served = serve(env, Arc::new(Memory::new(SIZE))).await;
         let mut stream = greet(env, &served).await;
         for option in [option::HELLO, option::GO, option::INFO, option::LIST, option::STRUCTURED_REPLY] {
@@ -86,7 +86,8 @@ fn a_stranger_gets_nothing() {
         Keys::generate(theirs.path()).unwrap();
         fs::copy(ours.path().join("ca-cert.pem"), theirs.path().join("ca-cert.pem")).unwrap();
         for (dir, expected) in [(&theirs, None), (&ours, Some(reply::ACK))] {
-            let (client, mut stream) = (host(Keys::load(dir.path()).ok()), greet(env, &served).await);
+            let (client, mut stream) =
+                (host(Some(Keys::load(dir.path()).unwrap())), greet(env, &served).await);
             assert_eq!(ask(&mut stream, option::STARTTLS, &[]).await, Some(reply::ACK));
             let mut stream = client.secure(stream, Side::Client).await.unwrap();
             assert_eq!(ask(&mut stream, option::HELLO, &hello(Access::Observer)).await, expected);
@@ -97,7 +98,7 @@ fn a_stranger_gets_nothing() {
 #[test]
 fn idle_strangers_keep_nobody_out() {
     let dir = tempfile::tempdir().unwrap();
-    run(Keys::generate(dir.path()).ok(), async |env| {
+    run(Some(Keys::generate(dir.path()).unwrap()), async |env| {
         let served = serve(env, Arc::new(Memory::new(SIZE))).await;
         let device = shoal_disk::device(env, &served.address);
         let leader = lead(&*device, 1).await;

@@ -108,13 +108,10 @@ proptest! {
             let settings = Settings { page_bytes, list_entries, search_window_bytes, compact_slice_entries, ..Settings::default() };
             let mut subject = Subject::new(settings).await;
             for _ in 0..40 {
-                let files = &subject.catalog.files;
-                if files.is_empty() || rng.random_ratio(1, 3) {
+                if subject.catalog.files.is_empty() || rng.random_ratio(1, 3) {
                     retag(rng, &mut subject).await;
                 } else {
-                    let start = rng.random_range(0..files.len());
-                    let idle = files.range(start..).take_while(|file| !file.is_unfinished()).count();
-                    subject.slice(start..start + rng.random_range(1..=idle.max(1))).await.unwrap();
+                    subject.any_slice(rng).await;
                 }
                 for _ in 0..3 {
                     check_query(rng, &subject).await;

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use shoal_disk::{Packing, Result};
 use shoal_format::catalog::Catalog;
 use shoal_format::filter::Condition;
@@ -84,6 +86,13 @@ impl Subject {
         self.rig.free(&freed).await;
         assert_eq!(self.space(), self.rig.in_use());
         Ok(is_finished)
+    }
+
+    /// One slice of any compaction that could begin, or go on.
+    pub async fn any_slice(&mut self, rng: &mut SmallRng) {
+        let start = rng.random_range(0..self.catalog.files.len());
+        let idle = self.catalog.files.range(start..).take_while(|file| !file.is_unfinished()).count();
+        self.slice(start..start + rng.random_range(1..=idle.max(1))).await.unwrap();
     }
 
     pub async fn compact_all(&mut self) {

@@ -53,7 +53,9 @@ fn both_sides_say_why_writers_were_slowed() {
 #[test]
 fn a_full_volume_and_a_failed_start_are_in_json_too() {
     let cluster = Scratch::up("--servers 1 --size 64MiB --json-logs");
-    cluster.ok("! head -c 64M /dev/urandom > D/mnt/0/large; sync D/mnt/0");
+    let filling = cluster.run("head -c 64M /dev/urandom > D/mnt/0/large");
+    assert!(String::from_utf8_lossy(&filling.stderr).contains("No space"), "{filling:?}");
+    cluster.ok("sync D/mnt/0");
     event(&cluster, "server-0", "volume_full");
     assert!(cluster.ok("shoal status --dir D").contains("Trouble  the volume has only"));
 
