@@ -314,3 +314,5 @@ at most, since it can no longer revoke them and the kernel still answers from it
   and paused in its lease's last second, an independent check read a stale page in 10 rounds of 10, for 0.85 s at most; before, in 4 of 4, for the whole pause of 6 s. The cure is probably to ask whether the node
   is stopped, and not to wait for its silence. That second is also fixed, though the heartbeat is a setting. Our first version gave the second sweep no time at all, and ended mounts that had two faults waiting.
 - **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
+- **Nobody can ask for a damaged free tree to be rebuilt.** The runbook said that freeing any space would do it. In a tree of 21 pages, that held for one of the three that we damaged in turn. The other two
+  stayed damaged through the deletion of 100 MiB, until we deleted the file that lay between their extents. Meanwhile the checker calls the volume damaged.
