@@ -304,6 +304,9 @@ at most, since it can no longer revoke them and the kernel still answers from it
 
 **The test of held work expected a backlog to grow and shrink within 12 s.** It now counts the backlog after each commit, and waits until it has drained to nothing.
 
+**A test that paused a busy node could wait for ever.** It waited for every thread to stop, but the one that revokes names can be waiting in the kernel for a call that the paused node will never
+answer: 4 times in 859 pauses under load. Such a thread can't run either, and now counts as stopped once another has.
+
 ## Open
 
 - **`copy_file_range` and `sendfile` stop at the size that the kernel last heard.** After another node's append, one copied 10 bytes of 20. Calling `fstat` first avoids it.

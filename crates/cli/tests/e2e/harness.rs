@@ -174,12 +174,12 @@ impl Scratch {
         let pid = |name: &str| Pid::from_raw(self.process(name)["pid"].as_i64().unwrap() as i32);
         let pids: Vec<_> = names.iter().map(|name| pid(name.as_ref())).collect();
         pids.iter().for_each(|pid| kill(*pid, signal).unwrap());
-        let runs = |task: fs::DirEntry| {
-            fs::read_to_string(task.path().join("status")).is_ok_and(|status| !status.contains("State:\tT"))
-        };
-        for pid in pids.iter().filter(|_| signal == Signal::SIGSTOP) {
+        for (name, pid) in names.iter().zip(pids).filter(|_| signal == Signal::SIGSTOP) {
+            // A node's thread may be waiting in the kernel for its own mount. It stops if it ever gets out.
+            let still = if name.as_ref().starts_with("node") { "TD" } else { "T" };
             eventually(|| {
-                (!fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(runs)).then_some(())
+                let states = thread_states(pid);
+                (states.contains(&'T') && states.iter().all(|state| still.contains(*state))).then_some(())
             });
         }
     }
@@ -208,6 +208,13 @@ impl Drop for Scratch {
         }
         assert!(!hung || std::thread::panicking(), "the watchdog took the cluster down");
     }
+}
+
+fn thread_states(pid: Pid) -> Vec<char> {
+    let state = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("status")).ok()?.split_once("State:\t")?.1.chars().next()
+    };
+    fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().filter_map(state).collect()
 }
 
 /// Stopped when dropped.
