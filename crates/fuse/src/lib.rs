@@ -9,6 +9,7 @@
 mod attach;
 mod control;
 mod convert;
+mod held;
 mod known;
 mod linger;
 mod listing;

@@ -3,29 +3,56 @@
 //! Dropping a page waits if the kernel is reading it or must write it back, and so waits for a node that
 //! doesn't answer. Such a page is locked, so nobody reads it, but the pages after it would be left. So
 //! that drop stays behind, to finish when it can, and its range is tried again in parts.
+//!
+//! Each file gets one drop of the whole of it before any is tried in parts. From then on, aborting the
+//! connection finishes the sweep: nothing waits any more, and those drops run to their ends.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::RealHost;
+use rangemap::RangeSet;
+use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 
 use crate::revoker::invalidate;
 
 const PARTS: u64 = 8;
-/// The most drops of parts of files that may be left waiting, each on a thread.
-const MAX_STUCK: usize = 1024;
-/// After so many, time matters too. Fewer never end a mount, however starved we are.
-const FEW_STUCK: usize = 64;
-/// How often a thread is looked at.
-const LOOK: Duration = Duration::from_micros(200);
+/// The most drops of parts of files that may be waiting at once, each on a thread.
+const MAX_STUCK: usize = 4096;
+/// So many steps are allowed whatever the time, lest being starved end a mount. They take some hundredths of a second.
+const FEW_STEPS: usize = 192;
+/// How soon a thread is first looked at, and how seldom in the end.
+const FIRST_LOOK: Duration = Duration::from_micros(25);
+const LOOK: Duration = Duration::from_micros(400);
 
 type Pages = (Ino, Range<u64>);
+
+/// Bytes whose pages are empty, and stay so under this lease.
+pub type Unfilled = BTreeMap<Ino, RangeSet<u64>>;
+
+pub struct Sweep {
+    connection: Arc<File>,
+    deadline: Instant,
+    left: Vec<Pages>,
+    /// What the drops that have gone to sleep were given, until it is cut into parts.
+    stuck: Vec<Pages>,
+    sleepers: Vec<JoinHandle<()>>,
+    steps: usize,
+}
+
+pub enum Progress {
+    More,
+    /// Nothing is left that can be read.
+    Done,
+    /// Only an abort can do the rest in time.
+    TooLate,
+}
 
 #[derive(Default)]
 struct Shift {
@@ -35,55 +62,79 @@ struct Shift {
     is_over: bool,
 }
 
-/// Leaves nothing readable of these files, below these offsets. False if that would take too many threads,
-/// or many and longer than `time`.
-///
-/// Even then every file has a drop of its own, which finishes once the connection is aborted.
-pub fn sweep(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, time: Duration) -> bool {
-    let deadline = RealHost::now() + time;
-    let mut files: Vec<Pages> = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
-    let mut left =
-        Vec::from_iter(std::iter::from_fn(|| drop_until_stuck(connection, &mut files)).flat_map(parts));
-    for _ in (0..MAX_STUCK).take_while(|stuck| *stuck < FEW_STUCK || RealHost::now() < deadline) {
-        let Some(stuck) = drop_until_stuck(connection, &mut left) else { return true };
-        left.extend(parts(stuck));
+impl Sweep {
+    /// Starts a drop for each of these files, below these offsets.
+    pub fn begin(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, deadline: Instant) -> Self {
+        let left = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
+        let (connection, stuck, sleepers) = (connection.clone(), Vec::new(), Vec::new());
+        let mut sweep = Self { connection, deadline, left, stuck, sleepers, steps: 0 };
+        while !sweep.left.is_empty() && sweep.drop_until_stuck() {}
+        sweep.sleepers.clear();
+        sweep
     }
-    false
-}
 
-/// None, of a single page.
-fn parts((ino, bytes): Pages) -> impl Iterator<Item = Pages> {
-    let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).next_multiple_of(SECTOR));
-    let parts = bytes.clone().step_by(step as usize).map(move |at| (ino, at..end.min(at + step)));
-    parts.filter(move |(_, part)| *part != bytes)
-}
+    /// Goes round one more drop that is stuck.
+    pub fn step(&mut self, unfilled: &Unfilled) -> Progress {
+        self.left.extend(self.stuck.drain(..).flat_map(|pages| parts(pages, unfilled)));
+        self.sleepers.retain(|thread| !thread.is_finished());
+        self.steps += 1;
+        if self.left.is_empty() {
+            return Progress::Done;
+        }
+        if self.steps > FEW_STEPS && RealHost::now() >= self.deadline {
+            return Progress::TooLate;
+        }
+        if self.sleepers.len() >= MAX_STUCK || !self.drop_until_stuck() {
+            std::thread::sleep(LOOK);
+        }
+        Progress::More
+    }
 
-/// Works through `left` on a new thread, and gives the pages at which that went to sleep.
-fn drop_until_stuck(connection: &Arc<File>, left: &mut Vec<Pages>) -> Option<Pages> {
-    let shift = Arc::new(Mutex::new(Shift { left: std::mem::take(left), ..Shift::default() }));
-    let (theirs, connection) = (shift.clone(), connection.clone());
-    let thread = std::thread::spawn(move || {
-        RealHost::put_first(1);
-        let next = || {
-            let mut shift = theirs.lock();
-            let pages = if shift.is_over { None } else { shift.left.pop() };
-            shift.doing = pages.clone().map(|pages| (nix::unistd::gettid().as_raw(), pages));
-            pages
+    /// Works through what is left on a new thread, until that goes to sleep. False if there is no thread to be had.
+    fn drop_until_stuck(&mut self) -> bool {
+        let shift = Arc::new(Mutex::new(Shift { left: std::mem::take(&mut self.left), ..Shift::default() }));
+        let (theirs, connection) = (shift.clone(), self.connection.clone());
+        let thread = std::thread::Builder::new().spawn(move || {
+            RealHost::put_first(1);
+            let next = || {
+                let mut shift = theirs.lock();
+                let pages = if shift.is_over { None } else { shift.left.pop() };
+                shift.doing = pages.clone().map(|pages| (nix::unistd::gettid().as_raw(), pages));
+                pages
+            };
+            while let Some((ino, bytes)) = next() {
+                let _ = invalidate(&connection, ino, bytes.start as i64, (bytes.end - bytes.start) as i64);
+            }
+        });
+        let Ok(thread) = thread else {
+            self.left = std::mem::take(&mut shift.lock().left);
+            return false;
         };
-        while let Some((ino, bytes)) = next() {
-            let _ = invalidate(&connection, ino, bytes.start as i64, (bytes.end - bytes.start) as i64);
+        let mut look = FIRST_LOOK;
+        while !thread.is_finished() {
+            std::thread::sleep(look);
+            look = LOOK.min(look * 2);
+            let mut shift = shift.lock();
+            // No clock can tell a thread that is stuck from one that hasn't had a turn.
+            if let Some((_, pages)) = shift.doing.take_if(|(thread, _)| waits_for_page(*thread)) {
+                (shift.is_over, self.left) = (true, std::mem::take(&mut shift.left));
+                self.stuck.push(pages);
+                self.sleepers.push(thread);
+                break;
+            }
         }
-    });
-    while !thread.is_finished() {
-        std::thread::sleep(LOOK);
-        let mut shift = shift.lock();
-        // No clock can tell a thread that is stuck from one that hasn't had a turn.
-        if let Some((_, pages)) = shift.doing.take_if(|(thread, _)| waits_for_page(*thread)) {
-            (shift.is_over, *left) = (true, std::mem::take(&mut shift.left));
-            return Some(pages);
-        }
+        true
     }
-    None
+}
+
+/// What lies between the unfilled pages, if we know of any here. Otherwise eighths; none, of a single page.
+fn parts((ino, bytes): Pages, unfilled: &Unfilled) -> Vec<Pages> {
+    if let Some(unfilled) = unfilled.get(&ino).filter(|unfilled| unfilled.overlaps(&bytes)) {
+        return unfilled.gaps(&bytes).map(|gap| (ino, gap)).collect();
+    }
+    let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).next_multiple_of(SECTOR));
+    let parts = bytes.clone().step_by(step as usize).map(|at| (ino, at..end.min(at + step)));
+    parts.filter(|(_, part)| *part != bytes).collect()
 }
 
 fn waits_for_page(thread: i32) -> bool {

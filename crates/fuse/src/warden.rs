@@ -1,20 +1,28 @@
 //! A small process beside each mount, for what a node can't do while it is paused or once it is dead.
 //!
 //! - **Mapped pages and ACLs** have no timeout in the kernel. The node says which files have any, and
-//!   until when its lease lasts. If that time comes, the warden drops them.
+//!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
+//!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection.
+//!
+//! It never asks whether the node runs. One that does keeps its mount by keeping the sweep from waiting:
+//! it says which pages it has been asked for and won't fill, and answers write-backs at once (`held`).
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::os::unix::process::CommandExt;
+use std::pin::pin;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::SignalFd;
 use parking_lot::Mutex;
@@ -25,26 +33,68 @@ use serde::{Deserialize, Serialize};
 use shoal_env::{Instant, Lane, RealHost};
 use shoal_format::limits::SECTOR;
 use shoal_format::{Ino, codec};
-use shoal_node::Node;
+use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
-use crate::sweep::sweep;
+use crate::sweep::{Progress, Sweep, Unfilled};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
 const CONNECTION: RawFd = 3;
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
-/// A node that has sent nothing for this long is not running.
-const SILENT: Duration = Duration::from_secs(1);
+
+/// A lease as it bears on pages and ACLs, in times since boot.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    /// From then on the kernel is given none, and the sweep begins.
+    closes: Duration,
+    /// By then all must be gone. The leader waits an eighth of a lease beyond its end, and this is half way.
+    deadline: Duration,
+}
+
+fn since_boot(time: Instant) -> Duration {
+    time - Instant::default()
+}
+
+impl Lease {
+    fn of(node: &Node) -> Self {
+        let (end, length) = node.lease();
+        Self { closes: since_boot(end).saturating_sub(length / 4), deadline: since_boot(end) + length / 16 }
+    }
+
+    fn time_open(self, node: &Node) -> Duration {
+        self.closes.saturating_sub(since_boot(node.env().now()))
+    }
+
+    /// A warden that slept through all of its time, as on a suspended machine, has nothing to save by haste.
+    fn sweep_until(self, now: Instant) -> Instant {
+        if since_boot(now) < self.deadline {
+            Instant::default() + self.deadline
+        } else {
+            now + (self.deadline - self.closes)
+        }
+    }
+
+    /// Resolves once the node's lease has closed without being renewed.
+    pub async fn closing(node: &Node) {
+        while let time = Self::of(node).time_open(node)
+            && !time.is_zero()
+        {
+            node.env().sleep(time).await;
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 enum Order {
     /// The kernel may have this file's ACLs, and its pages below this offset.
     Watch(Ino, u64),
     Forget(Ino),
-    /// The node is running. Its lease is nearly over, and then over, so long after boot.
-    Until([Duration; 2]),
+    /// Each is later than the last.
+    Renew(Lease),
+    /// The kernel is waiting for these bytes, and won't get them under this lease.
+    Unfilled(Ino, Range<u64>),
 }
 
 /// The node's end. A mount that maps nothing and reads no ACL sends no orders.
@@ -54,15 +104,16 @@ pub struct Warden(Mutex<Option<Post>>);
 struct Post {
     process: Child,
     watched: BTreeMap<Ino, u64>,
-    /// The end of the lease, as last reported.
-    until: Instant,
+    /// As last reported.
+    lease: Lease,
 }
 
 impl Post {
-    fn report(&mut self, until: Instant, lease: Duration) {
-        self.until = until;
-        let end = until - Instant::default();
-        self.send(Order::Until([end.saturating_sub(lease / 8), end]));
+    fn report(&mut self, lease: Lease) {
+        if lease.closes > self.lease.closes {
+            self.lease = lease;
+            self.send(Order::Renew(lease));
+        }
     }
 
     fn send(&mut self, order: Order) {
@@ -101,7 +152,7 @@ impl Warden {
             })
         };
         *self.0.lock() =
-            Some(Post { process: program.spawn()?, watched: BTreeMap::new(), until: Instant::default() });
+            Some(Post { process: program.spawn()?, watched: BTreeMap::new(), lease: Lease::default() });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone()));
         Ok(())
     }
@@ -110,26 +161,57 @@ impl Warden {
         loop {
             node.env().sleep(node.settings().heartbeat).await;
             let Some(warden) = warden.upgrade() else { return };
-            let until = node.lease_until();
+            let lease = Lease::of(&node);
             match &mut *warden.0.lock() {
                 Some(post) if post.watched.is_empty() => {}
-                Some(post) => post.report(until, node.settings().lease),
+                Some(post) => post.report(lease),
                 None => return,
             }
         }
     }
 
-    /// Reads a file's ACLs, or its pages up to `end`, for the kernel to keep.
+    /// Reads a file's ACLs, or these bytes of its pages, for the kernel to keep.
     ///
-    /// The warden hears of the file before they are read, and of the lease that they were read under before
-    /// the kernel has them. So its last drop under that lease finds them, or waits for them.
-    pub async fn guard<T>(&self, node: &Node, ino: Ino, end: u64, reading: impl Future<Output = T>) -> T {
-        self.watch(ino, end);
-        let (read, until) = (reading.await, node.lease_until());
-        if let Some(post) = self.0.lock().as_mut().filter(|post| post.until != until) {
-            post.report(until, node.settings().lease);
-        }
-        read
+    /// The warden hears of the file before they are read. They are given only while a lease is open, and once
+    /// it has heard of that lease. So its sweep finds them, or waits for them.
+    pub async fn guard<T, F: Future<Output = Result<T>>>(
+        &self,
+        node: &Node,
+        (ino, bytes): (Ino, Range<u64>),
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        self.watch(ino, bytes.end);
+        let serving = async {
+            loop {
+                let (read, lease) = (read().await, Lease::of(node));
+                // The kernel keeps the lack of an ACL, too.
+                if !matches!(read, Ok(_) | Err(Error::NoAttribute)) {
+                    return read;
+                }
+                self.0.lock().iter_mut().for_each(|post| post.report(lease));
+                if !lease.time_open(node).is_zero() {
+                    return read;
+                }
+                let pause = node.env().sleep(node.settings().heartbeat / 2);
+                node.before_reading_pages(ino, bytes.clone(), pause).await;
+            }
+        };
+        let warning = async {
+            let mut warned = None;
+            loop {
+                Lease::closing(node).await;
+                if let Some(post) = self.0.lock().as_mut().filter(|_| !bytes.is_empty()) {
+                    post.report(Lease::of(node));
+                    // It may have been renewed this very moment.
+                    if post.lease.time_open(node).is_zero() && warned.replace(post.lease) != Some(post.lease)
+                    {
+                        post.send(Order::Unfilled(ino, bytes.clone()));
+                    }
+                }
+                node.env().sleep(node.settings().heartbeat).await;
+            }
+        };
+        select(pin!(serving), pin!(warning)).map(|first| first.factor_first().0).await
     }
 
     fn watch(&self, ino: Ino, end: u64) {
@@ -178,42 +260,38 @@ pub fn run() -> io::Result<()> {
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
-    // It drops all a little early, to leave slack. And again at the end, since the node serves until then.
-    let (mut watched, mut until, mut sweeps) = (BTreeMap::new(), [Duration::ZERO; 2], 0);
-    // Each time it has an eighth of a lease, which is how long the leader waits beyond the end.
-    let (mut last_heard, mut is_unswept, mut slack) = (RealHost::now(), false, Duration::ZERO);
+    let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
+    // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
+    let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
     loop {
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
-        slack = slack.max(until[1] - until[0]);
-        let due = until
-            .get(sweeps)
-            .map(|due| Instant::default() + *due)
-            .or(is_unswept.then_some(last_heard + SILENT));
-        let patience = due.and_then(|due| (due - RealHost::now()).try_into().ok());
+        let due = lease.map(|lease| lease.closes).or(sweep.as_ref().map(|_| Duration::ZERO));
+        let patience = due.and_then(|due| due.saturating_sub(since_boot(RealHost::now())).try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, patience.as_ref()))?;
         // A dead node's last orders come before its death.
         let order = match events.map(|event| !event.revents().is_empty()) {
             [true, _] => read_order(&mut orders),
             [false, true] => None,
             [false, false] => {
-                // A node that is only cut off takes back what it can by itself, and must keep its mount.
-                let is_paused = RealHost::now() - last_heard >= SILENT;
-                is_unswept = !sweep(&connection, &watched, slack);
-                if is_unswept && is_paused {
-                    break;
+                if let Some(lease) = lease.take() {
+                    sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
                 }
-                sweeps += 1;
+                match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
+                    Some(Progress::TooLate) => break,
+                    Some(Progress::Done) => sweep = None,
+                    _ => {}
+                }
                 continue;
             }
         };
-        last_heard = RealHost::now();
         match order {
             Some(Order::Watch(ino, end)) => _ = watched.insert(ino, end),
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
-            Some(Order::Until(times)) if times == until => {}
-            Some(Order::Until(times)) => (until, sweeps, is_unswept) = (times, 0, false),
+            Some(Order::Renew(renewed)) => (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new()),
+            Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             None => {
-                sweep(&connection, &watched, slack);
+                let mut last = Sweep::begin(&connection, &watched, RealHost::now());
+                while let Progress::More = last.step(&Unfilled::new()) {}
                 break;
             }
         }

@@ -30,6 +30,7 @@ mod state;
 mod txn;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Volume};
@@ -85,9 +86,11 @@ impl Node {
         &self.core.settings
     }
 
-    /// Until when its locks, and all that an attached cache has, can be trusted.
-    pub fn lease_until(&self) -> Instant {
-        self.core.with(|state| state.lease_until)
+    /// Until when its locks, and all that an attached cache has, can be trusted; and how long the leader's leases are.
+    pub fn lease(&self) -> (Instant, Duration) {
+        self.core.with(|state| {
+            (state.lease_until, state.life.as_ref().map_or(state.settings.lease, |life| life.lease))
+        })
     }
 
     /// Makes all that was done through this node durable, or fails.

@@ -23,7 +23,7 @@ impl Mounted {
 
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         let value = if name.starts_with(b"system.posix_acl_") {
-            self.warden.guard(&self.node, ino, 0, Box::pin(self.node.get_xattr(ino, name))).await
+            Box::pin(self.warden.guard(&self.node, (ino, 0..0), || self.node.get_xattr(ino, name))).await
         } else {
             self.node.get_xattr(ino, name).await
         };

@@ -10,18 +10,23 @@ use crate::owners::Asker;
 
 impl Mounted {
     pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
-        let reading = self.node.read_parts(ino, offset, len, for_pages);
-        if for_pages {
-            self.warden.guard(&self.node, ino, offset + len as u64, Box::pin(reading)).await
-        } else {
-            reading.await
+        if !for_pages {
+            return self.node.read_parts(ino, offset, len, false).await;
         }
+        let bytes = offset..offset + len as u64;
+        let read = || async {
+            if let Some(held) = self.held.last() {
+                self.node.before_reading_pages(ino, bytes.clone(), held).await;
+            }
+            self.node.read_parts(ino, offset, len, true).await
+        };
+        Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read)).await
     }
 
     /// `flags` are those that the file is open with.
     pub async fn write(&self, ino: Ino, offset: u64, data: Bytes, how: WriteFlags, flags: i32) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.node.write_back(ino, offset, data).await;
+            return self.held.write_back(&self.node, ino, offset, data).await;
         }
         // The kernel's idea of where the file ends may be another node's append behind.
         let offset = (flags & libc::O_APPEND == 0).then_some(offset);

@@ -17,6 +17,7 @@ use shoal_node::Node;
 use self::opens::OpenDir;
 pub use self::replies::{send_parts, send_usage, send_xattr};
 use crate::control::Seats;
+use crate::held::Held;
 use crate::known::Known;
 use crate::linger::Linger;
 use crate::locks::Locks;
@@ -29,6 +30,7 @@ pub struct Mounted {
     pub node: Node,
     revoker: Revoker,
     warden: Arc<Warden>,
+    pub held: Arc<Held>,
     pub linger: Arc<Linger>,
     pub on_block_device: bool,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
@@ -50,12 +52,13 @@ impl Mounted {
         at: &Path,
         on_block_device: bool,
     ) -> Self {
-        let (dirs, known, moves, retries, locks, seats, last_handle) = Default::default();
+        let (held, dirs, known, moves, retries, locks, seats, last_handle) = Default::default();
         let at = at.to_owned();
         Self {
             node,
             revoker,
             warden,
+            held,
             linger,
             on_block_device,
             dirs,

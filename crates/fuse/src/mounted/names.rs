@@ -61,6 +61,8 @@ impl Mounted {
 
     pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
-        self.warden.forget(self.node.forget(forgotten).into_iter());
+        let gone = self.node.forget(forgotten);
+        self.held.forget(&gone);
+        self.warden.forget(gone.into_iter());
     }
 }

@@ -15,23 +15,34 @@ use shoal_env::Lane;
 pub use self::terms::negotiate;
 use crate::mounted::Mounted;
 
+#[derive(Clone)]
 pub struct Requests {
     mounted: Arc<Mounted>,
     /// Where a call goes on if it has to wait.
     lane: Lane,
+    /// It doesn't wait here for write-backs that are held.
+    goes_ahead: bool,
 }
 
 impl Requests {
     pub fn new(mounted: Mounted) -> Self {
-        Self { mounted: Arc::new(mounted), lane: Lane::Prompt }
+        Self { mounted: Arc::new(mounted), lane: Lane::Prompt, goes_ahead: false }
     }
 
     fn in_lane(&self, lane: Lane) -> Self {
-        Self { mounted: self.mounted.clone(), lane }
+        Self { mounted: self.mounted.clone(), lane, goes_ahead: false }
+    }
+
+    /// For pages, which the kernel keeps locked meanwhile, and for a wait that must hear of an interrupt.
+    fn ahead_if(self, goes_ahead: bool) -> Self {
+        Self { goes_ahead, ..self }
     }
 
     fn run(&self, request: impl Future<Output = ()> + Send + 'static) {
         let mut request = request.boxed();
+        if let Some(held) = self.mounted.held.last().filter(|_| !self.goes_ahead) {
+            request = held.then(|_| request).boxed();
+        }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.mounted.node.env().spawn(self.lane, request);
         } else {

@@ -15,6 +15,7 @@ use fuser::{
     ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
+use futures::executor::block_on;
 use shoal_env::Lane;
 use shoal_node::{Attr, Family, New};
 
@@ -40,10 +41,6 @@ impl Requests {
         answer!(self, reply, |fs| fs.node.create(dir, &name, new).await, |attr| fs
             .entry(reply, dir, &name, &attr));
     }
-
-    fn sync(&self, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.node.sync().await, |()| reply.ok());
-    }
 }
 
 // With a line for each parameter, this would be twice as long.
@@ -56,7 +53,8 @@ impl Filesystem for Requests {
 
     /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
     fn destroy(&self) {
-        let _ = futures::executor::block_on(self.mounted.node.sync());
+        self.mounted.held.last().map(block_on);
+        let _ = block_on(self.mounted.node.sync());
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -175,13 +173,16 @@ impl Filesystem for Requests {
         &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        self.mounted.node.close(ino(file));
-        answer!(self, reply, |fs| fs.locks.release(&fs.node, ino(file), handle).await, |()| reply.ok());
+        answer!(self, reply, |fs| {
+            fs.node.close(ino(file));
+            fs.locks.release(&fs.node, ino(file), handle).await
+        }, |()| reply.ok());
     }
 
     fn flush(&self, _: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
         let process = locks::owner(file, Family::Fcntl, process);
-        answer!(self, reply, |fs| fs.locks.flush(&fs.node, process).await, |()| reply.ok());
+        answer!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),
+            |()| reply.ok());
     }
 
     fn getlk(
@@ -203,7 +204,8 @@ impl Filesystem for Requests {
     ) {
         let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), pid, start..=end, kind);
         let wait = wait.then(|| request.request_id());
-        answer!(self, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+        let requests = self.clone().ahead_if(kind != LockType::Unlock);
+        answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
 
     fn flock(
@@ -212,7 +214,8 @@ impl Filesystem for Requests {
     ) {
         let lock = locks::lock(locks::owner(file, Family::Flock, owner), pid, 0..=i64::MAX as u64, kind);
         let wait = wait.then(|| request.request_id());
-        answer!(self, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+        let requests = self.clone().ahead_if(kind != LockType::Unlock);
+        answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
 
     /// Only a wait for a lock can be cut short.
@@ -227,7 +230,7 @@ impl Filesystem for Requests {
     ) {
         // A read on behalf of no process is the page cache's.
         let (len, for_pages) = (len as usize, by.is_none());
-        let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt });
+        let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt }).ahead_if(for_pages);
         answer!(requests, reply, |fs| fs.read(ino(file), offset, len, for_pages).await,
             |parts| send_parts(reply, &parts));
     }
@@ -237,7 +240,8 @@ impl Filesystem for Requests {
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        answer!(self, reply, |fs| fs.write(ino(file), offset, data, how, flags).await,
+        let requests = self.clone().ahead_if(how.contains(WriteFlags::FUSE_WRITE_CACHE));
+        answer!(requests, reply, |fs| fs.write(ino(file), offset, data, how, flags).await,
             |()| reply.written(len));
     }
 
@@ -266,15 +270,16 @@ impl Filesystem for Requests {
     }
 
     fn fsync(&self, _: &Request, file: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.node.sync_file(ino(file)).await, |()| reply.ok());
+        answer!(self, reply, |fs| fs.node.sync_file(ino(file)).await.and(fs.held.check(ino(file))),
+            |()| reply.ok());
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(reply);
+        answer!(self, reply, |fs| fs.node.sync().await, |()| reply.ok());
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.sync(reply);
+        answer!(self, reply, |fs| fs.node.sync().await.and(fs.held.check_all()), |()| reply.ok());
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -3,11 +3,18 @@
 //! Each test is the Python function of the same name in the file of its module's name. Locks, users
 //! and signals belong to a whole process, so these can't be threads of this one.
 
+use nix::sched::{CloneFlags, unshare};
+
 use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults = ["caches", "locks", "paused", "space"].contains(&module);
+    let has_faults = ["caches", "locks", "pages", "paused", "space"].contains(&module);
+    if module == "pages" {
+        // For this thread, and all that it starts.
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        Scratch::new().ok("ip link set lo up");
+    }
     let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
@@ -81,6 +88,15 @@ scenarios! {
         a_node_that_dies_leaves_or_is_fenced_loses_its_locks: "--nodes 4 --set absence_timeout=1h",
         four_nodes_raise_a_counter_while_leaders_die: "--nodes 4",
         sqlite_is_updated_from_four_nodes: "--nodes 4",
+    }
+    pages {
+        pages_among_thousands_of_faults_go_though_their_node_is_paused_at_the_last_moment: "--nodes 2 --servers 1",
+        a_node_that_is_cut_off_with_thousands_of_faults_keeps_its_mount: "--nodes 2 --servers 1",
+        a_paused_node_with_a_few_faults_keeps_its_mount: "--nodes 2 --servers 1",
+        a_node_that_is_cut_off_with_thousands_of_dirty_pages_loses_the_clean_and_keeps_its_stores: "--nodes 2 --servers 1 --set lease=6s",
+        a_mount_ends_if_its_pages_cannot_go_though_its_node_runs: "--nodes 2 --servers 1",
+        stores_that_were_held_and_found_no_room_fail_the_sync: "--nodes 2 --servers 1 --size 128MiB",
+        a_write_back_that_waits_keeps_no_overwritten_page: "--nodes 2 --servers 1 --set lease=1h --set lock_idle_time=1h",
     }
     paused {
         // So that only the lease limits what the kernel may keep.

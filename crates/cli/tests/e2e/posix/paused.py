@@ -210,7 +210,7 @@ def a_node_that_is_cut_off_takes_back_mapped_pages():
 
 
 def a_page_that_is_read_again_as_the_lease_ends_goes_too():
-    """The warden drops it a little early, when the node can still bring it back."""
+    """The warden drops it once, a little early, so the node must not bring it back."""
     path, node, server, into = f"{M[0]}/mapped", pid_of("node-0"), pid_of("server-0"), ctypes.create_string_buffer(3)
     write(path, b"old")
     os.fsync(file := os.open(path, os.O_RDWR))

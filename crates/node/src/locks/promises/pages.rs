@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use shoal_format::{Ino, Key, Kind};
 
+use crate::Node;
 use crate::state::{Core, State};
 
 /// Why the kernel keeps some of a file's pages locked until we answer.
@@ -46,5 +47,18 @@ impl Core {
             }
         });
         BusyPages(self, Some((ino, how)))
+    }
+}
+
+impl Node {
+    /// For a wait that comes before these pages are read. Revocations go round them meanwhile.
+    pub async fn before_reading_pages(&self, ino: Ino, bytes: Range<u64>, wait: impl Future) {
+        let _pages = self.core.use_pages(ino, PageUse::Reading(bytes));
+        wait.await;
+    }
+
+    /// Whether we have given up this file's lock, and the attached cache has yet to drop its pages.
+    pub fn may_pages_lag(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.unfinished.contains_key(&ino))
     }
 }

@@ -1,0 +1,179 @@
+"""Mapped pages that the kernel can't drop without their node. Each scenario has a network of its own.
+
+No process is started while a node is paused or cut off: it would close our files, and wait.
+"""
+
+import ctypes
+import mmap
+import os
+import re
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import *
+
+
+class Pages:
+    """A shared mapping, through node 0, of a file that node 1 wrote. Python would keep its other threads from
+    running during a fault, so those that may wait are left to C."""
+
+    def __init__(self, count):
+        write(f"{M[1]}/mapped", b"o" * count * mmap.PAGESIZE)
+        self.theirs = os.open(f"{M[1]}/mapped", os.O_RDWR)
+        os.fsync(self.theirs)
+        self.ours = os.open(f"{M[0]}/mapped", os.O_RDWR)
+        self.mapping = mmap.mmap(self.ours, 0)
+        self.mapping.madvise(mmap.MADV_RANDOM)
+        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
+
+    def at(self, page):
+        return ctypes.c_void_p(self.address + page * mmap.PAGESIZE)
+
+    def read(self, page):
+        ctypes.memmove(into := ctypes.create_string_buffer(1), self.at(page), 1)
+        return into.raw
+
+    def store(self, pages):
+        for page in pages:
+            self.mapping[page * mmap.PAGESIZE] = ord("d")
+
+    def overwrite(self, pages):
+        for page in pages:
+            os.pwrite(self.theirs, b"n", page * mmap.PAGESIZE)
+
+    def cached(self, pages):
+        found = ctypes.create_string_buffer(len(self.mapping) // mmap.PAGESIZE)
+        checked(libc.mincore(self.at(0), len(self.mapping), found))
+        return [page for page in pages if found[page][0] & 1]
+
+    def ask_for(self, pages, each=1):
+        """Returns once a thread waits for each. Unlike a fault, this survives the end of the mount."""
+        start_waiting([lambda page=page: libc.madvise(self.at(page), each * mmap.PAGESIZE, mmap.MADV_WILLNEED) for page in pages])
+
+
+def start_waiting(calls):
+    threads = [threading.Thread(target=call, daemon=True) for call in calls]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        eventually(lambda: b"fuse" in read(f"/proc/self/task/{thread.native_id}/stack"))
+
+
+@contextlib.contextmanager
+def cut_off(node):
+    """From everybody. Other processes keep the connections that they have."""
+    listed = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
+    ports = ", ".join(re.findall(rf":(\d+) +\S+ +users:.*pid={node},", listed))
+    rules = f"tcp flags & (syn | ack) == syn drop; tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop;"
+    cut, heal = (subprocess.Popen(["nft", "-f", "-"], stdin=subprocess.PIPE, text=True) for _ in range(2))
+    cut.communicate(f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}")
+    try:
+        same(cut.returncode, 0)
+        yield
+    finally:
+        heal.communicate("delete table ip cut")
+
+
+@contextlib.contextmanager
+def paused(*pids):
+    try:
+        for pid in pids:
+            pause(pid)
+        yield
+    finally:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def pages_among_thousands_of_faults_go_though_their_node_is_paused_at_the_last_moment():
+    node, pages, clean = pid_of("node-0"), Pages(8000), range(1, 8000, 400)
+    same({pages.read(page) for page in [*clean, 7999]}, {b"o"})
+    with cut_off(node), ThreadPoolExecutor(1) as pool:
+        pages.ask_for(range(2, 7990, 4))
+        writing = pool.submit(pages.overwrite, clean[:1])
+        # The warden has begun.
+        eventually(lambda: not pages.cached([7999]))
+        with paused(node):
+            writing.result()
+            same(pages.cached(clean), [])
+            os.kill(node, signal.SIGKILL)
+
+
+def a_node_that_is_cut_off_with_thousands_of_faults_keeps_its_mount():
+    """They are more than the warden could find by itself."""
+    node, pages, clean = pid_of("node-0"), Pages(8000), range(1, 8000, 400)
+    same({pages.read(page) for page in clean}, {b"o"})
+    with cut_off(node):
+        pages.ask_for([first + step for first in clean for step in range(1, 380, 20)], 20)
+        pages.overwrite([*clean, 2])
+        same(pages.cached(clean), [])
+    same({pages.read(page) for page in [*clean, 2]}, {b"n"})
+
+
+def a_paused_node_with_a_few_faults_keeps_its_mount():
+    node, pages, clean, waiting = pid_of("node-0"), Pages(1000), (0, 105, 999), range(100, 900, 20)
+    same({pages.read(page) for page in clean}, {b"o"})
+    with paused(node):
+        pages.ask_for(waiting)
+        pages.overwrite([*clean, *waiting])
+        same(pages.cached(clean), [])
+    same({pages.read(page) for page in [*clean, *waiting]}, {b"n"})
+
+
+def a_node_that_is_cut_off_with_thousands_of_dirty_pages_loses_the_clean_and_keeps_its_stores():
+    node, pages, clean = pid_of("node-0"), Pages(2000), range(0, 2000, 100)
+    same({pages.read(page) for page in range(2000)}, {b"o"})
+    with ThreadPoolExecutor(2) as pool, cut_off(node):
+        pages.store(page for page in range(2000) if page not in clean)
+        pages.overwrite(clean)
+        same(pages.cached(clean), [])
+        # Neither may overtake the stores, which the kernel takes for written.
+        last, synced = pool.submit(pages.read, 1999), pool.submit(os.fsync, pages.ours)
+    same((last.result(), synced.result()), (b"d", None))
+    same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], (b"n" + b"d" * 99) * 20)
+
+
+def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
+    """During a truncation the kernel sends no write-backs, so the node can't answer them."""
+    node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
+    same({pages.read(page) for page in range(6000)}, {b"o"})
+    with cut_off(node):
+        pages.store(page for page in range(6000) if page not in clean)
+        start_waiting([lambda: libc.ftruncate(pages.ours, ctypes.c_long(6001 * mmap.PAGESIZE))])
+        pages.overwrite(clean)
+        same(pages.cached(clean), [])
+    with fails("ENOTCONN"):
+        os.fsync(pages.ours)
+
+
+def stores_that_were_held_and_found_no_room_fail_the_sync():
+    node, pages = pid_of("node-0"), Pages(1000)
+    fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, 1000 * mmap.PAGESIZE), os.fsync(pages.theirs)
+    with fails("ENOSPC"), open(f"{M[0]}/filler", "wb", buffering=0) as filler:
+        while True:
+            filler.write(os.urandom(MiB))
+    os.fsync(pages.ours)
+    same({pages.read(page) for page in range(1000)}, {b"\0"})
+    with cut_off(node):
+        pages.store(range(1000))
+        eventually(lambda: not pages.cached(range(1000)))
+    for call in os.fsync, os.fsync, lambda file: checked(libc.syncfs(file)), os.close:
+        with fails("ENOSPC"):
+            call(pages.ours)
+
+
+def a_write_back_that_waits_keeps_no_overwritten_page():
+    """It waits for the other node's commit, and the lease is too long for the warden to help."""
+    store, pages = pid_of("store-0"), Pages(10)
+    pages.overwrite([9])
+    same([pages.read(page) for page in (0, 1, 9)], [b"o", b"o", b"n"])
+    os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)
+    pages.store([0, 1])
+    with paused(store):
+        os.pwrite(pages.theirs, b"m" * mmap.PAGESIZE, 9 * mmap.PAGESIZE)
+        eventually(lambda: not pages.cached([9]))
+    os.fsync(pages.ours)
+    same(os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"ddooooooom")

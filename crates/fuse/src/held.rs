@@ -1,0 +1,105 @@
+//! Write-backs that we answer before the node has made them, because pages must go.
+//!
+//! To drop a dirty page the kernel writes it back, and waits. If that waited for the next lease, so
+//! would the drop, and the clean pages behind it would go stale. So the data is held here instead.
+//! It is a last resort: `munmap` waits only for our answer, and other nodes should see the stores by then.
+//!
+//! Whatever the kernel asks afterwards waits for all that is held, so nothing on this node sees the file
+//! without it, and no sync or unlock overtakes it. A failure is kept for the syncs that must report it.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Either, OptionFuture, Shared, select};
+use parking_lot::Mutex;
+use shoal_env::Lane;
+use shoal_format::Ino;
+use shoal_node::{Error, Node, Result};
+
+use crate::warden::Lease;
+
+/// How many heartbeats a write-back may keep pages that another node has overwritten.
+const PATIENCE: u32 = 4;
+
+/// Resolves once a write-back, and all that were held before it, have been made or have failed.
+type Done = Shared<oneshot::Receiver<()>>;
+
+#[derive(Default)]
+pub struct Held {
+    last: Mutex<Option<Done>>,
+    failures: Mutex<Failures>,
+}
+
+#[derive(Default)]
+struct Failures {
+    /// Until the kernel forgets the file.
+    of_files: BTreeMap<Ino, Error>,
+    /// Until a sync of the whole mount has reported it.
+    latest: Option<Error>,
+}
+
+impl Held {
+    /// What a call that arrives now must wait for.
+    pub fn last(&self) -> Option<Done> {
+        let mut last = self.last.lock();
+        last.take_if(|done| done.clone().now_or_never().is_some());
+        last.clone()
+    }
+
+    /// [`Node::write_back`], except that it returns as soon as pages must go.
+    pub async fn write_back(self: &Arc<Self>, node: &Node, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
+        let (earlier, writer) = (self.last(), node.clone());
+        let patience = if earlier.is_some() { 0 } else { PATIENCE };
+        let writing = async move {
+            OptionFuture::from(earlier).await;
+            writer.write_back(ino, offset, data).await
+        };
+        let writing = match select(writing.boxed(), pin!(pages_must_go(node, ino, patience))).await {
+            Either::Left((written, _)) => return written,
+            Either::Right(((), writing)) => writing,
+        };
+        // Each has a task of its own: one that has begun may have a lock pinned, and must go on to use it.
+        let (held, (finish, done)) = (self.clone(), oneshot::channel());
+        let before = OptionFuture::from(self.last.lock().replace(done.shared()));
+        node.env().detach(Lane::Prompt, async move {
+            if let Err(error) = writing.await {
+                let mut failures = held.failures.lock();
+                failures.of_files.insert(ino, error.clone());
+                failures.latest = Some(error);
+            }
+            before.await;
+            let _ = finish.send(());
+        });
+        Ok(())
+    }
+
+    /// For a sync or a close of this file.
+    pub fn check(&self, ino: Ino) -> Result<()> {
+        self.failures.lock().of_files.get(&ino).cloned().map_or(Ok(()), Err)
+    }
+
+    /// For a sync of the whole mount.
+    pub fn check_all(&self) -> Result<()> {
+        self.failures.lock().latest.take().map_or(Ok(()), Err)
+    }
+
+    pub fn forget(&self, inos: &[Ino]) {
+        let mut failures = self.failures.lock();
+        inos.iter().for_each(|ino| _ = failures.of_files.remove(ino));
+    }
+}
+
+async fn pages_must_go(node: &Node, ino: Ino, patience: u32) {
+    let lagging = async {
+        let mut waited = 0;
+        while waited < patience || !node.may_pages_lag(ino) {
+            node.env().sleep(node.settings().heartbeat).await;
+            waited += 1;
+        }
+    };
+    select(pin!(Lease::closing(node)), pin!(lagging)).await;
+}
