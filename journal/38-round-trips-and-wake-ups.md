@@ -86,3 +86,17 @@ into some ten thousand scattered holes, a request each. Handing merges to a stan
 With a machine for each of the 240 nodes the leader did worse: at 200,000 a second merging fell 30 s behind, and a sync took 131 ms at the median instead of
 a few round trips. Those machines are joined by tunnels, and the leader's had 245 to keep. In a later run at 120,000 a second they and the kernel took about
 as much of its CPU as the server did, and the host withheld a sixth.
+
+### Paced runs, and a lost leader
+
+Single runs, on about `8e1d90f` to `500ce84`, so before compaction was [made faster](40-compaction-that-keeps-up.md). Round trips took 2 to 3 ms, and processors differed by up to a factor of two. Stores and servers had 8 cores each.
+A writer retags only files of its own machine, so with a machine for each node the job is easier than it should be.
+
+| Machines for 240 mounts | Offered | Files a second | Merge lag | Sync p99 | Search p50, p99 |
+|---|---|---|---|---|---|
+| 20 of 8 cores; 3 stores | All that is taken | 309,000 | **28 s, growing** | | p99 781 ms |
+| | 200,000 for 60 s | 198,195 | 6.3 s | 314 ms | 62, 376 ms |
+| | The same, and the leader's machine is cut off and loses power | 197,557 | Back to normal in 15 s | Longest 3.5 s | Longest 3.5 s |
+| 240 of 1 core; 4 stores | 200,000 for 30 s | 194,546 | **30 s, growing** | 976 ms | 320, 804 ms |
+
+The stall at a failover missed its 3 s. In one more run on 240 machines, whose reports were lost, a new leader took 3.6 s just to load its state; it has since been taught to [read less of the journal](49-the-journals-horizon.md).

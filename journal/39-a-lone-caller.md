@@ -46,3 +46,13 @@ Spinning (`fuse/linger.rs`), which is a third of the code, and never runs at a p
 and only while fewer threads want to run than there are cores, so an idle mount and a crowded machine pay nothing but a look at `/proc/loadavg` four times a second.
 A program that makes a call every millisecond can make it waste a fifth of a core; `linger=0s` turns it off.
 Where the kernel has `/sys/module/fuse/parameters/wake_here`, an administrator can gain more by setting it.
+
+## Afterwards
+
+Queries, metrics and changes to a running cluster cost the main job nothing that we can see. A lone writer has doubled, by lingering.
+These were run alternately on 32 idle cores, and the host withheld a sixth of the time in the very first.
+
+| | 240 mounts, 60 s | Search p99 | One mount with one writer |
+|---|---|---|---|
+| Before them (`500ce84`) | 47,856, 94,011, 93,421 | 377, 58, 64 ms | 1,543, 1,658, 1,730 |
+| After (`20efee6`) | 84,151, 97,671, 92,220 | 80, 55, 67 ms | 2,956, 3,663, 3,560 |

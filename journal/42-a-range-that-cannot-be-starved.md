@@ -36,3 +36,14 @@ We had expected the default rest of 5 s to spare the search. It made no differen
 
 Trying reads every inode, however few match, unless exact tags narrow them down. It went at 25,000 to 34,000 files a second here, on a crowded machine,
 stopped half of the time, with 4 KiB of tags to each file. On the full archive that is far slower than a pass, and only better than never.
+
+## At 50 GB
+
+The commands of [compaction.md](../docs/compaction.md#a-slow-scan-of-a-large-sorted-file) with `--files 12100000`, once, on a build between `886aa32` and `72d32ed`, with the store in memory and 32 crowded cores. The file held 60 million entries in 50.4 GB.
+Two compactions of it took 305 s, in leaders of 212 and 153 MiB. During each scan there were three more and part of a fourth, and another node wrote 40 GiB. The volume checked clean afterwards.
+
+| Scan | Results | With no rest | With default settings |
+|---|---|---|---|
+| Every unique value, in order, as `shoal tags KEY` lists them | 48,400,000 | Exact; 462 s, 15 restarts | Exact; 419 s, 6 restarts |
+| A search for a prefix that all those values have | 12,100,000 | Exact; 360 s, 23 restarts | Exact; 475 s, 22 restarts |
+| One common tag, taken over a minute | 3,024,484 | Exact; 1 restart | Exact; 1 restart |

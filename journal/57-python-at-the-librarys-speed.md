@@ -28,9 +28,14 @@ the library itself made between 13,000 and 93,000, and the conveyor as few as 4,
 rounds "at once" show.
 
 **We chose the conveyor, and it still falls short of the library.** In one profile its thread took 6.4 µs a file and the library's writer 7.4, so
-the rest is probably waiting for a second core. It hasn't been measured on an idle machine.
+the rest is probably waiting for a second core.
 
 We had guessed that Python's own share would be making the files up. That is under 1 µs. The other 3 are calls, and turning tags into bytes.
+
+## On an idle machine
+
+Later, on `accda3e` and eight cores, five rounds of 4 s gave the library 167, 169, 161, 151 and 145 thousand files a second, and the conveyor 175, 161, 177, 155 and 145. The library's count leaves out what it had
+not synced when the time was up; in its last three quarters it made 149 to 205. So with a core to spare the conveyor has about nine tenths of its rate.
 
 ## What it costs
 

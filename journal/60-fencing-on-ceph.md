@@ -64,3 +64,13 @@ This is stronger than the store in one way, since it works after every process h
 
 A fence or a takeover takes up to a second more than on a store. Each mount and each takeover leaves entries in the map: 306 after ten minutes with 141 mounts and 55 leaders.
 [docs/ceph.md](../docs/ceph.md) has the rates.
+
+## The first runs
+
+On about `a48b0ae`, with twice the cores but sharing them with other work, 16 mounts made 27,896 to 29,582 files a second on RBD and 526 to 669 on CephFS. The whole main job made 24,928 to 28,938, with search p99 at 827 to 1,049 ms.
+On a busier machine still it made as few as 5,817, with search p99 up to 22 s. These fault runs, of 12 mounts, had no wrong answer, lost nothing synced and checked clean:
+
+| | Faults | Longest without a sync | Longest call |
+|---|---|---|---|
+| 600 s | 206, 26 of them to Ceph's daemons | 24 s | 34 s |
+| 240 s without `--ceph`, and one OSD dead from 30 s on | 76 | 7 s | 16 s |
