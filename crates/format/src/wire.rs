@@ -128,8 +128,11 @@ pub enum ToServer {
     },
     /// All that was unlocked before the doubt arrived has been reported.
     CaughtUp(Ticket),
-    /// The node's kernel knows of the new owner, or doesn't have the file.
-    Noted(Ticket),
+    /// The node's kernel has looked at the file again if the notice `is_heeded`, and otherwise has no need to.
+    Noted {
+        ticket: Ticket,
+        is_heeded: bool,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -145,8 +148,17 @@ pub enum ToNode {
     /// A call is about to be refused because of one of the node's locks on the file. Answered by
     /// [`ToServer::CaughtUp`].
     Doubt(Ticket),
-    /// The file has a new owner. Answered by [`ToServer::Noted`].
-    NewOwner(Ticket),
+    /// Answered by [`ToServer::Noted`].
+    Notice(Ticket, Notice),
+}
+
+/// A change to something that kernels keep with no lock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// For every node.
+    Owner,
+    /// The file is longer. For the nodes that may have it open.
+    Size,
 }
 
 fn are_in_order(leaves: &[LeafRef]) -> bool {
@@ -180,7 +192,7 @@ impl ToNode {
                 }
                 _ => true,
             },
-            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::NewOwner(_) => true,
+            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) => true,
         }
     }
 }
@@ -221,8 +233,8 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
-    /// This file has a new owner. [`Reply::Done`] once the other nodes know.
-    NewOwner(Ino),
+    /// [`Reply::Done`] once the other nodes know, or [`Reply::Unheeded`].
+    Announce(Ino, Notice),
     /// Merge all sorted files into one. [`Reply::Done`] once that has begun.
     CompactIndex,
 }
@@ -266,6 +278,8 @@ pub enum Reply {
     Refused(Refusal),
     InTheWay(FileLock),
     Deadlock,
+    /// The notice concerned nobody.
+    Unheeded,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -34,19 +34,21 @@ pub fn catch_up(at: &Path) {
     call(|| unsafe { libc::getxattr(at.as_ptr(), c"system.shoal".as_ptr(), std::ptr::null_mut(), 0) });
 }
 
-/// Has the kernel take in these files' present owners. Only root can, and only root's mounts have other users.
+/// Has the kernel take in these files' present owners and sizes. Only root can.
 pub fn look_at(at: &Path, inos: &[Ino]) {
-    let owner = |file: &OwnedFd, how| {
-        let found = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::UID | StatxFlags::GID).ok()?;
-        Some((found.stx_uid, found.stx_gid))
+    let wanted = StatxFlags::UID | StatxFlags::GID | StatxFlags::SIZE;
+    let is_taken_in = |file: &OwnedFd| {
+        let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted).ok();
+        let (present, kept) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
+        Some(
+            (kept.stx_uid, kept.stx_gid) == (present.stx_uid, present.stx_gid)
+                && kept.stx_size >= present.stx_size,
+        )
     };
     call(|| {
         let Ok(root) = File::open(at) else { return };
         for file in inos.iter().filter_map(|ino| open_by_number(&root, *ino)) {
-            (0..LOOKS).find(|_| {
-                let present = owner(&file, AtFlags::STATX_FORCE_SYNC);
-                present.is_none() || present == owner(&file, AtFlags::STATX_DONT_SYNC)
-            });
+            (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
         }
     });
 }

@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
 use shoal_format::key::range;
 use shoal_format::lock::{Need, Release};
-use shoal_format::wire::{Call, Grant, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer};
 use shoal_format::{Ino, KeyRange};
 
 use crate::locks::OpId;
@@ -75,7 +75,7 @@ impl Link {
         self.last_id
     }
 
-    /// For a hello: higher than any before.
+    /// Higher than any before.
     pub fn next_attempt(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
@@ -94,8 +94,9 @@ impl Link {
 
     pub fn abandon_calls(&mut self) {
         // The change may have been committed, and the next incarnation can tell of it just as well.
-        self.pending
-            .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::NewOwner(_), .. }));
+        self.pending.retain(|_, pending| {
+            matches!(pending.message, ToServer::Call { call: Call::Announce(_, Notice::Owner), .. })
+        });
     }
 
     pub fn call(&mut self, call: Call, now: Instant) -> Answer {
@@ -174,7 +175,7 @@ impl State {
             ToNode::Recall(recall) => self.recall(recall),
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
-            ToNode::NewOwner(ticket) => self.note_new_owner(ticket),
+            ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),
         }
     }
 
@@ -201,7 +202,9 @@ impl State {
                 self.finish_commit();
             }
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
-            (ToServer::Call { call: Call::NewOwner(_), .. }, _) => self.signals.progress.raise(),
+            (ToServer::Call { call: Call::Announce(_, Notice::Owner), .. }, _) => {
+                self.signals.progress.raise()
+            }
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
                 self.file_locks.held.apply((), &call)
             }

@@ -133,6 +133,8 @@ async fn work(core: &Core, job: Job) {
 async fn reopen(core: &Core) -> Result<()> {
     for ino in core.with(|state| state.opens.keys().copied().collect::<Vec<_>>()) {
         core.transact(Effect::Reads, |txn| txn.lock(Key::open(ino).only(), Intent::Read)).await?;
+        // Until now nobody knew to tell us if it grew.
+        core.catch_up_with(ino).await;
     }
     Ok(())
 }

@@ -178,7 +178,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
         drop(state.heartbeat());
         state.signals.orphans_wanted.raise();
         if !state.has_lease(core.env.now()) {
-            state.refresh_owners();
+            state.look_at_all_again();
         }
     });
     Ok(true)

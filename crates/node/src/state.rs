@@ -19,7 +19,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Overtaken, ReadAhead, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Locks, Promises};
+use crate::locks::{Locks, Promises, Sizes};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -88,6 +88,7 @@ pub struct State {
     pub locks: Locks,
     pub file_locks: FileLocks,
     pub promises: Promises,
+    pub sizes: Sizes,
     pub items: Items,
     pub commits: Commits,
     /// Our own runs that the main tree may not hold yet.
@@ -127,6 +128,7 @@ impl Core {
                 locks: Locks::default(),
                 file_locks: FileLocks::default(),
                 promises: Promises::default(),
+                sizes: Sizes::default(),
                 items: Items::default(),
                 commits: Commits::default(),
                 own_runs: VecDeque::new(),
@@ -217,6 +219,7 @@ impl State {
         self.revoke_all();
         self.link.abandon_calls();
         self.locks.forget_all();
+        self.let_sizes_go(&range::inodes(Ino(0)..Ino(u64::MAX)), false);
         self.items.forget_all();
         self.own_runs.clear();
         self.unused_inos.clear();

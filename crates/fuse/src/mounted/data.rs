@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, WriteFlags};
 use shoal_format::Ino;
-use shoal_node::Result;
+use shoal_node::{Place, Result};
 
 use super::Mounted;
+use crate::appends;
 use crate::owners::Asker;
 
 impl Mounted {
@@ -24,15 +25,35 @@ impl Mounted {
     }
 
     /// `flags` are those that the file is open with.
-    pub async fn write(&self, ino: Ino, offset: u64, data: Bytes, how: WriteFlags, flags: i32) -> Result<()> {
+    pub async fn write(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        offset: u64,
+        data: Bytes,
+        how: WriteFlags,
+        flags: i32,
+    ) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.held.write_back(&self.node, ino, offset, data).await;
         }
-        // The kernel's idea of where the file ends may be another node's append behind.
-        let offset = (flags & libc::O_APPEND == 0).then_some(offset);
-        self.node.write_once(ino, offset, data, how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)).await?;
+        let (node, appends) = (&self.node, flags & libc::O_APPEND != 0);
+        let write = |place| {
+            node.write_once(ino, place, data.clone(), how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
+        };
+        // The kernel's idea of where the file ends may be another node's append behind. If we found
+        // that out only with the lock in hand, we might lose the lock while we asked the caller.
+        let is_elsewhere = node.is_end_elsewhere(ino);
+        if is_elsewhere || write(Place::Guessed { offset, appends }).await?.is_none() {
+            let said = node.env().blocking(move || appends::said_by(asker.thread)).await;
+            let place = if said.unwrap_or(appends) { Place::End } else { Place::At(offset) };
+            // An appender's kernel is set right only if nodes aren't taking turns, to spare it our asking.
+            if write(place).await? > Some(offset) && (!is_elsewhere || node.follows(ino)) {
+                Box::pin(node.show_size(ino)).await;
+            }
+        }
         // `O_SYNC` includes this bit.
-        if flags & libc::O_DSYNC == 0 { Ok(()) } else { self.node.sync().await }
+        if flags & libc::O_DSYNC == 0 { Ok(()) } else { node.sync().await }
     }
 
     pub async fn copy(

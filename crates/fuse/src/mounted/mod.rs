@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shoal_node::Node;
 
 use self::opens::OpenDir;
-pub use self::replies::{send_parts, send_usage, send_xattr};
+pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::control::Seats;
 use crate::held::Held;
 use crate::known::Known;

@@ -13,6 +13,8 @@ use crate::listing::Listing;
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
+/// In a handle: the file was opened only for appending.
+const APPENDS: u64 = 1 << 62;
 
 #[derive(Default)]
 pub struct OpenDir {
@@ -21,10 +23,32 @@ pub struct OpenDir {
 }
 
 impl Mounted {
-    pub(super) fn new_handle(&self, flags: i32) -> FileHandle {
-        let number = self.last_handle.fetch_add(1, Ordering::Relaxed) + 1;
+    fn next_handle(&self) -> u64 {
+        self.last_handle.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub(super) fn new_handle(&self, ino: Ino, flags: i32) -> FileHandle {
         // `O_SYNC` includes this bit.
-        FileHandle(if flags & libc::O_DSYNC == 0 { number } else { number | SYNCS })
+        let mut handle = self.next_handle() | if flags & libc::O_DSYNC == 0 { 0 } else { SYNCS };
+        if flags & (libc::O_APPEND | libc::O_ACCMODE) == libc::O_APPEND | libc::O_WRONLY {
+            self.node.add_appender(ino);
+            handle |= APPENDS;
+        }
+        FileHandle(handle)
+    }
+
+    pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
+        self.node.open(ino).await?;
+        let handle = self.new_handle(ino, flags);
+        self.node.follow(ino).await;
+        Ok(handle)
+    }
+
+    pub fn close(&self, ino: Ino, handle: FileHandle) {
+        if handle.0 & APPENDS != 0 {
+            self.node.remove_appender(ino);
+        }
+        self.node.close(ino);
     }
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
@@ -62,15 +86,20 @@ impl Mounted {
             .open(found.ino)
             .await
             .map_err(|error| if error == Error::Stale { Error::NotFound } else { error })?;
-        if flags & libc::O_TRUNC == 0 {
-            return Ok(found);
-        }
-        let truncated = self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await;
-        truncated.inspect_err(|_| self.node.close(found.ino))
+        let opened = if flags & libc::O_TRUNC == 0 {
+            // It may have grown before it was open.
+            self.node
+                .stat(found.ino)
+                .await
+                .map(|attr| Attr { keep_name_until: found.keep_name_until, ..attr })
+        } else {
+            self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await
+        };
+        opened.inspect_err(|_| self.node.close(found.ino))
     }
 
     pub fn open_dir(&self) -> FileHandle {
-        let handle = self.new_handle(0);
+        let handle = FileHandle(self.next_handle());
         self.dirs.lock().insert(handle.0, Arc::default());
         handle
     }

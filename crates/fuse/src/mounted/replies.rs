@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen, ReplyStatfs,
-    ReplyXattr,
+    Errno, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen,
+    ReplyStatfs, ReplyXattr,
 };
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_NAME, SECTOR};
@@ -62,15 +62,15 @@ impl Mounted {
                 name_time,
                 &convert::attr(attr),
                 GENERATION,
-                self.new_handle(flags),
+                self.new_handle(attr.ino, flags),
                 how,
             );
         });
     }
+}
 
-    pub fn opened(&self, reply: ReplyOpen, flags: i32) {
-        reply.opened(self.new_handle(flags), UNCACHED);
-    }
+pub fn send_open(reply: ReplyOpen, handle: FileHandle) {
+    reply.opened(handle, UNCACHED);
 }
 
 pub fn send_parts(reply: ReplyData, parts: &[Bytes]) {

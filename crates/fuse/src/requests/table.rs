@@ -21,7 +21,7 @@ use shoal_node::{Attr, Family, New};
 
 use super::{Requests, answer, terms};
 use crate::convert::{self, ino};
-use crate::mounted::{send_parts, send_usage, send_xattr};
+use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::owners::Asker;
 use crate::{control, locks};
 
@@ -166,7 +166,7 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.node.open(ino(file)).await, |()| fs.opened(reply, flags));
+        answer!(self, reply, asker, |fs| fs.open(ino(file), flags).await, |handle| send_open(reply, handle));
     }
 
     fn release(
@@ -174,7 +174,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         answer!(self, reply, |fs| {
-            fs.node.close(ino(file));
+            fs.close(ino(file), handle);
             fs.locks.release(&fs.node, ino(file), handle).await
         }, |()| reply.ok());
     }
@@ -236,12 +236,12 @@ impl Filesystem for Requests {
     }
 
     fn write(
-        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
         let requests = self.clone().ahead_if(how.contains(WriteFlags::FUSE_WRITE_CACHE));
-        answer!(requests, reply, |fs| fs.write(ino(file), offset, data, how, flags).await,
+        answer!(requests, reply, |fs| fs.write(asker, ino(file), offset, data, how, flags).await,
             |()| reply.written(len));
     }
 

@@ -4,7 +4,7 @@ use shoal_env::Instant;
 use shoal_format::inode::FileType;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
-use shoal_format::wire::Call;
+use shoal_format::wire::{Call, Notice};
 use shoal_format::{Ino, Key, Kind, Timestamp};
 
 use super::File;
@@ -178,7 +178,7 @@ impl Node {
     /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file.
     /// Until then, they may refuse the new owner.
     pub async fn owner_known(&self, ino: Ino) -> Result<()> {
-        let is_notice = |call: &Call| matches!(call, Call::NewOwner(file) if *file == ino);
+        let is_notice = |call: &Call| matches!(call, Call::Announce(file, Notice::Owner) if *file == ino);
         self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(())).await
     }
 
@@ -202,6 +202,7 @@ impl Node {
                 // The kernel drops a file's pages when it is next opened.
                 state.promises.withdraw(&Key::first(ino, Kind::Span));
                 state.overtaken.closed(ino);
+                state.sizes.closed(ino);
                 state.orphans.closed(ino);
                 state.look_at_orphan(ino);
                 state.answer_recalls();

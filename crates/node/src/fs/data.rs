@@ -15,8 +15,22 @@ use crate::{Error, Node, Result};
 /// The most that one call copies. The caller can't be interrupted meanwhile.
 const COPY_STEP: u64 = 256 << 20;
 
+/// Where a write goes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    At(u64),
+    End,
+    /// The kernel's offset, and whether the file is open for appending. The call may have said otherwise,
+    /// so nothing is written if that would make a difference.
+    Guessed {
+        offset: u64,
+        appends: bool,
+    },
+}
+
 impl Node {
-    /// Runs `change` on a file and stores it, once no truncation of it is unfinished.
+    /// Runs `change` on a file and stores it, once no truncation of it is unfinished. If that makes
+    /// it longer, returns when other nodes' kernels know.
     pub(super) async fn change_file<T>(
         &self,
         ino: Ino,
@@ -26,17 +40,19 @@ impl Node {
         loop {
             let changing = self.core.transact(effect, |txn| {
                 let mut file = File::load(txn, ino, Intent::Write)?;
+                let size = file.size;
                 let output = if file.trimming {
                     file.trim(txn).map(|()| None)?
                 } else {
                     Some(change(txn, &mut file)?)
                 };
                 file.store(txn)?;
-                Ok(output)
+                Ok((output, file.size > size && txn.state.may_be_followed(ino)))
             });
             match changing.await? {
-                Some(output) => return Ok(output),
-                None => shoal_env::yield_now().await,
+                (Some(output), false) => return Ok(output),
+                (Some(output), true) => return Box::pin(self.core.announce_size(ino)).await.map(|()| output),
+                (None, _) => shoal_env::yield_now().await,
             }
         }
     }
@@ -62,7 +78,7 @@ impl Node {
         for (i, piece) in data.chunks(WRITE_STEP).enumerate() {
             self.write_once(
                 ino,
-                Some(offset.saturating_add((i * WRITE_STEP) as u64)),
+                Place::At(offset.saturating_add((i * WRITE_STEP) as u64)),
                 Bytes::copy_from_slice(piece),
                 false,
             )
@@ -74,30 +90,40 @@ impl Node {
     /// Writes at the end, wherever other nodes have put that. Each mebibyte stays in one piece.
     pub async fn append(&self, ino: Ino, data: &[u8]) -> Result<()> {
         for piece in data.chunks(WRITE_STEP) {
-            self.write_once(ino, None, Bytes::copy_from_slice(piece), false).await?;
+            self.write_once(ino, Place::End, Bytes::copy_from_slice(piece), false).await?;
         }
         Ok(())
     }
 
-    /// Writes up to a mebibyte atomically, at `offset` or else at the end.
+    /// Writes up to a mebibyte atomically, and says where. `None` only for [`Place::Guessed`].
     pub async fn write_once(
         &self,
         ino: Ino,
-        offset: Option<u64>,
+        place: Place,
         data: Bytes,
         drop_privileges: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         self.change_data(ino, Effect::Adds, |txn, file| {
+            let offset = match place {
+                Place::At(offset) => offset,
+                Place::End => file.size,
+                Place::Guessed { offset, appends }
+                    if offset != file.size && (appends || txn.state.sizes.is_shared(ino)) =>
+                {
+                    return Ok(None);
+                }
+                Place::Guessed { offset, .. } => offset,
+            };
             if drop_privileges {
                 file.drop_privileges();
             }
-            file.write(txn, offset.unwrap_or(file.size), &data)?;
+            file.write(txn, offset, &data)?;
             txn.state.promises.outdate(&Key::first(ino, Kind::Span));
             // The kernel may be wrong about where an append lands, and so keep the page.
-            if let Some(offset) = offset {
+            if !matches!(place, Place::End | Place::Guessed { appends: true, .. }) {
                 txn.state.overtaken.written(ino, offset..offset + data.len() as u64);
             }
-            Ok(())
+            Ok(Some(offset))
         })
         .await
     }
@@ -130,9 +156,9 @@ impl Node {
             if count == 0 {
                 break;
             }
-            match self.write_once(to, Some(to_offset + copied), data, false).await {
+            match self.write_once(to, Place::At(to_offset + copied), data, false).await {
                 Err(_) if copied > 0 => break,
-                written => written?,
+                written => _ = written?,
             }
             copied += count;
         }

@@ -4,9 +4,10 @@
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
 mod counters;
-mod owners;
+mod notices;
 mod promises;
 mod recall;
+mod sizes;
 mod wishes;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 use self::counters::Counters;
 pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
+pub use self::sizes::Sizes;
 use self::wishes::Wishes;
 use crate::state::State;
 
@@ -314,6 +316,7 @@ impl State {
                 self.items.forget(&(start..lock.end));
             }
         }
+        self.let_sizes_go(&keys, keep_shared);
         self.link.release(keys, keep_shared);
     }
 }

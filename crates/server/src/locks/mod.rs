@@ -103,6 +103,11 @@ impl Locks {
         (self.holds.len(), self.waiters.values().map(Vec::len).sum())
     }
 
+    /// Those that may have `ino` open.
+    pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
+        self.holds.over(&Key::open(ino).only()).map(|hold| hold.holder).collect()
+    }
+
     /// The parts of `keys` that some node may be changing.
     pub fn held_exclusively<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
         self.holds.exclusive(keys)

@@ -48,10 +48,7 @@ impl Session<'_> {
                 reindex::examine(leader, ptr);
                 Ok(Reply::Done)
             }
-            Call::NewOwner(ino) => {
-                notices::announce_owner(leader, self.who, ino).await;
-                Ok(Reply::Done)
-            }
+            Call::Announce(ino, notice) => Ok(notices::announce(leader, self.who, ino, notice).await),
             Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
             Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
             Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),

@@ -155,7 +155,7 @@ impl Session<'_> {
             ToServer::CaughtUp(doubt) => {
                 self.with_roster(|roster| roster.file_locks.caught_up(self.holder, doubt))?
             }
-            ToServer::Noted(ticket) => self.leader.notices.note(ticket, self.who),
+            ToServer::Noted { ticket, is_heeded } => self.leader.notices.note(ticket, self.who, is_heeded),
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),

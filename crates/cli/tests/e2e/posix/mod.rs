@@ -9,7 +9,7 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults = ["caches", "locks", "pages", "paused", "space"].contains(&module);
+    let has_faults = ["caches", "locks", "pages", "paused", "sizes", "space"].contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -59,6 +59,13 @@ scenarios! {
         a_mapping_under_page_faults_is_never_stale: "--nodes 2",
         nodes_write_through_mappings_at_once: "--nodes 4",
         a_node_killed_in_the_middle_of_a_revocation_dies: "--nodes 3",
+    }
+    sizes {
+        an_open_file_ends_where_other_nodes_left_it: "--nodes 2",
+        a_node_that_was_fenced_follows_its_open_files_again: "--nodes 2",
+        a_file_that_grows_while_it_is_opened_is_copied_whole: "--nodes 2",
+        a_call_decides_whether_it_appends: "--nodes 2",
+        flagged_appends_from_all_nodes_stay_whole: "--nodes 4",
     }
     users {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",

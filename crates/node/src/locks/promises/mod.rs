@@ -87,6 +87,11 @@ impl Promises {
         self.cache.as_ref().map(|cache| cache.refresh(inos))
     }
 
+    /// Whether we have held `key` ever since the kernel was last told of it.
+    pub(super) fn covers(&self, key: &Key) -> bool {
+        self.made.contains_key(key)
+    }
+
     pub fn within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
         self.made.range(&keys.start..&keys.end).map(|(key, _)| key.clone())
     }
@@ -167,6 +172,7 @@ impl State {
             return false;
         }
         held.remove();
+        self.sizes.forgotten(ino);
         if self.promises.made.remove(&Key::inode(ino)).is_some_and(|promise| promise.revoking.is_some()) {
             self.answer_recalls();
         }

@@ -103,6 +103,9 @@ impl State {
                     deadline,
                     core: self.core.clone(),
                 });
+                if key.kind == Kind::Inode && promises.lookups.contains_key(&key.ino) {
+                    self.sizes.revoked(key.ino, promises.last_serial);
+                }
                 if key.kind == Kind::Entry && now < deadline {
                     promises.restless.insert(key.ino, now);
                 }
