@@ -271,11 +271,15 @@ impl Locks {
         let mut clear = true;
         for (i, need) in waiter.needs.iter().enumerate() {
             let mode = self.mode_for(waiter.holder, need);
+            // A holder may have a lock for each name in a directory, and one recall does for them all.
+            let mut asked = BTreeSet::new();
             for hold in self.holds.blocking(waiter.holder, &need.range, mode) {
                 clear = false;
                 let keep_shared = mode == Mode::Shared && hold.mode == Mode::Exclusive;
                 // A hold that was let stay shared may be in the way again, if the mode has changed since.
-                if waiter.recalled.insert((hold.holder, hold.serial, 2 * i + usize::from(keep_shared))) {
+                if waiter.recalled.insert((hold.holder, hold.serial, 2 * i + usize::from(keep_shared)))
+                    && asked.insert((hold.holder, keep_shared))
+                {
                     let recall = Recall { range: need.range.clone(), wish: need.wish.clone(), keep_shared };
                     self.actions.push(Action::Recall { from: hold.holder, recall });
                 }

@@ -52,6 +52,26 @@ fn a_lock_starts_wide_and_the_next_taker_gets_what_was_split_off() {
 }
 
 #[test]
+fn many_locks_of_one_holder_take_one_recall() {
+    let (mut locks, all @ [a, b]) = table();
+    for id in 0..100 {
+        let range = Key::entry(DIR, id.to_string().as_bytes()).only();
+        locks.acquire(a, id, vec![Need { wish: range.clone(), range, intent: Intent::Write }], START);
+    }
+    assert_eq!(said(&mut locks, &all).len(), 100);
+    let names = range::kind(DIR, Kind::Entry);
+    locks.acquire(
+        b,
+        1,
+        vec![Need { range: names.clone(), intent: Intent::Write, wish: names.clone() }],
+        START,
+    );
+    assert_eq!(said(&mut locks, &all), ["recall 0"]);
+    release(&mut locks, a, names, 100);
+    assert_eq!(said(&mut locks, &all), ["grant 1 Exclusive"]);
+}
+
+#[test]
 fn a_reader_does_not_overtake_a_waiting_writer() {
     let (mut locks, all @ [a, b, c]) = table();
     locks.acquire(a, 1, body(Intent::Read), START);

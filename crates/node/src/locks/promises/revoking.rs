@@ -12,9 +12,10 @@ use std::ops::Range;
 use std::sync::Weak;
 
 use shoal_env::Instant;
+use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Cached, Outdated, PageUse, Promises, SLACK};
+use super::{Cached, Outdated, PageUse, Promise, Promises, SLACK};
 use crate::state::{Core, State};
 
 /// Dropping a name that no file can have drops nothing, but waits for the calls in its directory to end.
@@ -57,10 +58,26 @@ impl Revocation {
                 Some(promise) if promise.revoking == Some(self.serial) => {
                     _ = state.promises.made.remove(&self.key)
                 }
+                _ if self.key.kind == Kind::Entry => {}
                 _ => return,
             }
-            state.answer_recalls();
+            // Each look at a recall goes through all its names, so of thousands only the last may ask for one.
+            if !state.promises.is_next_name_going(&self) {
+                state.answer_recalls();
+            }
         });
+    }
+}
+
+impl Promises {
+    /// Whether the next revocation is of the next name in the same directory, and so about to be done too.
+    fn is_next_name_going(&self, done: &Revocation) -> bool {
+        let (names, serial) = (range::kind(done.key.ino, Kind::Entry), done.serial + 1);
+        let is_going = |promise: &Promise| {
+            promise.revoking == Some(serial) || promise.outdated == Outdated::Until(serial)
+        };
+        names.contains(&done.key)
+            && self.made.range(done.key.next()..names.end).next().is_some_and(|(_, next)| is_going(next))
     }
 }
 
