@@ -153,12 +153,24 @@ pub enum ToNode {
 }
 
 /// A change to something that kernels keep with no lock.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// For every node.
     Owner,
     /// The file is longer. For the nodes that may have it open.
-    Size,
+    ///
+    /// With its inode, committed or not, they needn't take the lock to look. That is passed on only at once, from
+    /// a node that holds the lock. So it arrives before any later version can, and after all earlier ones.
+    Size(Option<Arc<[u8]>>),
+}
+
+impl Notice {
+    /// For sending at some later time.
+    pub fn make_timeless(&mut self) {
+        if let Notice::Size(inode) = self {
+            *inode = None;
+        }
+    }
 }
 
 fn are_in_order(leaves: &[LeafRef]) -> bool {

@@ -4,17 +4,21 @@
 //! descriptor of `/dev/fuse`. A node killed at that moment would hang for ever, and its mount with it.
 //! So such calls are made by a thread that has let go of all the process's descriptors.
 
+use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use shoal_format::Ino;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
 const LOOKS: usize = 64;
+
+static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
 /// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
 pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
@@ -47,10 +51,18 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
     };
     call(|| {
         let Ok(root) = File::open(at) else { return };
+        let thread = nix::unistd::gettid().as_raw() as u32;
+        LOOKERS.lock().insert(thread);
         for file in inos.iter().filter_map(|ino| open_by_number(&root, *ino)) {
             (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
         }
+        LOOKERS.lock().remove(&thread);
     });
+}
+
+/// Whether a request from `thread` is part of [`look_at`].
+pub fn is_looking(thread: u32) -> bool {
+    LOOKERS.lock().contains(&thread)
 }
 
 fn open_by_number(root: &File, ino: Ino) -> Option<OwnedFd> {

@@ -96,13 +96,12 @@ impl Asker {
             }
             set.drop_privileges |= set.size.is_some();
         }
-        if set.uid.is_none() && set.gid.is_none() {
-            return node.set_attr(ino, set).await;
-        }
+        let (is_given, is_resized) = (set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let attr = node.set_attr(ino, set).await?;
-        node.owner_known(ino).await?;
-        // They may have been revoked meanwhile, before the kernel had them.
-        Ok(Attr { keep_until: Default::default(), ..attr })
+        let has_waited =
+            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
+        // The kernel takes in the size that we give it, whatever it has heard meanwhile.
+        if has_waited { node.glance(ino).await } else { Ok(attr) }
     }
 
     /// For a change of contents that is neither a write nor a truncation.

@@ -101,6 +101,10 @@ impl Node {
         }
         let began = self.core.env.now();
         self.core.sync().await?;
+        // A mount waits for each file's as it grows.
+        if !self.core.with(|state| state.promises.is_attached()) {
+            self.core.sizes_known(None).await?;
+        }
         self.core.with(|state| state.meters.syncs.add(state.env.now() - began));
         Ok(())
     }
@@ -117,6 +121,7 @@ impl Node {
 
     async fn sync_and_leave(&self) -> Result<()> {
         self.core.sync().await?;
+        self.core.sizes_known(None).await?;
         // Nothing may be answered from a cache once the server is free to hand our locks on.
         self.core.with(|state| state.lease_until = Default::default());
         while !self.core.with(|state| state.revoke_all()) {

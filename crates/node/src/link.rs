@@ -61,7 +61,12 @@ impl Link {
             !matches!(pending.message, ToServer::Call { call: Call::Heartbeat { .. }, .. })
                 || !pending.answer.is_canceled()
         });
-        self.pending.values().for_each(|pending| outbox.send(&pending.message));
+        for pending in self.pending.values_mut() {
+            if let ToServer::Call { call: Call::Announce(_, notice), .. } = &mut pending.message {
+                notice.make_timeless();
+            }
+            outbox.send(&pending.message);
+        }
         (self.outbox, self.seen, self.last_heard) = (Some(outbox), 0, now);
     }
 
@@ -75,7 +80,7 @@ impl Link {
         self.last_id
     }
 
-    /// Higher than any before.
+    /// For a hello: higher than any before.
     pub fn next_attempt(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
@@ -94,9 +99,8 @@ impl Link {
 
     pub fn abandon_calls(&mut self) {
         // The change may have been committed, and the next incarnation can tell of it just as well.
-        self.pending.retain(|_, pending| {
-            matches!(pending.message, ToServer::Call { call: Call::Announce(_, Notice::Owner), .. })
-        });
+        self.pending
+            .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::Announce(..), .. }));
     }
 
     pub fn call(&mut self, call: Call, now: Instant) -> Answer {
@@ -204,6 +208,9 @@ impl State {
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
             (ToServer::Call { call: Call::Announce(_, Notice::Owner), .. }, _) => {
                 self.signals.progress.raise()
+            }
+            (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
+                self.size_announced(ino, &reply)
             }
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
                 self.file_locks.held.apply((), &call)

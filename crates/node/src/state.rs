@@ -19,7 +19,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Overtaken, ReadAhead, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Locks, Promises, Sizes};
+use crate::locks::{Growth, Locks, Promises, Sizes};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -89,6 +89,7 @@ pub struct State {
     pub file_locks: FileLocks,
     pub promises: Promises,
     pub sizes: Sizes,
+    pub growth: Growth,
     pub items: Items,
     pub commits: Commits,
     /// Our own runs that the main tree may not hold yet.
@@ -129,6 +130,7 @@ impl Core {
                 file_locks: FileLocks::default(),
                 promises: Promises::default(),
                 sizes: Sizes::default(),
+                growth: Growth::default(),
                 items: Items::default(),
                 commits: Commits::default(),
                 own_runs: VecDeque::new(),

@@ -8,6 +8,7 @@
 //! who may have it open.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_env::Signal;
@@ -15,7 +16,8 @@ use shoal_format::wire::{Notice, Reply, Ticket, ToNode};
 use shoal_format::{Incarnation, Ino};
 
 use crate::leader::Leader;
-use crate::roster::Seat;
+use crate::locks::Holder;
+use crate::roster::{Roster, Seat};
 
 #[derive(Default)]
 pub struct Notices {
@@ -34,43 +36,64 @@ impl Notices {
     }
 }
 
-struct Posted<'a>(&'a Notices, Ticket);
+/// A notice that is under way.
+pub struct Posted {
+    leader: Arc<Leader>,
+    by: Incarnation,
+    ticket: Ticket,
+    notice: Notice,
+    told: BTreeSet<Holder>,
+    /// Those that it may concern, with and without a lease.
+    awaited: Vec<Incarnation>,
+    lapsed: Vec<Incarnation>,
+}
 
-impl Drop for Posted<'_> {
+impl Drop for Posted {
     fn drop(&mut self) {
-        self.0.noted.lock().remove(&self.1.number);
+        self.leader.notices.noted.lock().remove(&self.ticket.number);
     }
 }
 
-/// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
-/// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
-pub async fn announce(leader: &Leader, by: Incarnation, ino: Ino, notice: Notice) -> Reply {
-    let Leader { env, settings, notices, .. } = leader;
-    let ticket = Ticket { ino, number: env.random() };
-    notices.noted.lock().insert(ticket.number, BTreeMap::new());
-    let _posted = Posted(notices, ticket);
-    let mut told = BTreeSet::new();
-    loop {
-        let (mut awaited, mut lapsed) = (Vec::new(), Vec::new());
-        leader.with_roster(|roster| {
-            let (openers, now) = (roster.locks.openers(ino), env.now());
-            let is_opener =
-                |seat: &Seat| seat.holder.map_or(seat.undeclared, |holder| openers.contains(&holder));
-            let others = roster.seats.iter().filter(|(who, _)| **who != by);
-            for (who, seat) in others.filter(|(_, seat)| notice == Notice::Owner || is_opener(seat)) {
-                if let Some(holder) = seat.holder.filter(|holder| told.insert(*holder)) {
-                    roster.send(holder, &ToNode::Notice(ticket, notice));
-                }
-                if now - seat.last_heard <= settings.lease { &mut awaited } else { &mut lapsed }.push(*who);
+impl Posted {
+    pub fn new(leader: &Arc<Leader>, roster: &Roster, by: Incarnation, ino: Ino, notice: Notice) -> Self {
+        let (ticket, (told, awaited, lapsed)) =
+            (Ticket { ino, number: leader.env.random() }, Default::default());
+        leader.notices.noted.lock().insert(ticket.number, BTreeMap::new());
+        let mut posted = Self { leader: leader.clone(), by, ticket, notice, told, awaited, lapsed };
+        posted.tell(roster);
+        posted.notice.make_timeless();
+        posted
+    }
+
+    fn tell(&mut self, roster: &Roster) {
+        let (openers, now) = (roster.locks.openers(self.ticket.ino), self.leader.env.now());
+        let is_opener = |seat: &Seat| seat.holder.map_or(seat.undeclared, |holder| openers.contains(&holder));
+        let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
+        (self.awaited, self.lapsed) = Default::default();
+        for (who, seat) in others.filter(|(_, seat)| self.notice == Notice::Owner || is_opener(seat)) {
+            if let Some(holder) = seat.holder.filter(|holder| self.told.insert(*holder)) {
+                roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
             }
-        });
-        let all_noted = notices.answered.until(|| {
-            let noted = &notices.noted.lock()[&ticket.number];
-            let is_heeded = || !lapsed.is_empty() || noted.values().any(|is_heeded| *is_heeded);
-            awaited.iter().all(|who| noted.contains_key(who)).then(is_heeded)
-        });
-        if let Ok(is_heeded) = env.timeout(settings.heartbeat, all_noted).await {
-            return if is_heeded { Reply::Done } else { Reply::Unheeded };
+            let has_lease = now - seat.last_heard <= self.leader.settings.lease;
+            if has_lease { &mut self.awaited } else { &mut self.lapsed }.push(*who);
+        }
+    }
+
+    /// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
+    /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
+    pub async fn answered(mut self) -> Reply {
+        let leader = self.leader.clone();
+        loop {
+            let all_noted = leader.notices.answered.until(|| {
+                let noted = &leader.notices.noted.lock()[&self.ticket.number];
+                let is_heeded = || !self.lapsed.is_empty() || noted.values().any(|is_heeded| *is_heeded);
+                self.awaited.iter().all(|who| noted.contains_key(who)).then(is_heeded)
+            });
+            match leader.env.timeout(leader.settings.heartbeat, all_noted).await {
+                Ok(true) => return Reply::Done,
+                Ok(false) => return Reply::Unheeded,
+                Err(_) => leader.with_roster(|roster| self.tell(roster)),
+            }
         }
     }
 }

@@ -7,12 +7,16 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, Existing, Result, SetAttr};
 
 use super::Mounted;
+use crate::outside;
 use crate::owners::Asker;
 
 impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        if let Some(attr) = outside::is_looking(asker.thread).then(|| self.node.last_heard(ino)).flatten() {
+            return Ok(attr);
+        }
         self.settle_moves(asker).await;
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }

@@ -52,6 +52,7 @@ impl Mounted {
                 Box::pin(node.show_size(ino)).await;
             }
         }
+        node.size_known(ino).await?;
         // `O_SYNC` includes this bit.
         if flags & libc::O_DSYNC == 0 { Ok(()) } else { node.sync().await }
     }
@@ -66,6 +67,7 @@ impl Mounted {
     ) -> Result<u64> {
         asker.drop_privileges(&self.node, to.0).await?;
         let copied = self.node.copy(from.0, from.1, to.0, to.1, len).await?;
+        self.node.size_known(to.0).await?;
         self.sync_if_asked(by).await.map(|()| copied)
     }
 
@@ -86,6 +88,7 @@ impl Mounted {
         if how.intersects(zeroing) {
             self.node.punch_hole(ino, offset, len).await?;
         }
+        self.node.size_known(ino).await?;
         self.sync_if_asked(by).await
     }
 }

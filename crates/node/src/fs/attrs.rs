@@ -74,26 +74,30 @@ impl File {
             let time = txn.state.settings.kernel_cache_time;
             (self.mtime, self.ctime, self.nlink, txn.state.promise(Key::inode(self.ino), time, txn.now))
         };
+        Attr { mtime, ctime, nlink, keep_until, ..self.unpromised_attr() }
+    }
+
+    pub fn unpromised_attr(&self) -> Attr {
         Attr {
             ino: self.ino,
             file_type: self.file_type,
             mode: self.mode,
             uid: self.uid,
             gid: self.gid,
-            nlink,
+            nlink: self.nlink,
             rdev: self.rdev,
             size: self.size,
             // Tools take a file that uses no blocks for one big hole.
             bytes_used: self.sectors * SECTOR + (self.inline.len() as u64).next_multiple_of(512),
             atime: self.atime,
-            mtime,
-            ctime,
-            keep_until,
+            mtime: self.mtime,
+            ctime: self.ctime,
+            keep_until: Instant::default(),
             keep_name_until: Instant::default(),
         }
     }
 
-    /// The same, for a file just found or made at `entry`.
+    /// [`File::attr`], for a file just found or made at `entry`.
     pub fn attr_at(&self, txn: &mut Txn, entry: Key) -> Attr {
         // A file's name is wanted for the few calls that follow; a directory's, by every path through it.
         let time = txn.state.settings.kernel_cache_time / if self.is_dir() { 1 } else { 10 };
@@ -175,11 +179,12 @@ impl Node {
         .await
     }
 
-    /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file.
-    /// Until then, they may refuse the new owner.
-    pub async fn owner_known(&self, ino: Ino) -> Result<()> {
+    /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file, and says
+    /// whether that took any waiting. Until then, they may refuse the new owner.
+    pub async fn owner_known(&self, ino: Ino) -> Result<bool> {
         let is_notice = |call: &Call| matches!(call, Call::Announce(file, Notice::Owner) if *file == ino);
-        self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(())).await
+        let is_awaited = self.core.with(|state| state.link.awaits(is_notice));
+        self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(is_awaited)).await
     }
 
     /// Keeps a file readable, even once it has no name, until [`Node::close`].

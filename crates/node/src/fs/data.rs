@@ -9,6 +9,7 @@ use shoal_format::{Ino, Key, Kind};
 use super::File;
 use super::contents::{WRITE_STEP, end_of};
 use crate::locks::PageUse;
+use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -29,8 +30,7 @@ pub enum Place {
 }
 
 impl Node {
-    /// Runs `change` on a file and stores it, once no truncation of it is unfinished. If that makes
-    /// it longer, returns when other nodes' kernels know.
+    /// Runs `change` on a file and stores it, once no truncation of it is unfinished.
     pub(super) async fn change_file<T>(
         &self,
         ino: Ino,
@@ -47,12 +47,14 @@ impl Node {
                     Some(change(txn, &mut file)?)
                 };
                 file.store(txn)?;
-                Ok((output, file.size > size && txn.state.may_be_followed(ino)))
+                if file.size > size {
+                    txn.afterwards(State::grown, ino);
+                }
+                Ok(output)
             });
             match changing.await? {
-                (Some(output), false) => return Ok(output),
-                (Some(output), true) => return Box::pin(self.core.announce_size(ino)).await.map(|()| output),
-                (None, _) => shoal_env::yield_now().await,
+                Some(output) => return Ok(output),
+                None => shoal_env::yield_now().await,
             }
         }
     }

@@ -4,6 +4,7 @@
 //! kernel (`promises`) lies within them; and only an exclusive or joint range has changes.
 
 mod counters;
+mod growth;
 mod notices;
 mod promises;
 mod recall;
@@ -20,6 +21,7 @@ use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind};
 use smallvec::SmallVec;
 
 use self::counters::Counters;
+pub use self::growth::Growth;
 pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
 pub use self::sizes::Sizes;
@@ -71,6 +73,10 @@ pub struct Locks {
 impl Locks {
     pub fn at(&self, key: &Key) -> Option<&Lock> {
         self.held.range(..=key).next_back().map(|(_, lock)| lock).filter(|lock| *key < lock.end)
+    }
+
+    fn is_exclusive(&self, key: &Key) -> bool {
+        self.at(key).is_some_and(|lock| lock.mode == Mode::Exclusive)
     }
 
     fn overlapping<'a>(&'a self, keys: &'a KeyRange) -> impl DoubleEndedIterator<Item = (&'a Key, &'a Lock)> {
@@ -223,6 +229,7 @@ impl State {
     ) {
         let now = self.env.now();
         for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
+            self.sizes.forget_heard(keys.start.ino..=keys.end.ino);
             if is_vacant {
                 self.items.know(keys.clone());
             }

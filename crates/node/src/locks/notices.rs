@@ -3,6 +3,7 @@
 
 use shoal_env::Lane;
 use shoal_format::Ino;
+use shoal_format::inode::Inode;
 use shoal_format::wire::{Call, Notice, Ticket, ToServer};
 
 use crate::state::State;
@@ -13,10 +14,11 @@ impl State {
     }
 
     pub fn take_notice(&mut self, ticket: Ticket, notice: Notice) {
-        let is_heeded = match notice {
-            Notice::Owner => self.promises.has(ticket.ino),
-            Notice::Size => self.follows(ticket.ino),
+        let (is_heeded, inode) = match notice {
+            Notice::Owner => (self.promises.has(ticket.ino), None),
+            Notice::Size(inode) => (self.follows(ticket.ino), inode),
         };
+        self.sizes.hear(ticket.ino, inode.filter(|_| is_heeded).and_then(|inode| Inode::decode(&inode).ok()));
         let noted = ToServer::Noted { ticket, is_heeded };
         if !is_heeded {
             return self.link.send(&noted);
@@ -41,6 +43,7 @@ impl State {
 
     /// For a new connection, when notices may have been lost with the last.
     pub fn look_at_all_again(&mut self) {
+        self.sizes.forget_heard(Ino(0)..=Ino(u64::MAX));
         if let Some(looking) = self.promises.refresh(self.promises.inodes()) {
             self.env.detach(Lane::Prompt, looking);
         }

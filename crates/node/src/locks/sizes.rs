@@ -3,29 +3,27 @@
 //! `copy_file_range`, `sendfile`, page faults and asynchronous reads stop at the size that the kernel last
 //! saw, without asking us, and `RWF_APPEND` writes there. Revoking doesn't erase that size: the kernel must
 //! be made to look again. So a node *follows* the files that it has open, and a call that makes a file
-//! longer returns only once the followers' kernels have looked (`server/notices.rs`).
+//! longer returns only once the followers' kernels have looked (`growth`).
 //!
-//! Most files have no follower, and the writer knows that without asking each time: nobody can open a
-//! file without taking its lock away.
+//! The notice carries the inode, and that look is answered from it. To take the lock instead would
+//! cost the writer a commit for each append.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use futures::future::OptionFuture;
+use shoal_format::inode::Inode;
 use shoal_format::key::range;
-use shoal_format::lock::Mode;
-use shoal_format::wire::{Call, Notice, Reply};
 use shoal_format::{Ino, Key, KeyRange};
 
+use crate::fs::File;
 use crate::state::{Core, State};
-use crate::{Node, Result};
-
-/// Files that we remember to have no follower. Forgetting one costs a round trip.
-const MAX_UNFOLLOWED: usize = 4096;
+use crate::{Attr, Node};
 
 #[derive(Default)]
 pub struct Sizes {
-    /// Of the files that we have held exclusively ever since a notice: its request, until it is answered.
-    unfollowed: BTreeMap<Ino, Option<u64>>,
+    /// From the last notice, and so newer than anything that the kernel has, until we get the lock.
+    heard: BTreeMap<Ino, Attr>,
     /// How many of a file's handles can only append. They have no use for its size.
     appenders: BTreeMap<Ino, u32>,
     /// Open files whose lock we have been without. A write may be on its way with an old end in it.
@@ -41,6 +39,18 @@ impl Sizes {
 
     pub fn closed(&mut self, ino: Ino) {
         self.shared.remove(&ino);
+        self.heard.remove(&ino);
+    }
+
+    pub(super) fn hear(&mut self, ino: Ino, inode: Option<Inode>) {
+        match inode {
+            Some(inode) => self.heard.insert(ino, File::new(ino, inode).unpromised_attr()),
+            None => self.heard.remove(&ino),
+        };
+    }
+
+    pub(super) fn forget_heard(&mut self, inos: RangeInclusive<Ino>) {
+        self.heard.extract_if(inos, |_, _| true).for_each(drop);
     }
 
     pub fn revoked(&mut self, ino: Ino, serial: u64) {
@@ -54,50 +64,22 @@ impl Sizes {
 }
 
 impl State {
-    fn holds_alone(&self, key: &Key) -> bool {
-        self.locks.at(key).is_some_and(|lock| lock.mode == Mode::Exclusive)
-    }
-
-    /// Of a file that we hold exclusively.
-    pub fn may_be_followed(&self, ino: Ino) -> bool {
-        !self.holds_alone(&Key::open(ino)) && self.sizes.unfollowed.get(&ino) != Some(&None)
-    }
-
     pub fn follows(&self, ino: Ino) -> bool {
         self.promises.has(ino) && self.opens.get(&ino) > self.sizes.appenders.get(&ino)
     }
 
     /// From now on other nodes may open the files in `keys` and, unless we keep them shared, resize them.
     pub fn let_sizes_go(&mut self, keys: &KeyRange, keep_shared: bool) {
-        let (inos, Sizes { unfollowed, shared, .. }) = (keys.start.ino..=keys.end.ino, &mut self.sizes);
-        let is_let_go = |ino: &Ino| range::overlap(keys, &range::body(*ino));
-        unfollowed.extract_if(inos.clone(), |ino, _| is_let_go(ino)).for_each(drop);
+        self.growth.let_go(keys);
         if !keep_shared {
-            shared.extend(self.opens.range(inos).map(|(ino, _)| *ino).filter(is_let_go));
+            let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
+            self.sizes.shared.extend(open.filter(|ino| range::overlap(keys, &range::body(*ino))));
         }
     }
 }
 
 impl Core {
-    /// Returns once the kernels that follow `ino` know that it has grown.
-    pub async fn announce_size(&self, ino: Ino) -> Result<()> {
-        let asked = self.with(|state| {
-            if state.sizes.unfollowed.len() >= MAX_UNFOLLOWED {
-                state.sizes.unfollowed.clear();
-            }
-            let asked = state.link.next_attempt();
-            state.holds_alone(&Key::inode(ino)).then(|| state.sizes.unfollowed.insert(ino, Some(asked)));
-            asked
-        });
-        if matches!(self.call(Call::Announce(ino, Notice::Size)).await?, Reply::Unheeded) {
-            self.with(|state| {
-                state.sizes.unfollowed.get_mut(&ino).map(|last| last.take_if(|id| *id == asked))
-            });
-        }
-        Ok(())
-    }
-
-    /// For when we have begun to follow `ino`, or may have missed its notices.
+    /// For when we may have missed notices of `ino`.
     pub async fn catch_up_with(&self, ino: Ino) {
         let looking = self.with(|state| state.follows(ino).then(|| state.look_again(ino)));
         OptionFuture::from(looking).await;
@@ -116,6 +98,11 @@ impl Node {
             Box::pin(looking).await;
             self.core.with(|state| (revoked(state) == before).then(|| state.sizes.revoked.remove(&ino)));
         }
+    }
+
+    /// For the look that [`crate::OuterCache::refresh`] causes, and for no program: it may be out of date.
+    pub fn last_heard(&self, ino: Ino) -> Option<Attr> {
+        self.core.with(|state| state.sizes.heard.get(&ino).cloned())
     }
 
     pub fn follows(&self, ino: Ino) -> bool {
@@ -142,6 +129,6 @@ impl Node {
 
     /// Whether another node may have moved the end of this open file, and still has the lock.
     pub fn is_end_elsewhere(&self, ino: Ino) -> bool {
-        self.core.with(|state| state.sizes.is_shared(ino) && !state.holds_alone(&Key::inode(ino)))
+        self.core.with(|state| state.sizes.is_shared(ino) && !state.locks.is_exclusive(&Key::inode(ino)))
     }
 }

@@ -13,7 +13,7 @@ use tracing::{error, info};
 
 use super::{Session, broken};
 use crate::leader::Leader;
-use crate::{notices, reindex, snapshot, space};
+use crate::{reindex, snapshot, space};
 
 impl Session<'_> {
     /// `None` if the answer was a grant, which has been sent.
@@ -36,7 +36,7 @@ impl Session<'_> {
                 }
                 Ok(Reply::News(leader.news()))
             }
-            Call::FileLock(_) => unreachable!("it is handled as it is received"),
+            Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
             Call::Commit(commit) => self.commit(commit).await,
             Call::Space(call) => space::grant(leader, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
@@ -48,7 +48,6 @@ impl Session<'_> {
                 reindex::examine(leader, ptr);
                 Ok(Reply::Done)
             }
-            Call::Announce(ino, notice) => Ok(notices::announce(leader, self.who, ino, notice).await),
             Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
             Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
             Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),

@@ -24,6 +24,7 @@ use self::greeting::greet;
 use crate::leader::Leader;
 use crate::locks::Holder;
 use crate::looks;
+use crate::notices::Posted;
 use crate::roster::Roster;
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
@@ -61,6 +62,7 @@ fn broken(why: impl ToString) -> io::Error {
 /// What a message leaves to be done.
 enum Errand {
     Call(Call),
+    Notice(Box<Posted>),
     /// Once the keys are granted, if they had to be.
     Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
 }
@@ -119,6 +121,7 @@ impl Session<'_> {
     async fn reply(&self, id: u64, errand: Errand) -> io::Result<()> {
         let reply = match errand {
             Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
+            Errand::Notice(posted) => Some(Box::pin(posted.answered()).await),
             Errand::Look(keys, granted) => {
                 let mode = match granted {
                     Some(granted) => granted.await.map_err(broken)?,
@@ -148,6 +151,11 @@ impl Session<'_> {
                     return Err(broken("a lock on no bytes"));
                 }
                 self.with_roster(|roster| roster.file_locks.call(self.holder, id, call))?;
+            }
+            ToServer::Call { id, call: Call::Announce(ino, notice) } => {
+                let posted =
+                    self.with_roster(|roster| Posted::new(self.leader, roster, self.who, ino, notice))?;
+                return Ok(Some((id, Errand::Notice(posted.into()))));
             }
             ToServer::Withdraw { ino, id } => {
                 self.with_roster(|roster| roster.file_locks.withdraw(self.holder, ino, id))?

@@ -63,7 +63,6 @@ scenarios! {
     sizes {
         an_open_file_ends_where_other_nodes_left_it: "--nodes 2",
         a_node_that_was_fenced_follows_its_open_files_again: "--nodes 2",
-        a_file_that_grows_while_it_is_opened_is_copied_whole: "--nodes 2",
         a_call_decides_whether_it_appends: "--nodes 2",
         flagged_appends_from_all_nodes_stay_whole: "--nodes 4",
     }

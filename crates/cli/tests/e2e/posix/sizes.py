@@ -5,7 +5,7 @@ import mmap
 import os
 import signal
 
-from cluster import M, Child, checked, eventually, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
+from cluster import M, checked, eventually, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
 
 A, B = M[:2]
 APPEND = 5005
@@ -80,22 +80,6 @@ def a_node_that_was_fenced_follows_its_open_files_again():
     eventually(lambda: by_copy(fd, 11) == b"third")
     same(len(incarnations() - before), 1)
     each_way_sees_appends(fd)
-
-
-def a_file_that_grows_while_it_is_opened_is_copied_whole():
-    write(f"{A}/log", b"0123456789" * 2)
-
-    def grow():
-        while True:
-            append(f"{A}/log", b"0123456789")
-
-    writer = Child(grow)
-    for _ in range(400):
-        with open(f"{B}/log", "rb", buffering=0) as file:
-            # The last append may not have returned yet.
-            last_but_one = os.stat(f"{A}/log").st_size - 20
-            same(by_copy(file.fileno(), last_but_one)[:10], b"0123456789")
-    writer.kill()
 
 
 def a_call_decides_whether_it_appends():

@@ -72,6 +72,10 @@ impl Promises {
         self.cache = Some(cache);
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.cache.is_some()
+    }
+
     pub(super) fn has(&self, ino: Ino) -> bool {
         ino == Ino::ROOT || self.lookups.contains_key(&ino)
     }

@@ -1,0 +1,101 @@
+//! Tells the nodes that follow a file (`sizes`) when we have made it longer.
+//!
+//! Most files have no follower, and we know that without asking each time: nobody can open a file
+//! without taking its lock from us. A file has one notice under way at most, and the next tells of all
+//! that was added meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shoal_format::key::range;
+use shoal_format::wire::{Call, Notice, Reply};
+use shoal_format::{Ino, Key, KeyRange};
+
+use crate::state::{Core, State};
+use crate::{Node, Result};
+
+/// Files that we remember to have no follower. Forgetting one costs a round trip.
+const MAX_UNFOLLOWED: usize = 4096;
+
+#[derive(Default)]
+pub struct Growth {
+    /// Counts the changes that had to be told of.
+    last: u64,
+    untold: BTreeMap<Ino, Untold>,
+    /// Held exclusively ever since a notice that nobody heeded.
+    unfollowed: BTreeSet<Ino>,
+}
+
+struct Untold {
+    /// The first change that the notice under way tells of, and the first that it doesn't.
+    first: u64,
+    next: Option<u64>,
+    /// We have held the file exclusively since it was sent.
+    is_ours: bool,
+}
+
+impl Growth {
+    /// From now on other nodes may open the files in `keys`.
+    pub fn let_go(&mut self, keys: &KeyRange) {
+        let inos = keys.start.ino..=keys.end.ino;
+        let is_let_go = |ino: &Ino| range::overlap(keys, &range::body(*ino));
+        self.unfollowed.extract_if(inos.clone(), is_let_go).for_each(drop);
+        self.untold.range_mut(inos).for_each(|(ino, untold)| untold.is_ours &= !is_let_go(ino));
+    }
+}
+
+impl State {
+    /// For a file that we hold exclusively.
+    pub fn grown(&mut self, ino: Ino) {
+        if self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
+            return;
+        }
+        self.growth.last += 1;
+        match self.growth.untold.get_mut(&ino) {
+            Some(untold) => _ = untold.next.get_or_insert(self.growth.last),
+            None => self.announce_size(ino, self.growth.last),
+        }
+    }
+
+    fn announce_size(&mut self, ino: Ino, first: u64) {
+        let key = Key::inode(ino);
+        let is_ours = self.locks.is_exclusive(&key);
+        let inode = is_ours.then(|| self.items.get(&key).ok()?).flatten();
+        self.growth.untold.insert(ino, Untold { first, next: None, is_ours });
+        drop(self.link.call(Call::Announce(ino, Notice::Size(inode)), self.env.now()));
+    }
+
+    pub fn size_announced(&mut self, ino: Ino, reply: &Reply) {
+        let Growth { untold, unfollowed, .. } = &mut self.growth;
+        match untold.remove(&ino) {
+            Some(Untold { is_ours: true, .. }) if matches!(reply, Reply::Unheeded) => {
+                if unfollowed.len() >= MAX_UNFOLLOWED {
+                    unfollowed.clear();
+                }
+                unfollowed.insert(ino);
+            }
+            Some(Untold { next: Some(next), .. }) => self.announce_size(ino, next),
+            _ => {}
+        }
+        self.signals.progress.raise();
+    }
+}
+
+impl Core {
+    /// Returns once other nodes' kernels know how long we have made `ino` so far, or else every file.
+    pub async fn sizes_known(&self, ino: Option<Ino>) -> Result<bool> {
+        let inos = ino.map_or(Ino(0)..=Ino(u64::MAX), |ino| ino..=ino);
+        let first =
+            |state: &State| state.growth.untold.range(inos.clone()).map(|(_, untold)| untold.first).min();
+        let Some(last) = self.with(|state| first(state).map(|_| state.growth.last)) else { return Ok(false) };
+        Box::pin(self.wait(|state| first(state).is_none_or(|first| first > last).then_some(true))).await
+    }
+}
+
+impl Node {
+    /// Returns once other nodes' kernels know how long this file has been made, and says whether that took
+    /// any waiting. Until then, some of their calls may stop at its old end. With no cache attached,
+    /// [`Node::sync`] waits for this too.
+    pub async fn size_known(&self, ino: Ino) -> Result<bool> {
+        self.core.sizes_known(Some(ino)).await
+    }
+}
