@@ -66,7 +66,7 @@ impl Locks {
             node.try_lock(lock).await?;
         }
         self.handles.lock().insert(owner, by);
-        Ok(())
+        node.catch_up().await
     }
 
     pub fn interrupt(&self, RequestId(request): RequestId) {

@@ -193,6 +193,7 @@ impl State {
         }
         match (message, &reply) {
             (_, Reply::News(news)) => {
+                self.sizes.lapses += u64::from(!self.has_lease(self.env.now()));
                 // From when we asked, because we can't know how long the answer took.
                 if !self.leaving {
                     self.lease_until = self.lease_until.max(sent + self.life().lease);

@@ -116,7 +116,7 @@ pub async fn run(core: Arc<Core>) {
 async fn work(core: &Core, job: Job) {
     loop {
         let done = match job {
-            Job::Reopen => reopen(core).await,
+            Job::Reopen => core.reopen().await,
             Job::Reap(ino) => reap(core, ino).await,
             Job::Sweep(who) => sweep(core, who).await,
         };
@@ -128,15 +128,6 @@ async fn work(core: &Core, job: Job) {
             _ => return,
         }
     }
-}
-
-async fn reopen(core: &Core) -> Result<()> {
-    for ino in core.with(|state| state.opens.keys().copied().collect::<Vec<_>>()) {
-        core.transact(Effect::Reads, |txn| txn.lock(Key::open(ino).only(), Intent::Read)).await?;
-        // Until now nobody knew to tell us if it grew.
-        core.catch_up_with(ino).await;
-    }
-    Ok(())
 }
 
 impl Node {

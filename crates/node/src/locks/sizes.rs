@@ -14,11 +14,13 @@ use std::ops::RangeInclusive;
 use futures::future::OptionFuture;
 use shoal_format::inode::Inode;
 use shoal_format::key::range;
+use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange};
 
 use crate::fs::File;
 use crate::state::{Core, State};
-use crate::{Attr, Node};
+use crate::txn::Effect;
+use crate::{Attr, Node, Result};
 
 #[derive(Default)]
 pub struct Sizes {
@@ -30,6 +32,9 @@ pub struct Sizes {
     shared: BTreeSet<Ino>,
     /// The kernel disregards attributes that cross a revocation. By file: the last since it has looked.
     revoked: BTreeMap<Ino, u64>,
+    /// How often we have been without a lease, when nobody waits for us to look.
+    pub lapses: u64,
+    made_up_for: u64,
 }
 
 impl Sizes {
@@ -79,10 +84,18 @@ impl State {
 }
 
 impl Core {
-    /// For when we may have missed notices of `ino`.
-    pub async fn catch_up_with(&self, ino: Ino) {
-        let looking = self.with(|state| state.follows(ino).then(|| state.look_again(ino)));
-        OptionFuture::from(looking).await;
+    /// Makes sure that the leader knows which files we have open, and then has the kernel look at them.
+    pub async fn reopen(&self) -> Result<()> {
+        let (lapses, open) =
+            self.with(|state| (state.sizes.lapses, Vec::from_iter(state.opens.keys().copied())));
+        for ino in &open {
+            self.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Read)).await?;
+        }
+        for ino in open {
+            OptionFuture::from(self.with(|state| state.follows(ino).then(|| state.look_again(ino)))).await;
+        }
+        self.with(|state| state.sizes.made_up_for = state.sizes.made_up_for.max(lapses));
+        Ok(())
     }
 }
 
@@ -98,6 +111,14 @@ impl Node {
             Box::pin(looking).await;
             self.core.with(|state| (revoked(state) == before).then(|| state.sizes.revoked.remove(&ino)));
         }
+    }
+
+    /// For whoever has just taken a file lock, and must see all that its last holder wrote.
+    pub async fn catch_up(&self) -> Result<()> {
+        let is_behind = |state: &mut State| {
+            state.sizes.made_up_for < state.sizes.lapses || !state.has_lease(state.env.now())
+        };
+        if self.core.with(is_behind) { Box::pin(self.core.reopen()).await } else { Ok(()) }
     }
 
     /// For the look that [`crate::OuterCache::refresh`] causes, and for no program: it may be out of date.

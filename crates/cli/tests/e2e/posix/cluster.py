@@ -41,12 +41,13 @@ def kill_leader():
 def pause(pid):
     """The signal only wakes one thread, and the others carry on until that one has had a turn to stop them."""
 
-    def runs(task):
+    def state(task):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            return b"State:\tT" not in read(f"/proc/{pid}/task/{task}/status")
+            return read(f"/proc/{pid}/task/{task}/status").partition(b"State:\t")[2][:1]
 
     os.kill(pid, signal.SIGSTOP)
-    eventually(lambda: not any(runs(task) for task in os.listdir(f"/proc/{pid}/task")))
+    # A node's thread may be waiting in the kernel for its own mount. It stops if it ever gets out.
+    eventually(lambda: {state(task) for task in os.listdir(f"/proc/{pid}/task")} - {b"D", None} == {b"T"})
 
 
 def eventually(check):

@@ -1,11 +1,12 @@
 """The calls that go by the kernel's own idea of a file's size. Nothing here may `stat` on `B`, which would refresh it."""
 
 import ctypes
+import fcntl
 import mmap
 import os
 import signal
 
-from cluster import M, checked, eventually, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
+from cluster import M, checked, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
 
 A, B = M[:2]
 APPEND = 5005
@@ -77,7 +78,8 @@ def a_node_that_was_fenced_follows_its_open_files_again():
     append(f"{A}/log", b"second")
     append(f"{A}/log", b"third")
     os.kill(node, signal.SIGCONT)
-    eventually(lambda: by_copy(fd, 11) == b"third")
+    fcntl.flock(fd, fcntl.LOCK_SH)
+    same(by_copy(fd, 11), b"third")
     same(len(incarnations() - before), 1)
     each_way_sees_appends(fd)
 
