@@ -312,6 +312,12 @@ independent check read a stale page in 10 rounds of 10, for up to 0.85 s. It now
 **Clean pages among thousands of dirty ones stayed stale for a whole partition,** on a node that was running: 7 s in our trial. Its own drop waited for a write-back, which waited for the lease; the warden gave up
 after 1,024 pages, and spared the mount since it heard from the node. **So did pages behind one write-back that waited for a store,** even with a good lease. Such write-backs are now held in memory and answered.
 
+**`copy_file_range` and `sendfile` stopped at a size that another node had left behind, and `RWF_APPEND` overwrote its append.** See [17](17-the-end-of-an-open-file.md).
+
+**A node that had just removed thousands of names lost its lease, with no fault at all,** when another listed or removed the directory, and with it the removals that it hadn't synced. `mdtest` met that in 3 runs of 11.
+The leader sent one recall for each of the 4,600 locks in the way, all alike, and for each the node went through every waiting recall and all its names, on the thread that also renews the lease. A holder now gets one
+recall for them all, and of a directory's revocations only the last has it looked at again. The trial that had failed in its second and fifth rounds passed six of six.
+
 ## Open
 
 - **`copy_file_range` and `sendfile` stop at the size that the kernel last heard.** After another node's append, one copied 10 bytes of 20. Calling `fstat` first avoids it.
@@ -319,6 +325,11 @@ after 1,024 pages, and spared the mount since it heard from the node. **So did p
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting. A truncation that waits can keep clean pages stale behind dirty ones, if its node
   keeps its lease. [posix.md](../docs/posix.md#mappings) has these with the other ways in which a mapping can be stale.
+- **`RWF_APPEND` through `io_uring` or AIO can overwrite what another node appends at the same moment,** and a node with no lease can end a copy early ([17](17-the-end-of-an-open-file.md#what-is-left)).
+- **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
+  It now gives up after an eighth of a lease, and ends the mount once the node has been silent for a second. But the leader waits only that eighth. With 600 or 2,000 faults waiting on a node that is cut off from its store
+  and paused in its lease's last second, an independent check read a stale page in 10 rounds of 10, for 0.85 s at most; before, in 4 of 4, for the whole pause of 6 s. The cure is probably to ask whether the node
+  is stopped, and not to wait for its silence. That second is also fixed, though the heartbeat is a setting. Our first version gave the second sweep no time at all, and ended mounts that had two faults waiting.
 - **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
 - **Nobody can ask for a damaged free tree to be rebuilt.** The runbook said that freeing any space would do it. In a tree of 21 pages, that held for one of the three that we damaged in turn. The other two
   stayed damaged through the deletion of 100 MiB, until we deleted the file that lay between their extents. Meanwhile the checker calls the volume damaged.

@@ -1,0 +1,46 @@
+# The end of an open file
+
+## The problem
+
+[16](16-what-the-kernel-keeps-for-ever.md) missed a fourth thing that the kernel never lets run out: a file's size. `read` and `write` ask us. But with a file held open on one node
+and 10 bytes appended on another, `copy_file_range` gave 10 bytes of 20 and then "end of file", with no request at all. So did `sendfile`, and a mapping gave `SIGBUS`.
+Worse, `pwritev2(RWF_APPEND)` arrives as a plain write at that stale size, and overwrote the other node's synced append. We had first written both down as limits.
+
+## Keeping the size true
+
+| Option | Why not |
+|---|---|
+| Tell programs to call `fstat` first | Go's `io.Copy` and Rust's `io::copy` choose these calls unasked |
+| Look again when a file lock is taken, and every second | Enough for P2, and nearly free. But still a wrong answer for a second, to programs that take turns by other means |
+| On losing the lock, give the kernel a huge size, so that every call asks | A short page is filled with zeros, and if the kernel disregards our correction `sendfile` gives them as data. Worse than a short copy. Not built |
+| Push the size with `FUSE_NOTIFY_STORE` | It must store a byte, so it can wait for a page, and one that comes after a truncation has the same zeros. Not built |
+| A: tell the nodes that have it open, and each looks under the lock (`@A@`) | Every append costs a commit |
+| **B: the same, with the inode in the notice** | A round trip for each append |
+
+The leader knows who may have a file open from the locks that keep it from being deleted, and the machinery was there for `chown`. A writer that is told that nobody cared
+needn't ask again until it loses the file's lock, since opening takes that. A new file needs no notice at all, so the main job sends none.
+
+Calls a second, on four mounts of a busy machine, the store on disk, in runs of a second that alternated with the old build:
+
+@TABLE@
+
+We chose B, and pay that price: the customer would rather wait than be told something false. It is safe because of order. The leader passes a notice on as it reads it, while its sender still
+holds the lock, so it reaches a node after everything older and before everything newer. One that is sent again, or late, goes without the inode, and is handled as in A.
+The inode may be uncommitted, but only our own look is answered from it, with no timeout, so no program sees it. If it is lost, the kernel's size is too large, as after any truncation.
+
+## Telling an append from a write
+
+A true size isn't enough, since two kernels can pick the same end at once. The request doesn't have the call's flags, but the caller is asleep in that call, and `/proc` has its arguments.
+We ask only when it could matter: the offset isn't the end, and either the file is open for appending or we have been without its lock since it was opened. That is the last row above.
+Refusing such writes instead would break every program in which several nodes fill one file side by side, since those too write at what was the end a moment ago.
+
+## Wrong guesses
+
+- We first waited for the notice inside the write. The simulation failed 11 seeds of 1,500: its model relies on a change taking effect as its call returns, and so does anybody who cancels a call. The wait is now a step of its own, as for an owner.
+- We wrote a test of opening a file while it grows. It passed on the old code too, so we dropped it. The race that it aimed at is handled, but has no test.
+
+## What is left
+
+A node that has lost its lease can't be waited for, and nothing makes its kernel ask, so those calls can stop at the old end until it is back. Taking a file lock waits for it to catch up, so P2 holds.
+The flags of a call through `io_uring` or AIO can't be read. Such an `RWF_APPEND` is now right after another node's append, but not during one. That needs the kernel to pass the flag on.
+[posix.md](../docs/posix.md#the-end-of-a-growing-file) has the smaller cases.
