@@ -12,7 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
 use shoal_format::Ino;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
@@ -49,18 +49,43 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
                 && kept.stx_size >= present.stx_size,
         )
     };
+    as_looker(at, |root| {
+        for file in inos.iter().filter_map(|ino| open_by_number(root, *ino)) {
+            (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
+        }
+    });
+}
+
+/// The same, at a moment when no write to the file is under way. Setting a time waits for that, and
+/// the mount knows not to set it.
+pub fn look_between_writes(at: &Path, ino: Ino) {
+    let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+    let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
+    as_looker(at, |root| {
+        _ = open_by_number(root, ino).map(|file| utimensat(file, "", &times, AtFlags::EMPTY_PATH))
+    });
+}
+
+fn as_looker(at: &Path, look: impl FnOnce(&File) + Send) {
     call(|| {
         let Ok(root) = File::open(at) else { return };
         let thread = nix::unistd::gettid().as_raw() as u32;
         LOOKERS.lock().insert(thread);
-        for file in inos.iter().filter_map(|ino| open_by_number(&root, *ino)) {
-            (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
-        }
+        look(&root);
         LOOKERS.lock().remove(&thread);
     });
 }
 
-/// Whether a request from `thread` is part of [`look_at`].
+/// The size that the kernel has for a file, which it doesn't ask us for. Only root can find out.
+pub fn kept_size(at: &Path, ino: Ino) -> Option<u64> {
+    call(|| {
+        let file = open_by_number(&File::open(at).ok()?, ino)?;
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        Some(statx(file, "", how, StatxFlags::SIZE).ok()?.stx_size)
+    })?
+}
+
+/// Whether a request from `thread` is part of a look of our own.
 pub fn is_looking(thread: u32) -> bool {
     LOOKERS.lock().contains(&thread)
 }

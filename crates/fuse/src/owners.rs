@@ -98,10 +98,13 @@ impl Asker {
         }
         let (is_given, is_resized) = (set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let attr = node.set_attr(ino, set).await?;
-        let has_waited =
-            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
-        // The kernel takes in the size that we give it, whatever it has heard meanwhile.
-        if has_waited { node.glance(ino).await } else { Ok(attr) }
+        let telling = async {
+            let has_waited =
+                (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
+            // The kernel takes in the size that we give it, whatever it has heard meanwhile.
+            if has_waited { node.glance(ino).await } else { Ok(attr) }
+        };
+        if is_resized { node.after_truncating(ino, telling).await } else { telling.await }
     }
 
     /// For a change of contents that is neither a write nor a truncation.

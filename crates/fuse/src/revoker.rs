@@ -101,6 +101,17 @@ impl Revoker {
         }
     }
 
+    /// The kernel then also disregards the attributes that are on their way.
+    pub fn drop_attributes(&self, ino: Ino) {
+        self.notifier.lock().as_ref().map(|notifier| notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0));
+    }
+
+    /// Drops the pages from the one that holds `from`.
+    pub async fn drop_tail(&self, ino: Ino, from: u64) {
+        let Some(notifier) = self.notifier.lock().clone() else { return };
+        let _ = self.env.blocking(move || notifier.inval_inode(INodeNo(ino.0), from as i64, 0)).await;
+    }
+
     fn send(&self, job: Job) {
         let queue = match job.what {
             Cached::Name { .. } => 1,

@@ -193,7 +193,9 @@ impl State {
         }
         match (message, &reply) {
             (_, Reply::News(news)) => {
-                self.sizes.lapses += u64::from(!self.has_lease(self.env.now()));
+                if !self.has_lease(self.env.now()) {
+                    self.note_lapse();
+                }
                 // From when we asked, because we can't know how long the answer took.
                 if !self.leaving {
                     self.lease_until = self.lease_until.max(sent + self.life().lease);

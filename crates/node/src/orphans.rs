@@ -44,7 +44,7 @@ pub struct Orphans {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    /// After a fence: lock again the files that are open here.
+    /// After a fence, or a time without a lease: see [`Core::reopen`].
     Reopen,
     Reap(Ino),
     Sweep(Incarnation),
@@ -78,6 +78,10 @@ impl State {
             *at_work = true;
             self.add_job(Job::Reap(ino));
         }
+    }
+
+    pub fn reopen_soon(&mut self) {
+        self.add_job(Job::Reopen);
     }
 
     pub fn sweep(&mut self, who: Incarnation) {

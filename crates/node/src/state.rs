@@ -19,7 +19,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Overtaken, ReadAhead, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Growth, Locks, Promises, Sizes};
+use crate::locks::{Growth, Locks, Notices, Promises, Sizes, Tails};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -88,7 +88,9 @@ pub struct State {
     pub locks: Locks,
     pub file_locks: FileLocks,
     pub promises: Promises,
+    pub notices: Notices,
     pub sizes: Sizes,
+    pub tails: Tails,
     pub growth: Growth,
     pub items: Items,
     pub commits: Commits,
@@ -129,7 +131,9 @@ impl Core {
                 locks: Locks::default(),
                 file_locks: FileLocks::default(),
                 promises: Promises::default(),
+                notices: Notices::default(),
                 sizes: Sizes::default(),
+                tails: Tails::default(),
                 growth: Growth::default(),
                 items: Items::default(),
                 commits: Commits::default(),

@@ -71,11 +71,13 @@ impl Posted {
         let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
         (self.awaited, self.lapsed) = Default::default();
         for (who, seat) in others.filter(|(_, seat)| self.notice == Notice::Owner || is_opener(seat)) {
-            if let Some(holder) = seat.holder.filter(|holder| self.told.insert(*holder)) {
+            let (silence, lease) = (now - seat.last_heard, self.leader.settings.lease);
+            // Whatever its clock, it will know that it was away, and look at its open files by itself.
+            let is_spared = self.notice != Notice::Owner && silence > 2 * lease;
+            if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
                 roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
             }
-            let has_lease = now - seat.last_heard <= self.leader.settings.lease;
-            if has_lease { &mut self.awaited } else { &mut self.lapsed }.push(*who);
+            if silence <= lease { &mut self.awaited } else { &mut self.lapsed }.push(*who);
         }
     }
 

@@ -3,14 +3,20 @@
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, WriteFlags};
 use shoal_format::Ino;
-use shoal_node::{Place, Result};
+use shoal_node::Result;
 
 use super::Mounted;
-use crate::appends;
 use crate::owners::Asker;
 
 impl Mounted {
-    pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
+    pub async fn read(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+        for_pages: bool,
+    ) -> Result<Vec<Bytes>> {
         if !for_pages {
             return self.node.read_parts(ino, offset, len, false).await;
         }
@@ -19,7 +25,7 @@ impl Mounted {
             if let Some(held) = self.held.last() {
                 self.node.before_reading_pages(ino, bytes.clone(), held).await;
             }
-            self.node.read_parts(ino, offset, len, true).await
+            self.read_pages(asker, ino, offset, len).await
         };
         Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read)).await
     }
@@ -37,24 +43,11 @@ impl Mounted {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.held.write_back(&self.node, ino, offset, data).await;
         }
-        let (node, appends) = (&self.node, flags & libc::O_APPEND != 0);
-        let write = |place| {
-            node.write_once(ino, place, data.clone(), how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
-        };
-        // The kernel's idea of where the file ends may be another node's append behind. If we found
-        // that out only with the lock in hand, we might lose the lock while we asked the caller.
-        let is_elsewhere = node.is_end_elsewhere(ino);
-        if is_elsewhere || write(Place::Guessed { offset, appends }).await?.is_none() {
-            let said = node.env().blocking(move || appends::said_by(asker.thread)).await;
-            let place = if said.unwrap_or(appends) { Place::End } else { Place::At(offset) };
-            // An appender's kernel is set right only if nodes aren't taking turns, to spare it our asking.
-            if write(place).await? > Some(offset) && (!is_elsewhere || node.follows(ino)) {
-                Box::pin(node.show_size(ino)).await;
-            }
-        }
-        node.size_known(ino).await?;
+        let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        self.write_in_place(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;
+        self.node.size_known(ino).await?;
         // `O_SYNC` includes this bit.
-        if flags & libc::O_DSYNC == 0 { Ok(()) } else { node.sync().await }
+        if flags & libc::O_DSYNC == 0 { Ok(()) } else { self.node.sync().await }
     }
 
     pub async fn copy(

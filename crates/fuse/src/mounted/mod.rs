@@ -2,6 +2,7 @@
 
 mod attrs;
 mod data;
+mod ends;
 mod names;
 mod opens;
 mod replies;
@@ -40,6 +41,7 @@ pub struct Mounted {
     pub retries: Retries,
     pub locks: Locks,
     pub seats: Seats,
+    measuring: futures::lock::Mutex<()>,
     last_handle: AtomicU64,
 }
 
@@ -52,7 +54,7 @@ impl Mounted {
         at: &Path,
         on_block_device: bool,
     ) -> Self {
-        let (held, dirs, known, moves, retries, locks, seats, last_handle) = Default::default();
+        let (held, dirs, known, moves, retries, locks, seats, measuring, last_handle) = Default::default();
         let at = at.to_owned();
         Self {
             node,
@@ -68,6 +70,7 @@ impl Mounted {
             retries,
             locks,
             seats,
+            measuring,
             last_handle,
         }
     }

@@ -27,6 +27,8 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     // Reads in the background could queue in the kernel with their pages locked. A revocation would stick
     // at a page that we had never heard of, and leave those behind it stale. The node reads ahead by itself.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+    // A write's caller must wait in its call, or `callers` would read the flags of a later one.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
     // Closes are sent in the background, and would otherwise queue behind slow ones.
     config.set_max_background(1024).map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))

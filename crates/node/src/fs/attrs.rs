@@ -208,6 +208,7 @@ impl Node {
                 state.promises.withdraw(&Key::first(ino, Kind::Span));
                 state.overtaken.closed(ino);
                 state.sizes.closed(ino);
+                state.tails.closed(ino);
                 state.orphans.closed(ino);
                 state.look_at_orphan(ino);
                 state.answer_recalls();

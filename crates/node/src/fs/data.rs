@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, Kind};
 
@@ -27,6 +28,12 @@ pub enum Place {
         offset: u64,
         appends: bool,
     },
+}
+
+pub struct Written {
+    pub offset: u64,
+    /// The file has grown, and the kernel may have its last page, with zeros past the old end (`tails`).
+    pub is_tail_kept: bool,
 }
 
 impl Node {
@@ -104,7 +111,7 @@ impl Node {
         place: Place,
         data: Bytes,
         drop_privileges: bool,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Written>> {
         self.change_data(ino, Effect::Adds, |txn, file| {
             let offset = match place {
                 Place::At(offset) => offset,
@@ -119,13 +126,16 @@ impl Node {
             if drop_privileges {
                 file.drop_privileges();
             }
+            let is_tail_kept = !file.size.is_multiple_of(SECTOR)
+                && offset.saturating_add(data.len() as u64) > file.size
+                && txn.state.promises.covers(&Key::first(ino, Kind::Span));
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(&Key::first(ino, Kind::Span));
             // The kernel may be wrong about where an append lands, and so keep the page.
             if !matches!(place, Place::End | Place::Guessed { appends: true, .. }) {
                 txn.state.overtaken.written(ino, offset..offset + data.len() as u64);
             }
-            Ok(Some(offset))
+            Ok(Some(Written { offset, is_tail_kept }))
         })
         .await
     }

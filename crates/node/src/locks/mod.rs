@@ -9,6 +9,7 @@ mod notices;
 mod promises;
 mod recall;
 mod sizes;
+mod tails;
 mod wishes;
 
 use std::collections::BTreeMap;
@@ -22,9 +23,11 @@ use smallvec::SmallVec;
 
 use self::counters::Counters;
 pub use self::growth::Growth;
+pub use self::notices::Notices;
 pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
 pub use self::sizes::Sizes;
+pub use self::tails::{Growing, Tails};
 use self::wishes::Wishes;
 use crate::state::State;
 
@@ -316,6 +319,7 @@ impl State {
     /// Nothing in `keys` is uncommitted, and nothing that the release forbids is pinned or promised.
     fn release(&mut self, keys: KeyRange, keep_shared: bool) {
         debug_assert!(!self.items.has_changes_in(&keys));
+        self.let_sizes_go(&keys, keep_shared);
         for (start, lock) in self.locks.cut(&keys) {
             if keep_shared && lock.mode != Mode::Joint {
                 self.locks.held.insert(start, Lock { mode: Mode::Shared, is_fresh: false, ..lock });
@@ -323,7 +327,6 @@ impl State {
                 self.items.forget(&(start..lock.end));
             }
         }
-        self.let_sizes_go(&keys, keep_shared);
         self.link.release(keys, keep_shared);
     }
 }

@@ -1,12 +1,19 @@
 //! Keeps true what the kernel never lets run out: who owns a file, and how long an open one is (`sizes`).
 //! Revoking erases neither, so the kernel must be made to look again. `server/notices.rs` tells us when.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::inode::Inode;
 use shoal_format::wire::{Call, Notice, Ticket, ToServer};
 
 use crate::state::State;
+
+/// For each file that the kernel is looking at, the notices that came too late for that look, and share the next.
+#[derive(Default)]
+pub struct Notices(BTreeMap<Ino, Vec<Ticket>>);
 
 impl State {
     pub fn announce_owner(&mut self, ino: Ino) {
@@ -18,15 +25,35 @@ impl State {
             Notice::Owner => (self.promises.has(ticket.ino), None),
             Notice::Size(inode) => (self.follows(ticket.ino), inode),
         };
-        self.sizes.hear(ticket.ino, inode.filter(|_| is_heeded).and_then(|inode| Inode::decode(&inode).ok()));
-        let noted = ToServer::Noted { ticket, is_heeded };
+        let inode = inode.filter(|_| is_heeded).and_then(|inode| Inode::decode(&inode).ok());
+        inode.as_ref().inspect(|inode| self.tails.may_keep(ticket.ino, inode.size));
+        self.sizes.hear(ticket.ino, inode);
         if !is_heeded {
-            return self.link.send(&noted);
+            return self.link.send(&ToServer::Noted { ticket, is_heeded });
         }
-        let (looking, core) = (self.look_again(ticket.ino), self.core.clone());
+        match self.notices.0.entry(ticket.ino) {
+            Entry::Occupied(mut waiting) => waiting.get_mut().push(ticket),
+            Entry::Vacant(waiting) => {
+                waiting.insert(Vec::new());
+                self.heed(ticket.ino, vec![ticket]);
+            }
+        }
+    }
+
+    fn heed(&mut self, ino: Ino, tickets: Vec<Ticket>) {
+        let (looking, core) = (self.look_again(ino), self.core.clone());
+        let answer = move |state: &mut State| {
+            tickets
+                .into_iter()
+                .for_each(|ticket| state.link.send(&ToServer::Noted { ticket, is_heeded: true }));
+            match state.notices.0.get_mut(&ino).map(std::mem::take).filter(|next| !next.is_empty()) {
+                Some(next) => state.heed(ino, next),
+                None => _ = state.notices.0.remove(&ino),
+            }
+        };
         self.env.detach(Lane::Prompt, async move {
             looking.await;
-            core.upgrade().inspect(|core| core.with(|state| state.link.send(&noted)));
+            core.upgrade().map(|core| core.with(answer));
         });
     }
 

@@ -33,7 +33,7 @@ pub struct Sizes {
     /// The kernel disregards attributes that cross a revocation. By file: the last since it has looked.
     revoked: BTreeMap<Ino, u64>,
     /// How often we have been without a lease, when nobody waits for us to look.
-    pub lapses: u64,
+    lapses: u64,
     made_up_for: u64,
 }
 
@@ -73,12 +73,28 @@ impl State {
         self.promises.has(ino) && self.opens.get(&ino) > self.sizes.appenders.get(&ino)
     }
 
+    /// For when a lease comes after a time without one.
+    pub fn note_lapse(&mut self) {
+        self.sizes.lapses += 1;
+        self.sizes.heard.clear();
+        self.reopen_soon();
+    }
+
     /// From now on other nodes may open the files in `keys` and, unless we keep them shared, resize them.
     pub fn let_sizes_go(&mut self, keys: &KeyRange, keep_shared: bool) {
         self.growth.let_go(keys);
         if !keep_shared {
             let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
-            self.sizes.shared.extend(open.filter(|ino| range::overlap(keys, &range::body(*ino))));
+            for ino in open.filter(|ino| range::overlap(keys, &range::body(*ino))) {
+                let inode = self
+                    .items
+                    .get(&Key::inode(ino))
+                    .ok()
+                    .flatten()
+                    .and_then(|inode| Inode::decode(&inode).ok());
+                self.sizes.shared.insert(ino);
+                self.tails.may_keep(ino, inode.map_or(u64::MAX, |inode| inode.size));
+            }
         }
     }
 }
@@ -104,8 +120,15 @@ impl Node {
     pub async fn follow(&self, ino: Ino) {
         let revoked = |state: &State| state.sizes.revoked.get(&ino).copied();
         let doubt = self.core.with(|state| {
-            let is_sure = revoked(state).is_none() && state.promises.covers(&Key::inode(ino));
-            (!is_sure && state.follows(ino)).then(|| (revoked(state), state.look_again(ino)))
+            // An appender's writes take the kernel's size astray, and nothing has set it right.
+            let is_sure = revoked(state).is_none()
+                && state.promises.covers(&Key::inode(ino))
+                && !state.sizes.appenders.contains_key(&ino);
+            (!is_sure && state.follows(ino)).then(|| {
+                state.tails.may_keep(ino, u64::MAX);
+                state.sizes.shared.insert(ino);
+                (revoked(state), state.look_again(ino))
+            })
         });
         if let Some((before, looking)) = doubt {
             Box::pin(looking).await;
@@ -130,7 +153,7 @@ impl Node {
         self.core.with(|state| state.follows(ino))
     }
 
-    /// For an append that landed further on than the kernel thinks.
+    /// Has the kernel look at the file again.
     pub async fn show_size(&self, ino: Ino) {
         self.core.with(|state| state.look_again(ino)).await;
     }

@@ -92,7 +92,7 @@ impl Promises {
     }
 
     /// Whether we have held `key` ever since the kernel was last told of it.
-    pub(super) fn covers(&self, key: &Key) -> bool {
+    pub fn covers(&self, key: &Key) -> bool {
         self.made.contains_key(key)
     }
 

@@ -57,6 +57,12 @@ impl Node {
         wait.await;
     }
 
+    /// For a wait that comes before a truncation is answered. The kernel writes nothing back until then.
+    pub async fn after_truncating<T>(&self, ino: Ino, wait: impl Future<Output = T>) -> T {
+        let _pages = self.core.use_pages(ino, PageUse::Writing);
+        wait.await
+    }
+
     /// Whether we have given up this file's lock, and the attached cache has yet to drop its pages.
     pub fn may_pages_lag(&self, ino: Ino) -> bool {
         self.core.with(|state| state.promises.unfinished.contains_key(&ino))
