@@ -32,8 +32,3 @@ pub fn appends(thread: u32) -> Option<bool> {
     let flags = u64::from_str_radix(flags.strip_prefix("0x")?, 16).ok()? as i32;
     (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
 }
-
-/// Whether pages are being read for a call such as `sendfile`, and not for a fault.
-pub fn is_in_a_call(thread: u32) -> bool {
-    call_of(thread).is_some_and(|call| !call.starts_with("-1"))
-}

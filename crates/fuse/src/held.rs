@@ -84,7 +84,8 @@ impl Held {
 
     /// For a sync of the whole mount.
     pub fn check_all(&self) -> Result<()> {
-        self.failures.lock().latest.take().map_or(Ok(()), Err)
+        let mut failures = self.failures.lock();
+        failures.latest.take().or_else(|| failures.of_files.values().next().cloned()).map_or(Ok(()), Err)
     }
 
     pub fn forget(&self, inos: &[Ino]) {

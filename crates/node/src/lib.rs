@@ -42,7 +42,7 @@ pub use crate::error::{Error, Result};
 pub use crate::fs::{
     Attr, Caller, Existing, New, Owner, Place, Rename, SetAttr, SetTime, Usage, Whence, Written,
 };
-pub use crate::locks::{Cached, Growing, OuterCache, Revocation};
+pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::search::{Count, Counts, Hit, Query, Search};

@@ -23,7 +23,6 @@ impl Mounted {
 
     pub async fn set_attr(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
         if outside::is_looking(asker.thread) {
-            self.node.settle(ino, u64::MAX);
             return self.node.stat(ino).await;
         }
         self.or_remains(asker.set_attr(&self.node, ino, set.clone()).await, ino, set, Ok)

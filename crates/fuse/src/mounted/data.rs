@@ -9,14 +9,7 @@ use super::Mounted;
 use crate::owners::Asker;
 
 impl Mounted {
-    pub async fn read(
-        &self,
-        asker: Asker,
-        ino: Ino,
-        offset: u64,
-        len: usize,
-        for_pages: bool,
-    ) -> Result<Vec<Bytes>> {
+    pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
         if !for_pages {
             return self.node.read_parts(ino, offset, len, false).await;
         }
@@ -25,7 +18,7 @@ impl Mounted {
             if let Some(held) = self.held.last() {
                 self.node.before_reading_pages(ino, bytes.clone(), held).await;
             }
-            self.read_pages(asker, ino, offset, len).await
+            self.read_pages(ino, offset, len).await
         };
         Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read)).await
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_format::limits::SECTOR;
 use shoal_node::{Error, Place, Result, Written};
 
 use super::Mounted;
@@ -20,28 +19,12 @@ const TRIES: u32 = 64;
 
 impl Mounted {
     /// After a short read the kernel lowers its size by itself, but not if anything was revoked meanwhile.
-    pub(super) async fn read_pages(
-        &self,
-        asker: Asker,
-        ino: Ino,
-        offset: u64,
-        len: usize,
-    ) -> Result<Vec<Bytes>> {
+    pub(super) async fn read_pages(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         let node = &self.node;
         for tries in 0..TRIES {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
-            let end = offset + found as u64;
-            if found == len {
-                return Ok(parts);
-            }
-            if node.may_give_tail(ino, end) {
-                if !end.is_multiple_of(SECTOR)
-                    && (node.is_tail_sent(ino)
-                        || node.env().blocking(move || callers::is_in_a_call(asker.thread)).await)
-                {
-                    node.note_sent_tail(ino, end);
-                }
+            if found == len || node.may_give_tail(ino, offset + found as u64) {
                 return Ok(parts);
             }
             node.before_reading_pages(ino, offset..offset + len as u64, self.lower_size(ino, tries)).await;
@@ -76,10 +59,6 @@ impl Mounted {
         drop_privileges: bool,
     ) -> Result<()> {
         let node = &self.node;
-        let growing = node.begin_growing(ino, if appends { u64::MAX } else { offset + data.len() as u64 });
-        if growing.is_some() {
-            Box::pin(node.drop_pages(ino)).await;
-        }
         // The kernel's idea of where the file ends may be another node's append behind. If we found
         // that out only with the lock in hand, we might lose the lock while we asked the caller.
         let is_elsewhere = node.is_end_elsewhere(ino);
@@ -94,18 +73,16 @@ impl Mounted {
             place = Some(if said.unwrap_or(appends) { Place::End } else { Place::At(offset) });
         };
         if landed < offset {
-            // The file was truncated, but the kernel will raise its size to where it thought that the write went.
-            let (overshoot, node, at) = (node.overshoot(ino), node.clone(), self.at.clone());
-            self.node.env().detach(Lane::Prompt, async move {
-                node.env().blocking(move || outside::look_between_writes(&at, ino)).await;
-                node.settle(ino, overshoot);
-            });
-            Box::pin(self.node.drop_pages(ino)).await;
-        } else if is_tail_kept && growing.is_none() {
-            // The kernel drops it too, but only after it has raised the size.
+            // The file was truncated, but the kernel will raise its size to where it thought that the write
+            // went. So would every append after it, whatever it was told in the middle of one.
+            node.note_kept_size(ino, offset + data.len() as u64);
+            let at = self.at.clone();
+            node.env().spawn_blocking(Box::new(move || outside::look_between_writes(&at, ino)));
+        }
+        // The kernel drops it too, but only after it has raised the size.
+        if is_tail_kept {
             Box::pin(self.revoker.drop_tail(ino, landed)).await;
         }
-        drop(growing);
         // An appender's kernel is set right only if nodes aren't taking turns, to spare it our asking.
         if landed > offset && (!is_elsewhere || node.follows(ino)) {
             Box::pin(node.show_size(ino)).await;

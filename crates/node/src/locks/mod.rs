@@ -27,7 +27,7 @@ pub use self::notices::Notices;
 pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
 pub use self::sizes::Sizes;
-pub use self::tails::{Growing, Tails};
+pub use self::tails::Tails;
 use self::wishes::Wishes;
 use crate::state::State;
 

@@ -2,11 +2,12 @@
 
 import ctypes
 import fcntl
+import itertools
 import mmap
 import os
 import signal
 
-from cluster import M, checked, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
+from cluster import M, Child, checked, eventually, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
 
 A, B = M[:2]
 APPEND = 5005
@@ -82,6 +83,24 @@ def a_node_that_was_fenced_follows_its_open_files_again():
     same(by_copy(fd, 11), b"third")
     same(len(incarnations() - before), 1)
     each_way_sees_appends(fd)
+
+
+def what_was_truncated_is_never_sent_as_zeros():
+    write(f"{A}/log")
+    fd = os.open(f"{B}/log", os.O_RDONLY)
+
+    def rotate():
+        for length in itertools.cycle([9000, 10, 5000]):
+            append(f"{A}/log", b"x" * length)
+            os.truncate(f"{A}/log", 0)
+            append(f"{A}/log", b"x")
+
+    writer = Child(rotate)
+    eventually(lambda: by_sendfile(fd, 0))
+    for _ in range(1000):
+        sent = by_sendfile(fd, 0)
+        same(sent.count(0), 0)
+    writer.kill()
 
 
 def a_call_decides_whether_it_appends():

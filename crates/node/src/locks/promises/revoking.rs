@@ -56,10 +56,7 @@ impl Revocation {
                     promise.outdated = Outdated::No
                 }
                 Some(promise) if promise.revoking == Some(self.serial) => {
-                    state.promises.made.remove(&self.key);
-                    if self.key.kind == Kind::Span && state.tails.is_sent(self.key.ino) {
-                        state.promises.allow_for_senders(&self, state.env.now());
-                    }
+                    _ = state.promises.made.remove(&self.key)
                 }
                 _ if self.key.kind == Kind::Entry => {}
                 _ => return,
@@ -73,13 +70,6 @@ impl Revocation {
 }
 
 impl Promises {
-    /// `sendfile` takes a page first and the size afterwards, and no drop waits for it in between. So the file
-    /// stays as it is for [`SLACK`] more, by a promise that can only run out. A regular file has no stamps.
-    fn allow_for_senders(&mut self, done: &Revocation, now: Instant) {
-        let promise = Promise { revoking: Some(done.serial), ..Promise::new(Some(now)) };
-        self.made.insert(Key::first(done.key.ino, Kind::Stamp), promise);
-    }
-
     /// Whether the next revocation is of the next name in the same directory, and so about to be done too.
     fn is_next_name_going(&self, done: &Revocation) -> bool {
         let (names, serial) = (range::kind(done.key.ino, Kind::Entry), done.serial + 1);
