@@ -235,7 +235,9 @@ impl State {
             Some(Pending { op, message: ToServer::Look { keys, need, .. }, .. }) => match need.take() {
                 Some(need) => (*op, vec![need], Some(keys.clone())),
                 None => {
-                    (None, Vec::new(), grant.ranges.first().map(|named| range::body(named.range.start.ino)))
+                    let named = grant.ranges.first().map(|named| named.range.start.ino);
+                    named.inspect(|ino| self.locks.note_offer(*ino, self.env.now()));
+                    (None, Vec::new(), named.map(range::body))
                 }
             },
             _ => (None, Vec::new(), None),

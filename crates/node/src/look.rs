@@ -33,9 +33,11 @@ impl State {
     }
 
     /// Likewise for a name that we hold. Not among names that we are adding: the server has no part in that.
+    /// Nor if the last few led to files side by side.
     pub fn should_look_at(&self, key: &Key) -> bool {
         key.kind == Kind::Entry
             && self.locks.at(key).is_some_and(|lock| lock.mode == Mode::Shared)
+            && !self.locks.is_walking(self.env.now())
             && self.link.unanswered_count() < MAX_UNANSWERED
     }
 

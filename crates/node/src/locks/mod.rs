@@ -136,6 +136,15 @@ impl Locks {
         self.wishes.directory = dir;
     }
 
+    /// The server has locked this file for us unasked, because a name led to it.
+    pub fn note_offer(&mut self, ino: Ino, now: Instant) {
+        self.wishes.step_to(ino, now);
+    }
+
+    pub fn is_walking(&self, now: Instant) -> bool {
+        self.wishes.is_walking(now)
+    }
+
     fn is_busy(&self, dir: Ino) -> bool {
         self.at(&Key::inode(dir)).is_some_and(|lock| lock.mode == Mode::Joint)
     }

@@ -47,7 +47,7 @@ impl Wishes {
             Kind::Entry if range.end == key.next() && !self.is_at_home(key.ino, now) => range.clone(),
             Kind::Entry => range::kind(key.ino, Kind::Entry),
             _ if self.directory == key.ino => range::body(key.ino),
-            _ if self.is_walking(key.ino, now) => range::group(key.ino),
+            _ if self.step_to(key.ino, now) => range::group(key.ino),
             _ => range::whole(key.ino),
         };
         Need { range, intent, wish }
@@ -99,10 +99,15 @@ impl Wishes {
 
     /// One file here and there is no reason to take its neighbours from a node that is using them.
     /// Three in a row are: somebody is walking a directory.
-    fn is_walking(&mut self, ino: Ino, now: Instant) -> bool {
+    pub fn step_to(&mut self, ino: Ino, now: Instant) -> bool {
         let (last, then, steps) = self.walk;
         let follows = range::group(last) == range::group(ino) && now - then < STRIDE;
         self.walk = (ino, now, if follows { steps + u32::from(last != ino) } else { 0 });
-        self.walk.2 >= 2 && range::group(ino) != range::group(Ino::VOLUME)
+        self.is_walking(now)
+    }
+
+    pub fn is_walking(&self, now: Instant) -> bool {
+        let (last, then, steps) = self.walk;
+        steps >= 2 && now - then < STRIDE && range::group(last) != range::group(Ino::VOLUME)
     }
 }
