@@ -53,7 +53,9 @@ impl State {
         };
         self.env.detach(Lane::Prompt, async move {
             looking.await;
-            core.upgrade().map(|core| core.with(answer));
+            if let Some(core) = core.upgrade() {
+                core.with(answer)
+            }
         });
     }
 

@@ -2,10 +2,11 @@
 
 import ctypes
 import fcntl
-import itertools
 import mmap
 import os
+import random
 import signal
+import time
 
 from cluster import M, Child, checked, eventually, fallocate, kill_leader, libc, on_every_node, pause, pid_of, read, same, status, write
 
@@ -89,18 +90,20 @@ def what_was_truncated_is_never_sent_as_zeros():
     write(f"{A}/log")
     fd = os.open(f"{B}/log", os.O_RDONLY)
 
-    def rotate():
-        for length in itertools.cycle([9000, 10, 5000]):
-            append(f"{A}/log", b"x" * length)
-            os.truncate(f"{A}/log", 0)
-            append(f"{A}/log", b"x")
+    def repeat(change):
+        log = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND)
+        while True:
+            change(log)
 
-    writer = Child(rotate)
-    eventually(lambda: by_sendfile(fd, 0))
-    for _ in range(1000):
-        sent = by_sendfile(fd, 0)
-        same(sent.count(0), 0)
-    writer.kill()
+    def rotate(log):
+        time.sleep(random.random() / 200)
+        os.ftruncate(log, 0)
+
+    writers = [Child(repeat, lambda log: os.write(log, b"x" * random.randrange(1, 3000))), Child(repeat, rotate)]
+    for _ in range(500):
+        same(eventually(lambda: by_sendfile(fd, 0)).count(0), 0)
+    for writer in writers:
+        writer.kill()
 
 
 def a_call_decides_whether_it_appends():
