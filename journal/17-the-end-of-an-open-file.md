@@ -14,7 +14,7 @@ Worse, `pwritev2(RWF_APPEND)` arrives as a plain write at that stale size, and o
 | Look again when a file lock is taken, and every second | Enough for P2, and nearly free. But still a wrong answer for a second, to programs that take turns by other means |
 | On losing the lock, give the kernel a huge size, so that every call asks | A short page is filled with zeros, and if the kernel disregards our correction `sendfile` gives them as data. Worse than a short copy. Not built |
 | Push the size with `FUSE_NOTIFY_STORE` | It must store a byte, so it can wait for a page, and one that comes after a truncation has the same zeros. Not built |
-| A: tell the nodes that have it open, and each looks under the lock (`@A@`) | Every append costs a commit |
+| A: tell the nodes that have it open, and each looks under the lock (`7c08945`) | Every append costs a commit |
 | **B: the same, with the inode in the notice** | A round trip for each append |
 
 The leader knows who may have a file open from the locks that keep it from being deleted, and the machinery was there for `chown`. A writer that is told that nobody cared
@@ -34,13 +34,28 @@ A true size isn't enough, since two kernels can pick the same end at once. The r
 We ask only when it could matter: the offset isn't the end, and either the file is open for appending or we have been without its lock since it was opened. That is the last row above.
 Refusing such writes instead would break every program in which several nodes fill one file side by side, since those too write at what was the end a moment ago.
 
+## Zeros past the end
+
+An independent check went at all this within minutes, and found something older and worse. The kernel fills the rest of a last page with zeros. `sendfile` takes the page, *then* the size, and gives
+what lies within it. So a size that is too large, or that rises in between, turns those zeros into data. The old code did that too: 22 calls in 45,000 while another node appended and truncated, and 8 in 30,000 on one node alone.
+Our notices made the first case 7 in 1,000.
+
+| Design | Result |
+|---|---|
+| **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros, in over 50,000 calls, some on two crowded cores. A node that also writes the file: up to 3 in 1,000 |
+| Also keep the size still for 50 ms after a last page has gone, and have its reads wait for appends that are under way (`7bfa8d9`) | Still 3 in 3,300. Appends fell from 5,000 a second to 20, and calls hung for 14 s: a write drops pages *while it holds the inode*, so it waits for the read that waits for it |
+
+We kept the first. Nothing that a FUSE server can do waits for a reader between those two steps, so the rest needs a kernel that splices such files without its cache.
+
 ## Wrong guesses
 
 - We first waited for the notice inside the write. The simulation failed 11 seeds of 1,500: its model relies on a change taking effect as its call returns, and so does anybody who cancels a call. The wait is now a step of its own, as for an owner.
+- We believed that a writer is always asleep in its own call. With AIO it had gone on to the next, and the same check made 200 writes of 200 land at the end instead of at the start. We now refuse the kernel's offer to send direct I/O in the background.
+- We let go of a truncation's pages before waiting for its notice, while the kernel still wrote nothing back: 3.6 s a call. And a follower that woke from a pause began 55,000 looks at once; they now share one, and the leader stops sending after two leases.
 - We wrote a test of opening a file while it grows. It passed on the old code too, so we dropped it. The race that it aimed at is handled, but has no test.
 
 ## What is left
 
 A node that has lost its lease can't be waited for, and nothing makes its kernel ask, so those calls can stop at the old end until it is back. Taking a file lock waits for it to catch up, so P2 holds.
 The flags of a call through `io_uring` or AIO can't be read. Such an `RWF_APPEND` is now right after another node's append, but not during one. That needs the kernel to pass the flag on.
-[posix.md](../docs/posix.md#the-end-of-a-growing-file) has the smaller cases.
+`sendfile` can still give zeros, as above. [posix.md](../docs/posix.md#the-end-of-a-growing-file) has the smaller cases.

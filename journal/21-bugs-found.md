@@ -312,7 +312,9 @@ independent check read a stale page in 10 rounds of 10, for up to 0.85 s. It now
 **Clean pages among thousands of dirty ones stayed stale for a whole partition,** on a node that was running: 7 s in our trial. Its own drop waited for a write-back, which waited for the lease; the warden gave up
 after 1,024 pages, and spared the mount since it heard from the node. **So did pages behind one write-back that waited for a store,** even with a good lease. Such write-backs are now held in memory and answered.
 
-**`copy_file_range` and `sendfile` stopped at a size that another node had left behind, and `RWF_APPEND` overwrote its append.** See [17](17-the-end-of-an-open-file.md).
+**`copy_file_range` and `sendfile` stopped at a size that another node had left behind, and `RWF_APPEND` overwrote its append. After another node's truncation, `sendfile` gave zeros as data.** See [17](17-the-end-of-an-open-file.md).
+
+**A second `syncfs` succeeded after held stores had been lost,** since the first had taken the error. It now fails for as long as the file stays in use. An independent check found it.
 
 **A node that had just removed thousands of names lost its lease, with no fault at all,** when another listed or removed the directory, and with it the removals that it hadn't synced. `mdtest` met that in 3 runs of 11.
 The leader sent one recall for each of the 4,600 locks in the way, all alike, and for each the node went through every waiting recall and all its names, on the thread that also renews the lease. A holder now gets one
@@ -325,6 +327,7 @@ recall for them all, and of a directory's revocations only the last has it looke
   old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting. A truncation that waits can keep clean pages stale behind dirty ones, if its node
   keeps its lease. [posix.md](../docs/posix.md#mappings) has these with the other ways in which a mapping can be stale.
+- **`sendfile` and `splice` can give zeros past the old end of a file that their own node is changing** ([17](17-the-end-of-an-open-file.md#zeros-past-the-end)).
 - **`RWF_APPEND` through `io_uring` or AIO can overwrite what another node appends at the same moment,** and a node with no lease can end a copy early ([17](17-the-end-of-an-open-file.md#what-is-left)).
 - **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
   It now gives up after an eighth of a lease, and ends the mount once the node has been silent for a second. But the leader waits only that eighth. With 600 or 2,000 faults waiting on a node that is cut off from its store
