@@ -20,9 +20,16 @@ Worse, `pwritev2(RWF_APPEND)` arrives as a plain write at that stale size, and o
 The leader knows who may have a file open from the locks that keep it from being deleted, and the machinery was there for `chown`. A writer that is told that nobody cared
 needn't ask again until it loses the file's lock, since opening takes that. A new file needs no notice at all, so the main job sends none.
 
-Calls a second, on four mounts of a busy machine, the store on disk, in runs of a second that alternated with the old build:
+Calls a second, on four mounts of a busy machine, the store on disk, in runs of a second at most. B ran three times, alternately with the old build:
 
-@TABLE@
+| | Before (`accda3e`) | A, two runs | B (`5e4b8d3`) |
+|---|---|---|---|
+| Appends of 100 bytes, open nowhere else | 20,100 to 31,300 | 33,700, 34,300 | 30,400 to 35,300 |
+| The same, open on another node | 24,700 to 32,000 | **174, 182** | **1,130 to 1,440** |
+| Appends of 1 MiB, open on another node | 1,470 to 1,560 | 68, 90 | 350 to 420 |
+| Four nodes with `O_APPEND` | 370 to 390 | 239, 257 | 251 to 272 |
+| Four nodes fill one file side by side | 316 to 336 | 207, 211 | 173 to 202 |
+| Overwrites of a file that another node has changed since it was opened | 20,600 to 23,600 | 6,680, 6,670 | 5,470 to 7,950 |
 
 We chose B, and pay that price: the customer would rather wait than be told something false. It is safe because of order. The leader passes a notice on as it reads it, while its sender still
 holds the lock, so it reaches a node after everything older and before everything newer. One that is sent again, or late, goes without the inode, and is handled as in A.
@@ -42,7 +49,7 @@ Our notices made the first case 7 in 1,000.
 
 | Design | Result |
 |---|---|
-| **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros, in over 50,000 calls, some on two crowded cores. A node that also writes the file: up to 3 in 1,000 |
+| **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros in over 25,000 calls, most on two crowded cores. One that also appends: up to 1 in 1,000. With truncations or a dirty mapping too: up to 2 in 100 |
 | Also keep the size still for 50 ms after a last page has gone, and have its reads wait for appends that are under way (`7bfa8d9`) | Still 3 in 3,300. Appends fell from 5,000 a second to 20, and calls hung for 14 s: a write drops pages *while it holds the inode*, so it waits for the read that waits for it |
 
 We kept the first. Nothing that a FUSE server can do waits for a reader between those two steps, so the rest needs a kernel that splices such files without its cache.
