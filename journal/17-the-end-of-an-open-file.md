@@ -49,7 +49,7 @@ Our notices made the first case 7 in 1,000.
 
 | Design | Result |
 |---|---|
-| **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros in over 25,000 calls, most on two crowded cores. One that also appends: up to 1 in 1,000. With truncations or a dirty mapping too: up to 2 in 100 |
+| **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros in 70,000 calls, some on two crowded cores. One that also appends: under 1 in 1,000, or 2 with truncations. One with a dirty mapping: up to 2 in 100, which is *worse* than before, when most of those calls came back short |
 | Also keep the size still for 50 ms after a last page has gone, and have its reads wait for appends that are under way (`7bfa8d9`) | Still 3 in 3,300. Appends fell from 5,000 a second to 20, and calls hung for 14 s: a write drops pages *while it holds the inode*, so it waits for the read that waits for it |
 
 We kept the first. Nothing that a FUSE server can do waits for a reader between those two steps, so the rest needs a kernel that splices such files without its cache.
@@ -58,6 +58,8 @@ We kept the first. Nothing that a FUSE server can do waits for a reader between 
 
 - We first waited for the notice inside the write. The simulation failed 11 seeds of 1,500: its model relies on a change taking effect as its call returns, and so does anybody who cancels a call. The wait is now a step of its own, as for an owner.
 - We believed that a writer is always asleep in its own call. With AIO it had gone on to the next, and the same check made 200 writes of 200 land at the end instead of at the start. We now refuse the kernel's offer to send direct I/O in the background.
+  That is dear: `fio`'s random 4 KiB reads at a depth of 16 fell from 22,000–34,000 a second to 2,900–3,900, and as far with `io_uring`, which we had expected to escape (three runs each, alternately). Matching the call's buffer against
+  the request would win that back, but would still be fooled by equal bytes.
 - We let go of a truncation's pages before waiting for its notice, while the kernel still wrote nothing back: 3.6 s a call. And a follower that woke from a pause began 55,000 looks at once; they now share one, and the leader stops sending after two leases.
 - We wrote a test of opening a file while it grows. It passed on the old code too, so we dropped it. The race that it aimed at is handled, but has no test.
 

@@ -61,6 +61,13 @@ The server now reads a name along with granting it (`939ee77`). With that, the c
 server's cache, but 45% for interleaved ones (two runs each). An operation now writes its request itself instead of waking a thread: random names by
 library went from 32.4, 33.2 and 35.3 to 37.2, 39.6 and 41.1. Own directories had gained more meanwhile, so the share fell.
 
+### A walk that asked for every name
+
+That change also had the server read each name for a node that holds a whole directory and is going through it, and lock each file singly. So the node never saw that it was walking, and reading
+4 KiB files fell to a twentieth. We noticed only when we took an old figure again. The files that the server offers now count as steps of a walk, and a walker reads the leaves itself.
+Three runs alternately: 63, 64 and 65 MB/s before, and 1,253, 1,349 and 1,445 after. The main job, 30 s without link-time optimisation, made 60,900, 62,900 and 66,000 before, and 56,400, 62,000 and 65,500
+after this and [17](17-the-end-of-an-open-file.md); the host withheld most time from the worst.
+
 ## The main job's shared files
 
 One file in twenty costs 15% of the rate: 30.1 against 35.6 by mount, in one run of 50 s each. That is about 800 µs, 0.6 grants and 0.4 recalls for

@@ -177,7 +177,7 @@ fn a_run_holds_work_until_five_seconds_after_enough_is_waiting() {
             ingest(&scratch, &format!("--dir D --nodes 4 --secs 12 --rate 2000 --via library {flags}"));
         let series = report["series"].as_array().unwrap();
         let enough = (1..12).find(|&second| series[second]["backlog"][waiting].as_u64() >= Some(1));
-        let last_held = enough.unwrap_or(12) + 5;
+        let last_held = enough.expect("held work must pile up") + 5;
         for (second, seen) in series.iter().enumerate() {
             assert_eq!(seen["held"], (1..=last_held).contains(&second), "second {second} of {series:?}");
         }
