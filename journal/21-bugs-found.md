@@ -319,6 +319,8 @@ after 1,024 pages, and spared the mount since it heard from the node. **So did p
 **A node that had just removed thousands of names lost its lease, with no fault at all,** when another listed or removed the directory, and with it the removals that it hadn't synced. `mdtest` met that in 3 runs of 11.
 The leader sent one recall for each of the 4,600 locks in the way, all alike, and for each the node went through every waiting recall and all its names, on the thread that also renews the lease. A holder now gets one
 recall for them all, and of a directory's revocations only the last has it looked at again. The trial that had failed in its second and fifth rounds passed six of six.
+With 25,000 names the *other* node then stood still for 3 s, six times in five rounds: to see that the directory was empty it read under each of its locks in turn, from cached pages, and so never let the thread go. An operation now
+yields after its eighth read. There was no stall in three such rounds, nor in one with 80,000 names. Only the first fix has a test.
 
 ## Open
 

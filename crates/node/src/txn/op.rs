@@ -21,6 +21,9 @@ use crate::space::Shortfall;
 use crate::state::{Core, State};
 use crate::{Error, Result};
 
+/// More than an ordinary operation needs.
+const UNBROKEN_FILLS: u32 = 8;
+
 /// What an operation keeps from one run to the next.
 pub struct Op<'a> {
     pub core: &'a Core,
@@ -30,6 +33,7 @@ pub struct Op<'a> {
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
+    fills: u32,
     /// How often it has waited for each inode's locks.
     waited: BTreeMap<Ino, u32>,
     /// What it is waiting for, and since when.
@@ -64,6 +68,7 @@ impl Core {
             sectors: Vec::new(),
             damaged: None,
             looked_at: None,
+            fills: 0,
             waited: BTreeMap::new(),
             waiting: None,
         };
@@ -159,7 +164,16 @@ impl Op<'_> {
                 Ok(Reply::Refused(_)) => Err(Error::Stale),
                 _ => Ok(()),
             },
-            Wait::Fill(fill) => core.fill(*fill).await,
+            Wait::Fill(fill) => {
+                // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for
+                // each. The thread that makes them also renews the lease.
+                core.fill(*fill).await?;
+                self.fills += 1;
+                if self.fills > UNBROKEN_FILLS {
+                    shoal_env::yield_now().await;
+                }
+                Ok(())
+            }
             Wait::Sector(ptr) => {
                 let read = core.read_sectors(&[ptr], &mut self.damaged).await?;
                 self.sectors.extend(read.into_iter().flatten().map(|sector| (ptr, sector)));
