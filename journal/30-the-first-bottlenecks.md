@@ -64,3 +64,9 @@ The slow searches are those for 1,000 hits. Each hit's name is in its inode's le
 [38](38-round-trips-and-wake-ups.md) goes on from here. Two leads. Sending a lock's first items along with its grant should halve a retag. And a mount's thread that
 follows its caller's core, at idle priority, made one do-nothing mount 8 times faster; but at that priority it
 could be starved while holding the node's mutex, so we left it.
+
+## The comparison at the time
+
+Run alternately for 60 s, the baseline made 50,461, 63,837 and 67,292 files a second, and `a87de22` 74,814, 86,051 and 91,954: 1.35 times as many. `ee6a381` had given 1.38.
+In own directories `a87de22` made **58%**, 71% and 71% of a do-nothing file system's 241,000 to 265,000, where the aim is 60%. Later, alternately with `a7f4561`'s 55,656, 79,218 and 87,471,
+it made 42,871, 78,192 and 81,777; the host withheld 11% and 6% of the time in the first pair.

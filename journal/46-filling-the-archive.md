@@ -40,6 +40,8 @@ each. The test's cache was empty, and on one machine a read costs too little to 
 | At rest at 3 billion: 3% | 99 ms | 123 ms |
 | Half, with other changes to searching | 15 ms | 24 ms |
 
+Before this and the other changes to searching, at rest at a billion files, that search took 95 ms for paths (p99 142); the largest survey gave 0.6 million paths a second; and two huge surveys with no file in common took 2.6 s.
+
 We chose half. The search could have held the leaves itself, but every other reader that fetches ahead would have needed the same. It costs half the room for pages that are used
 often, in the server too; we have not measured that by itself. The test now also searches with a full cache, and without the change takes 79 reads for 52.
 

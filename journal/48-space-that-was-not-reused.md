@@ -40,3 +40,18 @@ free tree must have had millions of extents.
 
 The long run was repeated on a new full volume, at 150,000 files a second and with the pool at its default. In 32 minutes 155 GiB were reused, as much at the end as ever. Space in use grew by 100 GiB and the stores by 104, where
 the failed run had left some 86 too many. The excess still creeps up, by about 0.1 GiB a minute. The fix has a price: leaves now go to the disk [one at a time](58-why-merging-grew-dearer.md#the-options).
+
+## The run that failed
+
+240 mounts at 200,000 files a second on three billion, with the code of about `c87aabd`.
+
+![The run at 200,000](../docs/plots/archive-job-200.svg)
+
+For 20 minutes the lag stayed under 9 s, the sorted files under 22, the leader under 2,550 MiB and every mount under 125 MiB. But merging and compacting went from 3 to 6.5 µs a file meanwhile.
+In the 23rd minute merging fell behind, to 62 s; writers were slowed, the leader grew to 3,220 MiB, and the lag was coming down again when the run ended.
+
+It ended after 29½ minutes because a store's own disk was full. The stores held about 380 GiB for 294 in use: freed leaves had stopped being reused.
+The benchmark left no report, so we have no verdict on its answers. Servers and nodes were killed as they stood, with 45 s of commits
+unmerged, and the volume checked clean in 630 s and 1,364 MiB.
+
+Searches of the *old* files, in the run's eighth minute, took 77 ms at the median and 421 at p99 for a station's paths, and 102 and 512 with a huge tag beside it.
