@@ -324,17 +324,11 @@ yields after its eighth read. There was no stall in three such rounds, nor in on
 
 ## Open
 
-- **`copy_file_range` and `sendfile` stop at the size that the kernel last heard.** After another node's append, one copied 10 bytes of 20. Calling `fstat` first avoids it.
-- **`pwritev2` with `RWF_APPEND` can overwrite another node's append,** and did at the first try. FUSE drops that flag, so we can't tell the call from a `pwrite` at the
-  old end. `RWF_NOAPPEND` is dropped too. `O_APPEND` is safe.
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting. A truncation that waits can keep clean pages stale behind dirty ones, if its node
   keeps its lease. [posix.md](../docs/posix.md#mappings) has these with the other ways in which a mapping can be stale.
 - **`sendfile` and `splice` can give zeros past the old end of a file that their own node is changing** ([17](17-the-end-of-an-open-file.md#zeros-past-the-end)).
 - **`RWF_APPEND` through `io_uring` or AIO can overwrite what another node appends at the same moment,** and a node with no lease can end a copy early ([17](17-the-end-of-an-open-file.md#what-is-left)).
-- **The warden can be late** for a mapped page that lies among hundreds of waiting ones, on a paused node. [posix.md](../docs/posix.md#mappings) has this with the other ways in which a mapping can be stale.
-  It now gives up after an eighth of a lease, and ends the mount once the node has been silent for a second. But the leader waits only that eighth. With 600 or 2,000 faults waiting on a node that is cut off from its store
-  and paused in its lease's last second, an independent check read a stale page in 10 rounds of 10, for 0.85 s at most; before, in 4 of 4, for the whole pause of 6 s. The cure is probably to ask whether the node
-  is stopped, and not to wait for its silence. That second is also fixed, though the heartbeat is a setting. Our first version gave the second sweep no time at all, and ended mounts that had two faults waiting.
+- **A node that loses its lease with about 100 MB of dirty mapped pages loses its mount,** and those stores with it. A failover can be enough.
 - **A node that is evicted before it has learnt its number can still join.** Its retry looks like a new mount; telling them apart needs a token in the protocol.
 - **Nobody can ask for a damaged free tree to be rebuilt.** The runbook said that freeing any space would do it. In a tree of 21 pages, that held for one of the three that we damaged in turn. The other two
   stayed damaged through the deletion of 100 MiB, until we deleted the file that lay between their extents. Meanwhile the checker calls the volume damaged.
