@@ -14,7 +14,9 @@ impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        if let Some(attr) = outside::is_looking(asker.thread).then(|| self.node.last_heard(ino)).flatten() {
+        if outside::is_looking(asker.thread)
+            && let Some(attr) = Box::pin(self.heard_once_pages_are_gone(ino)).await
+        {
             return Ok(attr);
         }
         self.settle_moves(asker).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Error, Place, Result, Written};
+use shoal_node::{Attr, Error, Place, Result, Written};
 
 use super::Mounted;
 use crate::owners::Asker;
@@ -30,6 +30,17 @@ impl Mounted {
             node.before_reading_pages(ino, offset..offset + len as u64, self.lower_size(ino, tries)).await;
         }
         Err(Error::Retry)
+    }
+
+    /// A write-back lets the lock go before the last page has, and a notice must not raise the size over that page.
+    /// The wait is short, since two nodes that are truncating could wait for each other.
+    pub(super) async fn heard_once_pages_are_gone(&self, ino: Ino) -> Option<Attr> {
+        let (node, env) = (&self.node, self.node.env());
+        let until = env.now() + node.settings().heartbeat;
+        while node.may_pages_lag(ino) && env.now() < until {
+            env.sleep(NAP).await;
+        }
+        node.last_heard(ino)
     }
 
     /// The first try only finds out whether it is too large.
