@@ -63,6 +63,8 @@ fn broken(why: impl ToString) -> io::Error {
 enum Errand {
     Call(Call),
     Notice(Box<Posted>),
+    /// A request to lock an inode that there has never been.
+    Refuse(Ino),
     /// Once the keys are granted, if they had to be.
     Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
 }
@@ -122,6 +124,11 @@ impl Session<'_> {
         let reply = match errand {
             Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
             Errand::Notice(posted) => Some(Box::pin(posted.answered()).await),
+            Errand::Refuse(ino) => {
+                // A successor may have given out that number, while the node's lease from us still runs.
+                Box::pin(self.leader.pulse.confirm()).await;
+                Some(Reply::Refused(Refusal(format!("there is no inode {ino}"))))
+            }
             Errand::Look(keys, granted) => {
                 let mode = match granted {
                     Some(granted) => granted.await.map_err(broken)?,
@@ -171,38 +178,35 @@ impl Session<'_> {
                 self.with_roster(|roster| roster.locks.release(self.holder, &release))?
             }
             ToServer::Acquire { id, needs } => {
-                if self.may_lock(id, &needs)? {
-                    self.with_roster(|roster| {
-                        roster.locks.acquire(self.holder, id, needs, self.leader.env.now())
-                    })?;
+                if let Some(ino) = self.unused_inode(&needs)? {
+                    return Ok(Some((id, Errand::Refuse(ino))));
                 }
+                self.with_roster(|roster| {
+                    roster.locks.acquire(self.holder, id, needs, self.leader.env.now())
+                })?;
             }
             ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
             ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),
             ToServer::Look { id, keys, need: Some(need) } => {
-                if self.may_lock(id, std::slice::from_ref(&need))? {
-                    let (granted, mode) = oneshot::channel();
-                    self.with_roster(|roster| {
-                        roster.looks.insert((self.holder, id), granted);
-                        roster.locks.acquire(self.holder, id, vec![need], self.leader.env.now());
-                    })?;
-                    return Ok(Some((id, Errand::Look(keys, Some(mode)))));
+                if let Some(ino) = self.unused_inode(std::slice::from_ref(&need))? {
+                    return Ok(Some((id, Errand::Refuse(ino))));
                 }
+                let (granted, mode) = oneshot::channel();
+                self.with_roster(|roster| {
+                    roster.looks.insert((self.holder, id), granted);
+                    roster.locks.acquire(self.holder, id, vec![need], self.leader.env.now());
+                })?;
+                return Ok(Some((id, Errand::Look(keys, Some(mode)))));
             }
         }
         Ok(None)
     }
 
-    /// If not, the request has been refused.
-    fn may_lock(&self, id: u64, needs: &[Need]) -> io::Result<bool> {
+    /// The inode that these are for, if its number hasn't been given out.
+    fn unused_inode(&self, needs: &[Need]) -> io::Result<Option<Ino>> {
         let ino = inode_of(needs).ok_or_else(|| broken("a malformed request for locks"))?;
         // Unused numbers are granted without a look at who holds them, even during recovery.
-        let exists = ino < self.leader.published.read().state.accounts.next_ino;
-        if !exists {
-            let reply = Reply::Refused(Refusal(format!("there is no inode {ino}")));
-            self.outbox.send(&ToNode::Reply { id, reply });
-        }
-        Ok(exists)
+        Ok((ino >= self.leader.published.read().state.accounts.next_ino).then_some(ino))
     }
 }
 

@@ -159,6 +159,34 @@ fn a_deposed_leader_serves_no_lease_and_no_snapshot() {
 }
 
 #[test]
+fn a_deposed_leader_denies_no_file_that_its_successor_numbered() {
+    let mut shape = small();
+    (shape.settings.lease, shape.settings.absence_timeout) = (60 * SECOND, 120 * SECOND);
+    (shape.settings.inode_grant, shape.settings.lock_idle_time) = (1, LONG);
+    // Or the freeing of those files at the end would never be committed.
+    shape.settings.commit_interval = SECOND;
+    play(0..5, shape, async |cluster, [stranded, other]| {
+        let create = async || match other.call(Op::CreateUnnamed { dir: Ino::ROOT }).await.unwrap() {
+            Answer::Facts(facts) => facts.ino,
+            answer => unreachable!("{answer:?}"),
+        };
+        stranded.call(Op::Stat(Ino::ROOT)).await.unwrap();
+        let (first, old) = (create().await, cluster.leader().await);
+        sever(cluster, stranded.process.machine, cluster.stores());
+        sever(cluster, old.machine, cluster.stores().chain([other.process.machine]));
+        let mut new = first;
+        while new.0 < first.0 + 2 * shoal_format::limits::INODE_GROUP {
+            new = create().await;
+        }
+
+        let mut asking = stranded.call(Op::Stat(new)).boxed();
+        assert!(cluster.outside.env().timeout(SECOND, &mut asking).await.is_err());
+        cluster.world.heal();
+        asking.await.unwrap();
+    });
+}
+
+#[test]
 fn a_node_that_is_fenced_with_only_chores_uncommitted_joins_again() {
     for is_committing in [false, true] {
         play(0..5, small(), async |cluster, [sleeper, other]| {
