@@ -322,6 +322,9 @@ recall for them all, and of a directory's revocations only the last has it looke
 With 25,000 names the *other* node then stood still for 3 s, six times in five rounds: to see that the directory was empty it read under each of its locks in turn, from cached pages, and so never let the thread go. An operation now
 yields after its eighth read. There was no stall in three such rounds, nor in one with 80,000 names. Only the first fix has a test.
 
+**A deposed leader denied a file that its successor had numbered.** It refused the lock from its own accounts, without asking the disk whether it still led, and a node whose lease from it was still running gave `ESTALE`.
+The successor gives out numbers even while it waits for that node. Seed 549795842731 found it, the only one of 200,004 on that day's code. The leader now confirms first, as for a lease or a snapshot, and a scenario fails without that.
+
 ## Open
 
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting. A truncation that waits can keep clean pages stale behind dirty ones, if its node
