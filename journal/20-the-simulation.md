@@ -91,9 +91,11 @@ No slice is now cut so short, and four of the six pass. 7045208 and 7066982 stil
 every tenth of a second to the end.
 Of 40,000 new seeds on ac92333, 8003471 and 8035264 missed it too, with the same slices and fan-in, and none failed otherwise.
 
-The sixth (ee73306, after [the fix](#why-compaction-missed-the-deadline); nothing that the simulation links has changed since) **failed none** of 100,002 new seeds, in 10.5 billion steps and 34 simulated days.
+The sixth (ee73306, after [the fix](#why-compaction-missed-the-deadline)) **failed none** of 100,002 new seeds, in 10.5 billion steps and 34 simulated days.
 The earlier runs' seeds were all too low to draw queries or to force the middle level. So a third of these were from 20,000,000, and a third each from as far above 2³⁹ and 2⁴⁰.
 A release build leaves out `debug_assert` and the checks for overflow, which only the seeds in `./test` have.
+
+The seventh (5e4b8d3) **failed none** of 100,002 new seeds, in 10.5 billion steps and 34 simulated days. They were split in the same way, from 30,000,000.
 
 ## Why compaction missed the deadline
 

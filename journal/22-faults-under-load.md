@@ -284,3 +284,42 @@ for 0.5 live. Give a volume a `--size` that its disks can hold.
 
 [That change](21-bugs-found.md#open) followed the clean hour. An independent check then ran 600 s at 240 nodes on 4efcead, with the same seed: 196 faults, 2.5 million calls, no wrong answer, nothing synced lost, and a clean
 volume. A run on its first version was stopped after three minutes, unjudged. The late page among 400 faults did not come back with or without the change, so nothing shows that it cures that case.
+
+## The fifth check: a new warden, and the sizes of open files
+
+Another independent check followed the [rebuilt warden](16-what-the-kernel-keeps-for-ever.md) and the [notices of size](17-the-end-of-an-open-file.md), with the same clients and judges and new seeds.
+No run had an offence, nothing panicked, and every volume was clean. Each had 16 cores of a machine that was doing other work.
+
+| Code | Run | Faults | Judged | Longest stall; call |
+|---|---|---|---|---|
+| 5e4b8d3 | **240 nodes, 1 hour,** `--seed 31` | 1,098 | 14.7 million calls | 17.4 s; 22.4 s |
+| | 8 nodes, 2 minutes, `--fill --size 256MiB --seed 32` | 49 | 100,000 calls, of which 3,671 found no space | 9.0 s; 10.6 s |
+| | Queries, 3 minutes, `--small --lanes 3 --seed 41` | 163 | 139,314 changes; 3,497 searches, of which 8 were refused | |
+| 74786a1, three fixes later | 240 nodes, 8 minutes, `--seed 32` | 143 | 2.1 million calls | 9.9 s; 13.0 s |
+
+The hour had 404 kills, 361 partitions, 244 pauses and 89 stops. 74 mounts ended for having lost unsynced changes or file locks, each after being cut off or paused itself. **No warden ended the mount of a live node:**
+every mount's first error came with a kill, a stop or one of those fences. The fourth check's second judge found nothing wrong in either run at 240 nodes. In the hour that was 7.0 million reads of registers, 1.7 million looks
+at files, 460,000 searches, 153,000 reads of logs and 145,000 counts. Told that every read had begun 100 ms later, it finds 400,000 offences.
+
+**Those clients hardly touch what had changed.** They store nothing through a mapping, and keep no growing file open. So further clients ran on the mounts of fault runs with 6 nodes, all of which were themselves clean.
+The fourth check's (ACLs, owners, sizes, mappings, `fcntl` locks) had 347 faults on 5e4b8d3: none of 371,000 reads was wrong, and none of 1,881 counts was made twice.
+New ones append to two files from every node, with `O_APPEND` and `RWF_APPEND`, follow them by `sendfile` with no `fstat`, and store to their own pages of one mapped file. Each run had the same seed and 126 faults.
+
+| | 5e4b8d3, all six nodes store | 5e4b8d3, three store | 74786a1, three store |
+|---|---|---|---|
+| Synced appends; those lost, doubled or torn | 5,804; 0 | 5,867; 0 | 6,236; 0 |
+| `sendfile`s; those that gave wrong bytes | 32,000; 0 | 75,000; 0 | 69,000; 0 |
+| Those that stopped short of an append that had returned, on a live mount | not known | 0 | 0 |
+| **The same on a dead mount** | not known | 3,361, by 3 descriptors | 599, by 1 |
+| Reads of the mapping; **those that missed another node's `msync`** | 7,970; 68 | 15,605; 40 | 16,877; 41 |
+| The latest of them, after the `msync` | 0.5 s | 0.6 s | 1.1 s |
+
+- Every stale read of the mapping was on a node that was itself storing to that file, which is [a documented limit](../docs/posix.md#mappings). No `read` was stale.
+- **A descriptor on a dead mount gives `sendfile` the old end of the file, and no error,** for as long as it is open. Each case began as its node was stopped with SIGTERM. posix.md didn't say so, and now does.
+- The first run's client asked too much, and 93 of its calls came back short. It took the end from an `fstat` on another node, which can show an append that hasn't yet returned. The later runs try both that end and one that is sure.
+  On a live mount only the first was ever short.
+
+With no faults, the direct trials of sizes on 46f50cc had no short read, misplaced write or hang. `sendfile` and `splice` gave zeros only on a node that was itself appending: under 1 call in 1,000, up to 1.2 if another node
+was truncating, and 5.7 if its own was. On 5e4b8d3, a store that came back under load with an old disk, or with none, again gave no answer and took no sync.
+
+No run here lost a lease with much mapped or dirty, so none came near the warden's deadline. Nor did any suspend a warden, walk a large directory, or search as a user other than root.
