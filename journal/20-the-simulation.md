@@ -96,6 +96,7 @@ The earlier runs' seeds were all too low to draw queries or to force the middle 
 A release build leaves out `debug_assert` and the checks for overflow, which only the seeds in `./test` have.
 
 The seventh (5e4b8d3) **failed none** of 100,002 new seeds, in 10.5 billion steps and 34 simulated days. They were split in the same way, from 30,000,000.
+The eighth (c2e145e, from 40,000,000) **failed one,** on [a deposed leader's refusal](21-bugs-found.md) that all those before had missed. After that fix, the ninth (74786a1, from 50,000,000) **failed none** of 100,002.
 
 ## Why compaction missed the deadline
 

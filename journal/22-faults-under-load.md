@@ -323,3 +323,11 @@ With no faults, the direct trials of sizes on 46f50cc had no short read, misplac
 was truncating, and 5.7 if its own was. On 5e4b8d3, a store that came back under load with an old disk, or with none, again gave no answer and took no sync.
 
 No run here lost a lease with much mapped or dirty, so none came near the warden's deadline. Nor did any suspend a warden, walk a large directory, or search as a user other than root.
+
+## A trial that a second check refused
+
+The trial of appends and `sendfile` on six nodes first had 93 short calls, and was then run again with another bound. A second independent check would not accept that. The first bound did ask for more than
+[posix.md](../docs/posix.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
+exactly where they ended. And the workload changed: an `fstat` was added, and three nodes stored through a mapping instead of six. That run had 3,361 short calls, all on mounts that had been stopped.
+
+So **the end of a growing file is unproved under faults.** It needs the first workload again, with each returned append's true end as the bound.
