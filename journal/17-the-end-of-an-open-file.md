@@ -50,7 +50,7 @@ Our notices made the first case 7 in 1,000.
 | Design | Result |
 |---|---|
 | **Give a last page only once the kernel's size is known to be small enough; drop it before answering an append** | A node that only reads: no zeros in 70,000 calls, some on two crowded cores. One that also appends: about 1 in 1,000, or up to 6 with truncations. One with a dirty mapping: 402 in 30,000, *worse* than before, until a notice waited for its pages to go; then none in 33,000 |
-| Also keep the size still for 50 ms after a last page has gone, and have its reads wait for appends that are under way (`7bfa8d9`) | Still 3 in 3,300. Appends fell from 5,000 a second to 20, and calls hung for 14 s: a write drops pages *while it holds the inode*, so it waits for the read that waits for it |
+| Also keep the size still for 50 ms after a last page has gone, and have its reads wait for appends that are under way (`7bfa8d9`) | Still 3 in 3,300. Appends fell from 5,000 a second to 30 or fewer, and calls hung for 14 s: a write drops pages *while it holds the inode*, so it waits for the read that waits for it |
 
 We kept the first. Nothing that a FUSE server can do waits for a reader between those two steps, so the rest needs a kernel that splices such files without its cache.
 

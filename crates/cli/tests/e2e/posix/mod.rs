@@ -63,6 +63,7 @@ scenarios! {
     sizes {
         an_open_file_ends_where_other_nodes_left_it: "--nodes 2",
         a_node_that_was_fenced_follows_its_open_files_again: "--nodes 2",
+        a_lock_waits_for_a_fenced_node_to_catch_up: "--nodes 2",
         what_was_truncated_is_never_sent_as_zeros: "--nodes 2",
         a_call_decides_whether_it_appends: "--nodes 2",
         flagged_appends_from_all_nodes_stay_whole: "--nodes 4",

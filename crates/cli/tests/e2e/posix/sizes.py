@@ -72,7 +72,7 @@ def an_open_file_ends_where_other_nodes_left_it():
             same(by_copy(fd, end), bytes(10))
 
 
-def a_node_that_was_fenced_follows_its_open_files_again():
+def misses_an_append_while_fenced(recover):
     write(f"{A}/log", b"first")
     fd = os.open(f"{B}/log", os.O_RDONLY)
     node, before = pid_of("node-1"), incarnations()
@@ -80,10 +80,18 @@ def a_node_that_was_fenced_follows_its_open_files_again():
     append(f"{A}/log", b"second")
     append(f"{A}/log", b"third")
     os.kill(node, signal.SIGCONT)
-    fcntl.flock(fd, fcntl.LOCK_SH)
+    recover(fd)
     same(by_copy(fd, 11), b"third")
     same(len(incarnations() - before), 1)
     each_way_sees_appends(fd)
+
+
+def a_node_that_was_fenced_follows_its_open_files_again():
+    misses_an_append_while_fenced(lambda fd: eventually(lambda: by_copy(fd, 11) == b"third"))
+
+
+def a_lock_waits_for_a_fenced_node_to_catch_up():
+    misses_an_append_while_fenced(lambda fd: fcntl.flock(fd, fcntl.LOCK_SH))
 
 
 def what_was_truncated_is_never_sent_as_zeros():
