@@ -327,8 +327,7 @@ The successor gives out numbers even while it waits for that node. Seed 54979584
 
 ## Open
 
-- **A node that stores through a mapping can read another node's `msync` late,** by up to 1.1 s under faults (149 reads of 40,000). We take it for the lag behind a write-back, but haven't shown that, and taking a file lock doesn't wait for it.
-- **No strict trial of growing files under faults has passed.** [22](22-faults-under-load.md#a-trial-that-a-second-check-refused) says why.
+- **A node that stores through a mapping can read another node's `msync` late,** by up to 1.1 s under faults (about 1 read in 100 when six nodes store; [22](22-faults-under-load.md#a-trial-that-a-second-check-refused)). We take it for the lag behind a write-back, but haven't shown that, and taking a file lock doesn't wait for it.
 - **The warden needs time,** and is late with roughly 6 GB of pages to drop or 5,000 files that each have one waiting. A truncation that waits can keep clean pages stale behind dirty ones, if its node
   keeps its lease. [posix.md](../docs/posix.md#mappings) has these with the other ways in which a mapping can be stale.
 - **`sendfile` and `splice` can give zeros past the old end of a file that their own node is changing** ([17](17-the-end-of-an-open-file.md#zeros-past-the-end)).

@@ -330,4 +330,15 @@ The trial of appends and `sendfile` on six nodes first had 93 short calls, and w
 [posix.md](../docs/posix.md#the-end-of-a-growing-file) promised, but the record can't show that those 93 were only appends that hadn't returned. The new bound is weaker than the promise, since it counts only synced appends and not
 exactly where they ended. And the workload changed: an `fstat` was added, and three nodes stored through a mapping instead of six. That run had 3,361 short calls, all on mounts that had been stopped.
 
-So **the end of a growing file is unproved under faults.** It needs the first workload again, with each returned append's true end as the bound.
+So the first workload and seed ran again on 74786a1. Each follower also noted its kernel's size at every turn, which sends no request, and that was held against the true end of every append that had returned, synced or not, and is in the final file.
+An independent check accepted the workload and the bound. It refused our first run for being 30 s short, and notes that the judge only lists cases, so we held each against its node's log by hand.
+
+| | 300 s, 116 faults | 330 s, as at first; 126 faults |
+|---|---|---|
+| Synced appends; those lost, doubled or torn | 4,916; 0 | 5,395; 0 |
+| Looks at the size; those behind a returned append | 30,640; 4 | 31,991; 1 |
+| Their node was then | 60 ms into joining again after a fence | being stopped |
+| `sendfile`s short of a returned append; short only of what `fstat` had shown | 4; 28 | 0; 13 |
+| Reads of the mapping; **those that missed another node's `msync`** | 7,326; **45** | 7,166; **67** |
+
+Sizes were behind only where [posix.md](../docs/posix.md#the-end-of-a-growing-file) allows it, though for two of those looks the log doesn't say when the lease came back. **The trial still fails, on its mapped reads.**
