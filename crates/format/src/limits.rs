@@ -1,10 +1,10 @@
 //! The limits that are part of the format. Those that can be tuned are in [`crate::Settings`].
 
 /// The version of everything on the disk. A volume with any other is refused.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// The version of the messages between node and server. Both ends must have the same.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.

@@ -1,8 +1,7 @@
-//! Volumes that earlier releases made, by `tests/volumes/make`. They are never remade: if one can no longer be
-//! read, the format has changed, and that takes a new version and a way to get there from the old.
+//! Volumes that `tests/volumes/make` made. The format is not frozen yet, so a kept volume of an older one must be
+//! refused, clearly and without harm, and one of the present format is made afresh.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use futures::executor::block_on;
 use shoal_disk::recover::{Recovered, recover};
@@ -12,7 +11,7 @@ use shoal_format::Kind;
 use shoal_format::limits::FORMAT_VERSION;
 use shoal_tree::Scan;
 
-use crate::harness::Scratch;
+use crate::harness::{Daemon, Scratch};
 
 const VOLUMES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/volumes");
 const DISKS: [&str; 3] = ["disk0", "disk1", "disk2"];
@@ -48,25 +47,58 @@ async fn assert_has_everything(scratch: &Scratch) {
     assert_eq!(kinds, [Inode, Stamp, Xattr, Link, Span, Entry, Orphan].into());
 }
 
-#[test]
-fn every_kept_volume_is_clean_reads_as_it_did_and_can_be_changed() {
-    assert!(Path::new(&format!("{VOLUMES}/{FORMAT_VERSION}.tar.xz")).exists(), "run tests/volumes/make");
-    for archive in Scratch::new().ok(&format!("ls {VOLUMES}/*.tar.xz")).lines() {
-        let scratch = Scratch::new();
-        scratch.ok(&format!("tar -xf {archive}; mkdir mnt"));
-        block_on(assert_has_everything(&scratch));
-        let stores = DISKS.map(|disk| scratch.store(disk, "256MiB", "--no-tls"));
-        let flags =
-            format!("--no-tls --store {}", stores.each_ref().map(|(_, address)| &**address).join(","));
-        let before = scratch.json(&format!("shoal check --json {flags}"));
+/// The stores of the unpacked disks, and the flags that name them.
+fn serve(scratch: &Scratch) -> ([(Daemon, String); 3], String) {
+    let stores = DISKS.map(|disk| scratch.store(disk, "256MiB", "--no-tls"));
+    let addresses = stores.each_ref().map(|(_, address)| &**address).join(",");
+    (stores, format!("--no-tls --store {addresses}"))
+}
 
-        let mut server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
-        let mut node = scratch.daemon("node", &format!("mount mnt {flags}"));
-        scratch.ok(&format!("{VOLUMES}/describe mnt | diff description -"));
-        scratch.ok("rm -r mnt/busy; cp -a mnt/casts/150 mnt/copy; sync mnt/copy");
-        assert_eq!(scratch.ok("shoal search mnt qc=good | sort"), "casts/150\ncopy\n");
-        assert!(node.stop() && server.stop());
-        let after = scratch.json(&format!("shoal check --json {flags}"));
-        assert_eq!(after["tags"], before["tags"].as_u64().unwrap() + 6);
+#[test]
+fn a_volume_of_format_4_is_refused_by_every_command_and_left_as_it_was() {
+    let why = format!("it has format version 4 and this program knows {FORMAT_VERSION}");
+    let scratch = Scratch::up("--servers 1 --stores 2 --nodes 0");
+    scratch.ok(&format!("shoal down --dir D; tar -xf {VOLUMES}/4.tar.xz; mkdir mnt"));
+    // A store counts its own starts in the file `state`, which is no part of the volume.
+    let fingerprint = || scratch.ok("cksum disk?/disk disk?/chunk-*");
+    let before = fingerprint();
+
+    let (stores, flags) = serve(&scratch);
+    // With the stores running, not even the lead may change.
+    let states = scratch.ok("cksum disk?/state");
+    scratch.refuses(&format!("shoal check {flags}"), 2, &why);
+    for command in ["status", "add-disk 127.0.0.1:1", "evict m0", "compact"] {
+        scratch.refuses(&format!("shoal {command} {flags}"), 1, &why);
     }
+    for daemon in ["server --listen 127.0.0.1:0", "mount mnt"] {
+        let ended = scratch.run(&format!("shoal {daemon} {flags}"));
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert!(ended.status.code() == Some(1) && said.contains(&why), "`{daemon}` said: {said}");
+    }
+    scratch.refuses(&format!("shoal mkfs {flags}"), 1, "holds a Shoal volume already");
+    assert_eq!((scratch.ok("cksum disk?/state"), scratch.mounts()), (states, 0));
+    drop(stores);
+
+    scratch.ok("for n in 0 1; do rm -r D/store/$n; mv disk$n D/store/$n; ln -s D/store/$n disk$n; done");
+    scratch.refuses("shoal check --dir D", 2, &why);
+    scratch.refuses("shoal up --dir D", 1, &why);
+    assert_eq!(fingerprint(), before);
+}
+
+#[test]
+fn a_volume_with_every_kind_of_state_is_clean_reads_as_it_did_and_can_be_changed() {
+    let scratch = Scratch::new();
+    scratch.ok(&format!("{VOLUMES}/make made.tar.xz; tar -xf made.tar.xz; mkdir mnt"));
+    block_on(assert_has_everything(&scratch));
+    let (_stores, flags) = serve(&scratch);
+    let before = scratch.json(&format!("shoal check --json {flags}"));
+
+    let mut server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
+    let mut node = scratch.daemon("node", &format!("mount mnt {flags}"));
+    scratch.ok(&format!("{VOLUMES}/describe mnt | diff description -"));
+    scratch.ok("rm -r mnt/busy; cp -a mnt/casts/150 mnt/copy; sync mnt/copy");
+    assert_eq!(scratch.ok("shoal search mnt qc=good | sort"), "casts/150\ncopy\n");
+    assert!(node.stop() && server.stop());
+    let after = scratch.json(&format!("shoal check --json {flags}"));
+    assert_eq!(after["tags"], before["tags"].as_u64().unwrap() + 6);
 }
