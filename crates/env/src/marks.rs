@@ -20,6 +20,8 @@ pub enum Mark {
     ElectionWon,
     TookLead,
     SteppedAside,
+    /// A leader has outlasted the longer leases of its predecessors.
+    LeaseShortened,
     JournalBatch,
     CheckpointBegun,
     Checkpoint,

@@ -10,6 +10,7 @@
 //! [`Accounts::apply`] is where a record is judged. It changes nothing if it refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,8 @@ pub struct Accounts {
     pub granted: ExtentSet,
     /// Kept for ever, since an evicted node may sleep for any time before it asks.
     pub evicted: BTreeSet<Incarnation>,
+    /// A new leader waits this long for the leases that earlier ones gave, whatever its own setting.
+    pub longest_lease: Duration,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -98,6 +101,7 @@ impl Accounts {
             stepped_aside: false,
             granted: ExtentSet::default(),
             evicted: BTreeSet::new(),
+            longest_lease: Duration::ZERO,
         }
     }
 
@@ -160,6 +164,7 @@ impl Accounts {
             }
             Record::Checkpointing { under_way } => self.checkpointing = *under_way,
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
+            Record::LongestLease { length } => self.longest_lease = *length,
             Record::IndexFrozen { .. } => {}
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");

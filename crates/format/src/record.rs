@@ -4,6 +4,7 @@
 //! It is the last checkpoint with the records since applied in order, and nothing else.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,10 @@ pub enum Record {
     /// An operator has ordered this incarnation out. It gets no more leases, and is told not to join again.
     Evicted {
         who: Incarnation,
+    },
+    /// No lease that is running, or is given from now on, is longer than this.
+    LongestLease {
+        length: Duration,
     },
 }
 

@@ -1,7 +1,8 @@
 //! Every size and time limit that can be tuned, each with the reason for its default.
 //!
 //! Tests shrink these to make trees deep, tiers many and reuse immediate with a few thousand files.
-//! No setting can make an answer wrong.
+//! No setting can make an answer wrong, and any two processes may differ in any of them. The two that must be
+//! agreed on are kept in the volume: the journal's size, and the longest lease that may be running.
 
 use std::time::Duration;
 
@@ -43,7 +44,8 @@ settings! {
     journal_bytes: u64 = 64 * MIB,
 
     /// How long a node may trust its locks after a heartbeat. Those who need a dead node's locks
-    /// wait this long, and a live node that is stalled for longer risks being fenced.
+    /// wait this long, and a live node that is stalled for longer risks being fenced. Nodes use the
+    /// leader's. A leader with a shorter one than its predecessor first waits out the leases which that gave.
     #[serde(with = "humantime_serde")]
     lease: Duration = ms(3500),
     /// How often nodes renew their leases, and servers look at one another.

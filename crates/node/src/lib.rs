@@ -90,9 +90,7 @@ impl Node {
 
     /// Until when its locks, and all that an attached cache has, can be trusted; and how long the leader's leases are.
     pub fn lease(&self) -> (Instant, Duration) {
-        self.core.with(|state| {
-            (state.lease_until, state.life.as_ref().map_or(state.settings.lease, |life| life.lease))
-        })
+        self.core.with(|state| (state.lease_until, state.lease()))
     }
 
     /// Makes all that was done through this node durable, or fails.

@@ -90,7 +90,7 @@ impl State {
     /// Whether the whole process has just overslept. Word of a fence may come before the heartbeat's timer.
     pub fn note_stall(&mut self) -> bool {
         let asleep = self.troubles.asleep_since.take().map_or(Duration::ZERO, |since| self.env.now() - since);
-        let late = asleep.saturating_sub(self.settings.heartbeat);
+        let late = asleep.saturating_sub(self.heartbeat_interval());
         let is_stall = self.life.as_ref().is_some_and(|life| late > life.lease / 2);
         if is_stall {
             self.env.mark(Mark::StoodStill);

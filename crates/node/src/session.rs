@@ -109,7 +109,7 @@ pub async fn stay_connected(core: Arc<Core>) {
 /// `unsettled` is an incarnation that we were given, but couldn't open the disks as. We ask after it
 /// before we ask for another, or we would never hear that it has been evicted.
 async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()> {
-    let Core { env, settings, volume, .. } = core;
+    let Core { env, volume, .. } = core;
     core.wait(|state| (!state.doubts_disks).then_some(())).await?;
     let given = *unsettled;
     let purpose = || {
@@ -125,7 +125,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
     };
     // Joining writes to the journal, and giving up on it would leave a member behind.
     let patience =
-        if core.with(|state| state.life.is_some()) { settings.lease / 2 } else { settings.lease * 2 };
+        core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
     let Greeted { greeting, mut reader, outbox, writing } = greet(env, volume, patience, purpose).await?;
     let welcome = match greeting {
         Greeting::Welcome(welcome) if welcome.news.main.is_sound() => welcome,
@@ -187,16 +187,15 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
 /// Returns when the leader has been replaced, or has been silent for so long that the connection
 /// itself must be suspected.
 async fn give_up(core: &Core, term: Term) -> Result<()> {
-    let Core { env, settings, volume, .. } = core;
+    let Core { env, volume, .. } = core;
+    let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
     // Counted in looks, so that a pause of our own isn't held against the leader.
     let mut late = 0;
     loop {
         let asked = env.now();
-        env.sleep(settings.heartbeat).await;
+        env.sleep(interval).await;
         late = if core.with(|state| state.link.last_heard) < asked { late + 1 } else { 0 };
-        if late >= 2
-            && (settings.heartbeat * late > settings.lease / 2 || volume.arbiter().lead().await?.term > term)
-        {
+        if late >= 2 && (interval * late > lease / 2 || volume.arbiter().lead().await?.term > term) {
             return Ok(());
         }
     }
@@ -232,14 +231,13 @@ pub async fn keep_house(core: Arc<Core>) {
     let beating = async {
         loop {
             core.with(|state| state.troubles.asleep_since = Some(env.now()));
-            env.sleep(settings.heartbeat).await;
+            env.sleep(core.with(|state| state.heartbeat_interval())).await;
             core.with(|state| state.look_for_troubles());
             // A node that can reach the server but not a disk can't commit, and so can't give up its
             // locks. It must not keep them for ever by renewing its lease.
-            if core
-                .with(|state| state.locks.oldest_recall())
-                .is_some_and(|since| env.now() - since > settings.lease)
-            {
+            if core.with(|state| {
+                state.locks.oldest_recall().is_some_and(|since| env.now() - since > state.lease())
+            }) {
                 core.with(|state| state.doubts_disks = true);
                 let _ = volume.reach(core.with(|state| state.news.last_disk)).await;
                 let _ = try_join_all(volume.disks().map(|disk| disk.lead())).await;

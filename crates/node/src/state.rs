@@ -175,6 +175,16 @@ impl State {
         now < self.lease_until
     }
 
+    /// The length of the leader's leases. Our own setting is only a guess, for until we have joined.
+    pub fn lease(&self) -> Duration {
+        self.life.as_ref().map_or(self.settings.lease, |life| life.lease)
+    }
+
+    /// The time between heartbeats. A lease must outlast several, whatever our own setting is.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.settings.heartbeat.min(self.lease() / 8).max(Duration::from_millis(1))
+    }
+
     /// For code that has seen a lease, or is handling a message.
     pub fn life(&self) -> &Life {
         self.life.as_ref().expect("there is no lease and no connection without an incarnation")

@@ -9,6 +9,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::{select, select_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use shoal_disk::recover::{Recovered, recover_to_horizon};
@@ -167,13 +168,20 @@ impl Elect {
             compacting::TIERS.map(|tier| env.start(Lane::Bulk, compacting::run(leader.clone(), tier))),
         );
         let watching = env.start(Lane::Prompt, members::watch(leader.clone()));
+        let leases = leader.roster.lock().leases;
+        let welcoming = async {
+            leases.raise_bound(&leader.journal).await?;
+            let sessions = shoal_env::serve(env, listener, |stream| session::secure(leader.clone(), stream));
+            let lowering = leases.lower_bound(env, &leader.journal);
+            futures::try_join!(sessions.map(Ok), lowering).map(|(never, ())| never)
+        };
 
         let mut serving = Box::pin(async {
             tokio::select! {
                 biased;
                 (failed, ..) = select_all(duties) => Err(failed.expect_err("duties end only by failing")),
                 lost_most_nodes = watching => lost_most_nodes.map(|()| Ending::SteppedAside),
-                never = shoal_env::serve(env, listener, |stream| session::secure(leader.clone(), stream)) => match never {},
+                Err(error) = welcoming => Err(error),
             }
         });
         let ending = tokio::select! {

@@ -16,6 +16,7 @@ mod election;
 mod file_locks;
 mod journal;
 mod leader;
+mod leases;
 mod locks;
 mod looks;
 mod members;

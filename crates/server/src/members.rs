@@ -18,6 +18,7 @@ use tracing::warn;
 
 use crate::diary::{Accused, Troubles};
 use crate::leader::Leader;
+use crate::leases::with_slack;
 use crate::roster::{Roster, Seat};
 
 enum Verdict {
@@ -87,8 +88,7 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
     }
     let listening_since = roster.listening_since;
     let silence = |seat: &Seat| now - seat.last_heard.max(listening_since);
-    // The slack is for clocks that run at different rates.
-    let is_expired = |seat: &Seat| silence(seat) > settings.lease + settings.lease / 8;
+    let is_expired = |seat: &Seat| silence(seat) > with_slack(settings.lease);
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
     let expired = unclosed().filter(|(_, seat)| is_expired(seat)).count();
@@ -107,7 +107,9 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
     let awaited = &roster.locks.awaited() | &roster.file_locks.awaited();
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let why = if leader.has_evicted(*who) {
+        let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
+            continue;
+        } else if leader.has_evicted(*who) {
             "an operator has evicted it"
         } else if seat.undeclared {
             "it didn't come back after a failover"

@@ -29,6 +29,7 @@ pub async fn mkfs_for(
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
     let mut state = State::new(volume.labels().map(Label::usable).collect());
+    state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();
     let mut carve = |bytes| ExtentSet::from_iter(pool.take_front(bytes));

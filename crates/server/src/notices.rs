@@ -71,13 +71,13 @@ impl Posted {
         let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
         (self.awaited, self.lapsed) = Default::default();
         for (who, seat) in others.filter(|(_, seat)| self.notice == Notice::Owner || is_opener(seat)) {
-            let (silence, lease) = (now - seat.last_heard, self.leader.settings.lease);
+            let is_past = |stretch| now > roster.leases.end(*who, seat.last_heard, stretch);
             // Whatever its clock, it will know that it was away, and look at its open files by itself.
-            let is_spared = self.notice != Notice::Owner && silence > 2 * lease;
+            let is_spared = self.notice != Notice::Owner && is_past(|lease| lease.saturating_mul(2));
             if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
                 roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
             }
-            if silence <= lease { &mut self.awaited } else { &mut self.lapsed }.push(*who);
+            if is_past(|lease| lease) { &mut self.lapsed } else { &mut self.awaited }.push(*who);
         }
     }
 

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use crate::census::Censuses;
 use crate::file_locks::FileLocks;
 use crate::leader::Leader;
+use crate::leases::Leases;
 use crate::locks::{Action, Holder, Locks};
 
 /// The leaves that a grant names: enough for a directory of a few thousand files.
@@ -26,6 +27,7 @@ const SPINS: u32 = 2000;
 
 pub struct Roster {
     pub seats: BTreeMap<Incarnation, Seat>,
+    pub leases: Leases,
     pub locks: Locks,
     pub censuses: Censuses,
     pub file_locks: FileLocks,
@@ -82,6 +84,7 @@ impl Roster {
         let file_locks = FileLocks::new(!seats.is_empty());
         Self {
             seats,
+            leases: Leases::new(accounts, settings.lease, took_lead),
             locks,
             censuses: Censuses::default(),
             file_locks,

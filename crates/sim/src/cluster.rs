@@ -33,6 +33,8 @@ const FORBIDDEN: [Mark; 4] = [Mark::LocksClashed, Mark::Unbalanced, Mark::Double
 #[derive(Debug, Clone)]
 pub struct Shape {
     pub settings: Settings,
+    /// Each server and node takes one of these or `settings`, at random, whenever it starts.
+    pub other_settings: Vec<Settings>,
     pub physics: Physics,
     pub disks: usize,
     pub disk_bytes: u64,
@@ -56,6 +58,7 @@ struct State {
     servers: BTreeMap<Machine, Server>,
     stops: BTreeMap<Machine, oneshot::Sender<()>>,
     held: Vec<Work>,
+    configured: BTreeMap<Machine, Settings>,
     /// The errors that servers and stores have ended with, if a scenario expects any.
     exits: Option<Vec<String>>,
 }
@@ -109,6 +112,17 @@ impl Cluster {
     /// Puts a store into the configuration of processes that start from now on.
     pub fn name(&self, store: Machine) {
         self.state.lock().named.push(store);
+    }
+
+    /// Takes effect when its server or node next starts.
+    pub fn configure(&self, machine: Machine, settings: Settings) {
+        self.state.lock().configured.insert(machine, settings);
+    }
+
+    fn settings_for(&self, machine: Machine) -> Settings {
+        let Shape { settings, other_settings: others, .. } = &self.shape;
+        let drawn = if others.is_empty() { 0 } else { self.world.random().random_range(0..=others.len()) };
+        self.state.lock().configured.get(&machine).or(others.get(drawn)).unwrap_or(settings).clone()
     }
 
     /// As an operator would give it, who tries again while a store can't be reached.
@@ -190,7 +204,7 @@ impl Cluster {
     }
 
     async fn serve(&self, env: &Env, machine: Machine) -> Error {
-        let server = Server::new(env, self.devices(env), self.shape.settings.clone());
+        let server = Server::new(env, self.devices(env), self.settings_for(machine));
         self.state.lock().held.iter().for_each(|work| server.hold(*work, true));
         self.state.lock().servers.insert(machine, server.clone());
         loop {
@@ -217,7 +231,8 @@ impl Cluster {
         let env = process.env();
         let node = process.run(async move {
             loop {
-                let (name, settings) = (Machine::Node(index).to_string(), cluster.shape.settings.clone());
+                let (name, settings) =
+                    (Machine::Node(index).to_string(), cluster.settings_for(Machine::Node(index)));
                 match Node::join(&env, cluster.devices(&env), &name, settings).await {
                     Err(shoal_node::Error::Disk(Error::Unreachable { .. })) => env.sleep(4 * LOOK).await,
                     Err(shoal_node::Error::Evicted) if !cluster.judge.model.lock().evicted.is_empty() => {}

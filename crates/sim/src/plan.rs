@@ -62,6 +62,7 @@ impl Plan {
         let micros = |random: &mut Random, choices| Duration::from_micros(one_of(random, choices));
         let mut shape = Shape {
             settings: settings(random),
+            other_settings: Vec::new(),
             physics: Physics {
                 network_delay: micros(random, &[50, 500, 500, 5000]),
                 disk_delay: micros(random, &[50, 2000, 2000, 20_000]),
@@ -71,16 +72,9 @@ impl Plan {
             disk_bytes: if fills { 64 * MIB } else { one_of(random, &[256 * MIB, 1 << 30, 1 << 51]) },
             servers: random.random_range(1..=3),
         };
-        if seed >= MIDDLE_SEEDS {
-            shape.settings.page_bytes = one_of(random, &[256, KIB, KIB]);
-            shape.settings.scatter_leaves = one_of(random, &[0, 0, 2]);
-            shape.settings.middle_bytes = one_of(random, &[KIB, 384 * MIB]);
-        }
+        shape.settings = suited(shape.settings, seed, random);
+        shape.other_settings = other_settings(seed);
         let has_queries = QUERY_SEEDS.contains(&seed);
-        if has_queries {
-            shape.settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);
-            shape.settings.search_tried_files = one_of(random, &[0, 2, 8 * KIB]);
-        }
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);
         let mut deeds: Vec<_> = Deed::iter().map(|deed| (deed, weight(deed.usual_weight()))).collect();
@@ -108,6 +102,26 @@ impl Plan {
             faults,
         }
     }
+}
+
+/// In half the seeds, processes differ in every setting.
+fn other_settings(seed: u64) -> Vec<Settings> {
+    let random = &mut Random::seed_from_u64(seed.rotate_left(32) ^ 1);
+    (0..one_of(random, &[0, 7])).map(|_| suited(settings(random), seed, random)).collect()
+}
+
+/// With what the seeds in a special range are for.
+fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
+    if seed >= MIDDLE_SEEDS {
+        settings.page_bytes = one_of(random, &[256, KIB, KIB]);
+        settings.scatter_leaves = one_of(random, &[0, 0, 2]);
+        settings.middle_bytes = one_of(random, &[KIB, 384 * MIB]);
+    }
+    if QUERY_SEEDS.contains(&seed) {
+        settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);
+        settings.search_tried_files = one_of(random, &[0, 2, 8 * KIB]);
+    }
+    settings
 }
 
 /// The last of each list is about the default.

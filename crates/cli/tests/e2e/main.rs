@@ -13,6 +13,7 @@ mod faults;
 mod fill;
 mod harness;
 mod ingest;
+mod leases;
 mod lifecycle;
 mod machines;
 mod posix;

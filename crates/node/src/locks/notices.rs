@@ -61,7 +61,7 @@ impl State {
 
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
         // Long enough to wait out a dead node that holds the file.
-        let (env, patience) = (self.env.clone(), 2 * self.settings.lease);
+        let (env, patience) = (self.env.clone(), 2 * self.lease());
         let looking = self.promises.refresh(vec![ino]);
         async move {
             if let Some(looking) = looking {

@@ -10,6 +10,7 @@ mod compaction;
 mod crowds;
 mod failover;
 mod fencing;
+mod leases;
 mod searches;
 mod seeds;
 mod space;
@@ -51,7 +52,14 @@ fn small() -> Shape {
         absence_timeout: 30 * SECOND,
         ..Settings::default()
     };
-    Shape { settings, physics: Physics::default(), disks: 1, disk_bytes: 64 << 20, servers: 2 }
+    Shape {
+        settings,
+        other_settings: Vec::new(),
+        physics: Physics::default(),
+        disks: 1,
+        disk_bytes: 64 << 20,
+        servers: 2,
+    }
 }
 
 /// Plays `scenario` once under each seed, with `N` nodes.
