@@ -71,6 +71,11 @@ class Mount:
         return not self.current()
 
 
+def top_of(search):
+    """The directory that a search is given in place of the mount's root, with a slash, or nothing."""
+    return search["under"] + "/" if search.get("from_there") else ""
+
+
 def contents(name):
     rng = random.Random(name)
     return rng.randbytes(rng.choice([1, 100, 6000]))
@@ -302,6 +307,7 @@ class Searcher:
             entry["query"] = language.query(rng)
             if rng.random() < 0.3 and (form != "count" or self.via == "command"):
                 entry["under"] = rng.choice(AREAS + SHARED)
+                entry["from_there"] = self.via != "node" and rng.random() < 0.5
             if rng.random() < 0.15 and form != "count":
                 entry["limit"] = rng.choice([1, 30, 1000])
         with Mount(self.cluster, rng) as mount:
@@ -316,12 +322,12 @@ class Searcher:
         self.record.add(entry)
 
     def command(self, mount, entry):
-        form = entry["form"]
+        form, top = entry["form"], top_of(entry)
         if form == "tags":
             words = ["tags", "--json", mount.path, *filter(None, [entry["key"]])]
         else:
-            words = ["search", mount.path, "--query", language.text(entry["query"])] + [f"--{form}"] * (form != "paths")
-            words += [f"--{flag}={entry[flag]}" for flag in ("under", "limit") if flag in entry]
+            words = ["search", mount.path / top, language.argument(entry["query"])] + [f"--{form}"] * (form != "paths")
+            words += [f"--{flag}={entry[flag]}" for flag in ["limit"] + ["under"] * (not top) if flag in entry]
         done = subprocess.run([self.cluster.shoal, *words], capture_output=True, text=True)
         lines = done.stdout.splitlines()
         if form == "tags":
@@ -330,9 +336,9 @@ class Searcher:
             entry["count"] = int(lines[0]) if lines else None
         elif form == "json":
             rows = [json.loads(line) for line in lines]
-            entry |= {"hits": [row["path"] for row in rows], "inodes": [row["inode"] for row in rows]}
+            entry |= {"hits": [top + row["path"] for row in rows], "inodes": [row["inode"] for row in rows]}
         else:
-            entry |= {"hits": lines} if form == "paths" else {"inodes": [int(line) for line in lines]}
+            entry |= {"hits": [top + line for line in lines]} if form == "paths" else {"inodes": [int(line) for line in lines]}
         if done.returncode == 75:
             entry["refused"] = True
         elif done.returncode:
@@ -341,14 +347,14 @@ class Searcher:
     def package(self, mount, entry):
         if self.via == "node":
             self.own_node = self.own_node or shoal.Node(self.cluster.dir / "shoal.toml")
-        volume = self.own_node or shoal.Mount(mount.at("."))
+        volume = self.own_node or shoal.Mount(mount.at(top_of(entry)))
         if entry["form"] == "tags":
             entry["counts"] = list(volume.tag_counts(entry["key"]).items())
         elif entry["form"] == "count":
-            entry["count"] = volume.count(language.text(entry["query"]))
+            entry["count"] = volume.count(language.argument(entry["query"]))
         else:
-            options = {"under": entry.get("under"), "limit": entry.get("limit"), "timeout": self.rng.choice([None, 0.05])}
-            hits, pause = volume.search(language.text(entry["query"]), **options), self.rng.choice([0, 0, 0.3])
+            options = {"under": None if top_of(entry) else entry.get("under"), "limit": entry.get("limit"), "timeout": self.rng.choice([None, 0.05])}
+            hits, pause = volume.search(language.argument(entry["query"]), **options), self.rng.choice([0, 0, 0.3])
             entry["timeouts"], retried = 0, 0
             while True:
                 try:

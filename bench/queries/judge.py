@@ -206,7 +206,7 @@ def judge_search(history, search, verdict):
         verdict.offence(kind, (detail, about))
 
     verdict.counts.update(["searches", f"searches: {search['via']} {form}"])
-    verdict.counts.update({f"searches: {field}": bool(search.get(field)) for field in ("refused", "error", "retries", "resumed", "timeouts", "under", "limit")})
+    verdict.counts.update({f"searches: {field}": bool(search.get(field)) for field in ("refused", "error", "retries", "resumed", "timeouts", "under", "from_there", "limit")})
     if "error" in search and not search["dead"]:
         offence("error", "search")
     if complete and search["t0"] > history.evicted.get(search["mount"], NEVER):

@@ -13,7 +13,7 @@ DAYS = [f"2024-{month:02}-{day:02}" for month in (1, 2, 3, 12) for day in (1, 2,
 TIMES = ["", "T00:00Z", "T12:00", "T23:59:59Z", "T01:00+02:00", "T23:30-01:00"]
 NUMBERS = [spelling.format(n) for n in range(-40, 120) for spelling in ("{}", "{}.0", "{}.25", "{}e1")]
 VALUES = {
-    "survey": [f"{ship}-{n}" for ship in ("NR", "NS", "N") for n in (1, 2, 10, 11, 100)] + ["North Sea"],
+    "survey": [f"{ship}-{n}" for ship in ("NR", "NS", "N") for n in (1, 2, 10, 11, 100)] + ["North Sea", "NR*", "N*"],
     "depth": NUMBERS + ["200m", "NaN", "1,5"],
     "time": [day + time for day in DAYS for time in TIMES] + ["2024", "soon"],
     "qc": ["good", "bad", "badly"],
@@ -27,7 +27,7 @@ def condition(rng):
         bounds = NUMBERS if key == "depth" else DAYS + ["2024-02", "2024-03", "2024-03-01T12:00Z"]
         low, high = sorted(rng.sample(bounds, 2), key=lambda bound: span(bound)[0])
         return rng.choice([["..", key, low, high], [rng.choice(["<", "<=", ">", ">="]), key, low]])
-    return rng.choice([["=", key, value], ["=", key, value], ["!=", key, value], ["has", key], ["*", key, value[: rng.randint(1, 4)].split(" ")[0].split(",")[0]]])
+    return rng.choice([["=", key, value], ["=", key, value], ["!=", key, value], ["has", key], ["*", key, value[: rng.randint(1, 4)].split(" ")[0].split(",")[0].rstrip("*")]])
 
 
 def query(rng, depth=3):
@@ -35,6 +35,13 @@ def query(rng, depth=3):
         return condition(rng)
     word = rng.choice(["and", "and", "or", "not"])
     return [word] + [query(rng, depth - 1) for _ in range(1 if word == "not" else 2)]
+
+
+def argument(query):
+    """A lone tag goes without quotes, spaces and all, unless it would then read as a query."""
+    match query:
+        case ["=", key, value] if "*" not in value: return f"{key}={value}"
+    return text(query)
 
 
 def text(query):

@@ -16,7 +16,7 @@ _PREFIX = "user.tag."
 
 
 class Mount(Volume[Path]):
-    """The volume that is mounted at `root`, with the rights of whoever runs this.
+    """What lies beneath `root`, which is any directory of a mount, with the rights of whoever runs this.
 
     Searches give absolute paths, which any library can open, and the other methods take those too.
     """
@@ -31,8 +31,6 @@ class Mount(Volume[Path]):
         self._release.atexit = False
         if not _is_shoal(self._fd):
             raise OSError(errno.EINVAL, "not a Shoal mount", os.fspath(root))
-        if os.fstat(self._fd).st_ino != _native.ROOT_INODE:
-            raise OSError(errno.EINVAL, "inside a Shoal volume, but not its root", os.fspath(root))
 
     def __repr__(self) -> str:
         return f"shoal.Mount({str(self.root)!r})"
@@ -133,8 +131,9 @@ class Mount(Volume[Path]):
         return _native.Index(self.root)
 
     def _directory(self, path: AnyPath) -> int:
-        found = os.stat(os.path.join(self._locate(path), ""))
-        if found.st_dev != os.fstat(self._fd).st_dev:
+        place = os.path.join(self._locate(path), "")
+        found = os.stat(place)
+        if found.st_dev != os.fstat(self._fd).st_dev or not Path(place).resolve().is_relative_to(self.root):
             raise ValueError(f"{os.fspath(path)} is not a directory of {self.root}")
         return found.st_ino
 

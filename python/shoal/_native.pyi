@@ -7,13 +7,12 @@ from typing_extensions import Self
 from ._values import Tags
 from ._volume import AnyPath
 
-__all__ = ["Conveyor", "Index", "Library", "PIECE", "QueryError", "ROOT_INODE", "Search", "__version__", "tag_name", "xattrs"]
+__all__ = ["Conveyor", "Index", "Library", "PIECE", "QueryError", "Search", "__version__", "tag_name", "xattrs"]
 
 _P = TypeVar("_P", covariant=True)
 
 __version__: str
 PIECE: int
-ROOT_INODE: int
 
 class QueryError(ValueError): ...
 

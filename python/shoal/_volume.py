@@ -21,7 +21,7 @@ P = TypeVar("P", bound=PurePath)
 
 
 class Volume(ABC, Generic[P]):
-    """A `Mount` or a `Node`. Paths start at the volume's root. Threads may share one.
+    """A `Mount` or a `Node`. Paths start at a Mount's directory, or at the volume's root. Threads may share one.
 
     Changes are seen here at once. They are durable, and found by searches elsewhere, once `sync`,
     `ingest` or `close` has returned, and otherwise in about a second.
@@ -36,6 +36,8 @@ class Volume(ABC, Generic[P]):
         timeout: float | None = None,
     ) -> Search[P]:
         """The paths of the files that match a query, or have all of some tags. Each comes once, unsorted.
+
+        Text that reads as a query is one, and any other `key=value` is that tag. A dict is always exact tags.
 
         A search that is refused or cut short goes on by itself where it stopped. With `timeout`, it
         raises TimeoutError if the next path takes more seconds than that.

@@ -32,7 +32,5 @@ mod _native {
     #[expect(non_upper_case_globals)]
     const __version__: &str = env!("CARGO_PKG_VERSION");
     #[pymodule_export]
-    const ROOT_INODE: u64 = shoal_format::Ino::ROOT.0;
-    #[pymodule_export]
     const PIECE: usize = crate::library::PIECE;
 }

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use futures::executor::block_on;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString};
+use shoal_format::filter::BadArgument;
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::{Filter, Ino, Tag};
 use shoal_node::{Caller, Count, Hit, Node, Query};
@@ -45,7 +46,7 @@ impl Way {
         Ok(match self {
             Way::Mount(root) => Box::new(shoal_fuse::counts(root, key)?),
             Way::Node(node) => {
-                let mut counts = node.counts(key, Caller::ROOT);
+                let mut counts = node.counts(key, Ino::ROOT, Caller::ROOT);
                 Box::new(std::iter::from_fn(move || block_on(counts.next()).map_err(io_error).transpose()))
             }
         })
@@ -109,12 +110,14 @@ impl Index {
     }
 }
 
-/// From a query's text, or from a mapping of exact tags.
+/// From text, which is read as `shoal search` reads an argument, or from a mapping of exact tags.
 fn filter(query: &Bound<PyAny>) -> PyResult<Filter> {
     if let Ok(text) = query.cast() {
         let text = encode(text)?;
-        return Filter::parse(&text)
-            .map_err(|bad| QueryError::new_err(format!("{bad}\n{}", bad.underline(&text))));
+        return Filter::from_argument(&text).map_err(|bad| match bad {
+            BadArgument::Query(bad) => QueryError::new_err(format!("{bad}\n{}", bad.underline(&text))),
+            BadArgument::Tag(bad) => QueryError::new_err(bad.to_string()),
+        });
     }
     let xattrs = xattrs(query)?;
     if !(1..=MAX_QUERY_TAGS).contains(&xattrs.len()) {

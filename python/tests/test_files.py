@@ -51,6 +51,13 @@ def test_queries(volume, own):
         next(search)
 
 
+def test_text_means_what_it_would_to_the_command(volume, own):
+    volume.ingest((f"{own}/{n}", b"", {own: value}) for n, value in enumerate(["NR-1", "NR-*", "North Sea"]))
+    numbers = lambda query: sorted(int(path.name) for path in volume.search(query))
+    assert (numbers(f"{own}=NR-*"), numbers({own: "NR-*"}), numbers(f"{own}=North Sea")) == ([0, 1], [1], [2])
+    pytest.raises(shoal.QueryError, volume.search, own)
+
+
 def test_values_become_text_and_any_bytes_come_back(volume, own):
     given_and_stored = [
         (-9, "-9"),
@@ -184,12 +191,20 @@ def test_a_user_with_no_keys_has_the_mount_and_only_their_own_rights(own):
     assert (OTHER / own / "open/mine").stat().st_uid == 1000
 
 
-def test_what_is_no_volume_is_refused(own, tmp_path):
-    (OTHER / own).mkdir()
+def test_a_mount_may_be_any_directory_and_confines_searches_to_it(own):
+    with shoal.Mount(MOUNT) as volume:
+        volume.ingest((f"{own}/{name}", b"", {own: name}) for name in ("in/a", "in/sub/b", "out/c"))
+    with shoal.Mount(OTHER / own / "in") as inner:
+        assert sorted(inner.search(f"has {own}")) == [inner.root / "a", inner.root / "sub/b"]
+        assert list(inner.search(f"has {own}", under="sub")) == [inner.root / "sub/b"]
+        assert (inner.count(f"has {own}"), inner.tag_counts(own)) == (2, {"in/a": 1, "in/sub/b": 1})
+        pytest.raises(ValueError, inner.count, f"has {own}", under="../out")
+
+
+def test_what_is_no_volume_is_refused(tmp_path):
     (tmp_path / "far.toml").write_text('stores = ["127.0.0.1:1"]\ntls = false')
     pytest.raises(FileNotFoundError, shoal.Mount, "absent")
     pytest.raises(OSError, shoal.Mount, tmp_path).match("not a Shoal mount")
-    pytest.raises(OSError, shoal.Mount, OTHER / own).match("not its root")
     pytest.raises(FileNotFoundError, shoal.Node, "absent.toml").match("absent.toml")
     pytest.raises(ConnectionError, shoal.Node, tmp_path / "far.toml").match("127.0.0.1:1")
     assert pickle.loads(pickle.dumps(shoal.Mount(OTHER))).root == OTHER.absolute()

@@ -4,11 +4,11 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use clap::Args;
 use serde_json::json;
 use shoal_cluster::Bar;
-use shoal_format::{Ino, Tag};
+use shoal_format::Ino;
 use shoal_node::Hit;
 
 use crate::Exit;
@@ -18,16 +18,17 @@ use crate::query::{Reading, Wanted};
 #[command(after_help = "A query joins conditions with and, or, not and parentheses:
   key=value   key='any bytes'   key=prefix*   key!=value   has key
   key<10   key>=-0.5   key=54.1..55.3   key=2024-03-01..2024-06   key>2024-03-01T12:00Z
-An argument that is both a query and a tag, such as k=a*, is the tag if some file has exactly that.
+An argument that reads as a query, such as k=a*, is one, and --exact makes it a tag.
+Any other key=value is that tag, and may hold spaces.
 
 Exits with 0 if the answer is complete, even if empty; with 75 if it was refused or cut \
     short, and should be asked for again; with 2 for bad usage; and otherwise with 1.")]
 pub struct Search {
-    /// Where the volume is mounted. Paths are printed relative to its root
+    /// Any directory of a mount. Only files beneath it are found, and paths are printed relative to it
     mount: PathBuf,
     #[command(flatten)]
     wanted: Wanted,
-    /// Only files below this directory: as paths are printed, or else as the shell would find it
+    /// Only files below this directory: as paths are printed, or absolute, or starting with MOUNT
     #[arg(long, value_name = "DIR")]
     under: Option<PathBuf>,
     /// End each hit with NUL instead of a newline
@@ -59,7 +60,7 @@ pub fn failure(mount: &Path, error: io::Error) -> anyhow::Error {
 impl Search {
     pub fn run(self) -> Result<()> {
         let failed = |error| failure(&self.mount, error);
-        let Reading { filter, doubts } = self.wanted.read(|tag| self.some_file_has(tag).map_err(failed))?;
+        let Reading { filter, doubts } = self.wanted.read()?;
         let under = self.under.as_deref().map(|dir| self.inode_of(dir)).transpose()?;
         let paths = !self.inodes && !self.count;
         let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
@@ -85,21 +86,20 @@ impl Search {
         Ok(out.flush()?)
     }
 
-    fn some_file_has(&self, tag: &Tag) -> io::Result<bool> {
-        let mut batches = shoal_fuse::search(&self.mount, std::slice::from_ref(tag), false, Some(1))?;
-        batches.try_fold(false, |found, hits| Ok(found | !hits?.is_empty()))
-    }
-
+    /// The spelling alone says where `dir` starts, so that no directory that somebody makes can change that.
     fn inode_of(&self, dir: &Path) -> Result<Ino> {
-        let mount =
-            self.mount.metadata().with_context(|| format!("can't search {}", self.mount.display()))?;
-        let places = [self.mount.join(dir), dir.to_owned()];
-        let found = places
-            .iter()
-            .flat_map(|place| place.metadata())
-            .find(|it| it.is_dir() && it.dev() == mount.dev());
-        let why = || format!("{} is not a directory of {}", dir.display(), self.mount.display());
-        found.map(|dir| Ino(dir.ino())).ok_or_else(|| Exit::with(Exit::USAGE, why()))
+        let locate = |path: &Path| Ok::<_, io::Error>((path.canonicalize()?, path.metadata()?));
+        let (top, mount) = locate(&self.mount).map_err(|error| failure(&self.mount, error))?;
+        let place = if dir.starts_with(&self.mount) { dir.to_owned() } else { self.mount.join(dir) };
+        match locate(&place) {
+            Ok((path, it)) if path.starts_with(top) && it.is_dir() && it.dev() == mount.dev() => {
+                Ok(Ino(it.ino()))
+            }
+            _ => {
+                let why = format!("{} is not a directory of {}", dir.display(), self.mount.display());
+                Err(Exit::with(Exit::USAGE, why))
+            }
+        }
     }
 
     fn write(&self, out: &mut impl Write, hit: &Hit) -> io::Result<()> {

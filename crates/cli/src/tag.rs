@@ -69,7 +69,7 @@ pub struct Input {
     /// Names on standard input end with NUL instead of a newline
     #[arg(short = '0', long)]
     null: bool,
-    /// Take relative paths from here. Those that `shoal search` prints start at the mount's root
+    /// Take relative paths from here. Those that `shoal search` prints start at the directory that it searched
     #[arg(short = 'C', long, value_name = "DIR")]
     directory: Option<PathBuf>,
 }

@@ -17,7 +17,7 @@ use crate::search::failure;
 #[derive(Args)]
 #[command(after_help = "Only files that a search would give you are counted. Exits as `shoal search` does.")]
 pub struct Tags {
-    /// Where the volume is mounted
+    /// Any directory of a mount. Only files beneath it are counted
     mount: PathBuf,
     /// List this key's values instead of the keys
     key: Option<OsString>,

@@ -72,3 +72,6 @@ pub const MAX_ADDRESS: usize = 512;
 
 /// The largest message. A peer that announces a longer one is cut off.
 pub const MAX_MESSAGE: usize = 64 << 20;
+
+/// A search gives no path through more directories than this, so that none is longer than about 8 MiB.
+pub const MAX_SEARCH_DEPTH: usize = 32 << 10;

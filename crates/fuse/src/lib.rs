@@ -10,6 +10,7 @@ mod attach;
 mod callers;
 mod control;
 mod convert;
+mod credentials;
 mod held;
 mod known;
 mod linger;

@@ -4,14 +4,14 @@
 //! owns the file, or whether a write must clear its set-user-ID bit. So we look again.
 
 use fuser::Request;
+use rustix::thread::CapabilitySet as Capabilities;
 use shoal_format::Ino;
-use shoal_node::{Attr, Caller, Error, FileType, Node, Result, SetAttr, SetTime};
+use shoal_node::{Attr, Caller, Error, Node, Result, SetAttr, SetTime};
+
+use crate::credentials::Thread;
 
 const PRIVILEGES: u16 = 0o6000;
 const STICKY: u16 = 0o1000;
-const CHOWN: u64 = 1 << 0;
-const DAC_OVERRIDE: u64 = 1 << 1;
-const FOWNER: u64 = 1 << 3;
 
 /// Who made a request.
 #[derive(Clone, Copy)]
@@ -26,43 +26,65 @@ impl Asker {
         Self { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid(), thread: request.pid() }
     }
 
-    /// FUSE passes only the primary group, so the others come from `/proc`.
-    pub fn caller(self) -> Caller {
-        if self.uid == 0 {
-            return Caller::ROOT;
+    /// As a search judges it. The kernel checks nothing there, so one that we can't see is refused.
+    pub fn caller(self) -> Result<Caller> {
+        const UNSEEN: Error =
+            Error::Invalid("the mount can't see this process, and so can't tell its rights");
+        let capabilities = Thread(self.thread).capabilities().ok_or(UNSEEN)?;
+        if capabilities.intersects(Capabilities::DAC_OVERRIDE | Capabilities::DAC_READ_SEARCH) {
+            return Ok(Caller { uid: self.uid, ..Caller::ROOT });
         }
-        self.in_groups(field(&status(self.thread), "Groups:").unwrap_or_default())
+        self.without_capabilities().ok_or(UNSEEN)
     }
 
-    fn in_groups(self, groups: &str) -> Caller {
-        let groups = groups.split_whitespace().filter_map(|group| group.parse().ok());
-        Caller { uid: self.uid, groups: groups.chain(self.gid).collect() }
+    fn without_capabilities(self) -> Option<Caller> {
+        let groups = Thread(self.thread).groups()?.into_iter().chain(self.gid).collect();
+        Some(Caller { uid: self.uid, groups, reads_everything: false })
+    }
+
+    /// Whether it has all of `wanted` for the whole mount.
+    fn has(self, wanted: Capabilities) -> bool {
+        let thread = Thread(self.thread);
+        // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
+        thread.capabilities().is_some_and(|capabilities| capabilities.contains(wanted))
+            || self.uid == 0 && thread.file_user() != Some(0)
+    }
+
+    pub fn may_see_trusted_attributes(self) -> bool {
+        self.has(Capabilities::SYS_ADMIN)
+    }
+
+    /// Whether it is user 0 with the capabilities that make a file's owner of no account.
+    pub fn is_root(self) -> bool {
+        let needed =
+            Capabilities::CHOWN | Capabilities::DAC_OVERRIDE | Capabilities::FOWNER | Capabilities::FSETID;
+        self.uid == 0 && self.has(needed)
     }
 
     fn check_owns(self, file: &Attr) -> Result<()> {
-        if file.uid == self.uid || may_act_as_owner(self.thread) { Ok(()) } else { Err(Error::NotPermitted) }
+        let acts_as_owner = Capabilities::CHOWN | Capabilities::FOWNER;
+        let may = file.uid == self.uid || Thread(self.thread).has_any_over(acts_as_owner, file.uid);
+        if may { Ok(()) } else { Err(Error::NotPermitted) }
     }
 
     /// Setting both times to now is for the owner, and for whoever may write.
     async fn check_touch(self, node: &Node, file: &Attr) -> Result<()> {
-        if file.uid == self.uid || self.gid.is_none() {
+        let overrides = Capabilities::DAC_OVERRIDE | Capabilities::FOWNER;
+        if file.uid == self.uid || self.gid.is_none() || Thread(self.thread).has_any_over(overrides, file.uid)
+        {
             return Ok(());
         }
         // Of a thread that we can't see, the kernel's word must do.
-        let status = status(self.thread);
-        let Some(groups) = field(&status, "Groups:").filter(|_| !has_any(&status, DAC_OVERRIDE | FOWNER))
-        else {
-            return Ok(());
-        };
-        node.check_writer(file.ino, &self.in_groups(groups)).await
+        let Some(caller) = self.without_capabilities() else { return Ok(()) };
+        node.check_writer(file.ino, &caller).await
     }
 
     /// For setting or removing an attribute.
-    pub async fn check_xattr(self, node: &Node, ino: Ino, name: &[u8]) -> Result<()> {
-        if self.uid != 0 {
+    pub async fn check_xattr(self, node: &Node, ino: Ino, is_directory: bool, name: &[u8]) -> Result<()> {
+        let is_for_the_owner = name.starts_with(b"system.");
+        if (is_for_the_owner || is_directory && name.starts_with(b"user.")) && !self.is_root() {
             let file = node.glance(ino).await?;
-            let is_sticky = file.file_type == FileType::Directory && file.mode & STICKY != 0;
-            if name.starts_with(b"system.") || is_sticky && name.starts_with(b"user.") {
+            if is_for_the_owner || file.mode & STICKY != 0 {
                 self.check_owns(&file)?;
             }
         }
@@ -71,7 +93,7 @@ impl Asker {
 
     /// For taking away a name that may be a directory's. Whatever else is wrong, the call will say.
     pub async fn check_removal(self, node: &Node, dir: Ino, name: &[u8]) -> Result<()> {
-        if self.uid != 0
+        if !self.is_root()
             && node.glance(dir).await.is_ok_and(|dir| dir.mode & STICKY != 0 && dir.uid != self.uid)
             && let Ok(file) = node.lookup(dir, name).await
         {
@@ -83,7 +105,7 @@ impl Asker {
     }
 
     pub async fn set_attr(self, node: &Node, ino: Ino, mut set: SetAttr) -> Result<Attr> {
-        if self.uid != 0 {
+        if !self.is_root() {
             let file @ Attr { mode, .. } = node.glance(ino).await?;
             // The kernel clears privileges on a writer's behalf, and that looks like a `chmod`.
             let only_clears = |new| new < mode && new | (mode & PRIVILEGES) == mode;
@@ -109,28 +131,9 @@ impl Asker {
 
     /// For a change of contents that is neither a write nor a truncation.
     pub async fn drop_privileges(self, node: &Node, ino: Ino) -> Result<()> {
-        if self.uid != 0 && node.glance(ino).await?.mode & PRIVILEGES != 0 {
+        if !self.is_root() && node.glance(ino).await?.mode & PRIVILEGES != 0 {
             node.set_attr(ino, SetAttr { drop_privileges: true, ..SetAttr::default() }).await?;
         }
         Ok(())
     }
-}
-
-/// Whether a thread other than root's may change the owner, mode or times of other users' files.
-fn may_act_as_owner(thread: u32) -> bool {
-    has_any(&status(thread), CHOWN | FOWNER)
-}
-
-/// Empty if the thread can't be seen from here.
-fn status(thread: u32) -> String {
-    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default()).into()
-}
-
-fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
-    status.lines().find_map(|line| line.strip_prefix(name))
-}
-
-fn has_any(status: &str, capabilities: u64) -> bool {
-    let mask = field(status, "CapEff:").and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
-    mask.is_some_and(|mask| mask & capabilities != 0)
 }

@@ -1,7 +1,8 @@
 //! Why a call can fail, and what a program is told of that.
 
-use shoal_format::Malformed;
+use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::tag::BadTag;
+use shoal_format::{Ino, Malformed};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -21,6 +22,10 @@ pub enum Error {
     NotEmpty,
     #[error("the name is too long")]
     NameTooLong,
+    #[error(
+        "inode {0} is more than {MAX_SEARCH_DEPTH} directories deep; search from further down, or for inodes or a count"
+    )]
+    TooDeep(Ino),
     #[error("too many links")]
     TooManyLinks,
     #[error("the file would be too large")]
@@ -88,7 +93,7 @@ impl Error {
             Error::NotDir => libc::ENOTDIR,
             Error::IsDir => libc::EISDIR,
             Error::NotEmpty => libc::ENOTEMPTY,
-            Error::NameTooLong => libc::ENAMETOOLONG,
+            Error::NameTooLong | Error::TooDeep(_) => libc::ENAMETOOLONG,
             Error::TooManyLinks => libc::EMLINK,
             Error::FileTooLarge => libc::EFBIG,
             Error::NoAttribute => libc::ENODATA,

@@ -270,9 +270,16 @@ impl Worker {
             )
         };
         let limit = self.one_of(&[None, None, None, Some(1), Some(7)]);
-        let caller = Caller { uid: self.one_of(&[0, 0, 1000]), groups: Vec::new() };
+        let uid = self.one_of(&[0, 0, 1000]);
+        let caller = Caller { uid, groups: Vec::new(), reads_everything: uid == 0 };
+        // Half the directories are searched from, and the others are searched under.
+        let (top, under) = match under {
+            Some(dir) if dir.0 % 2 == 0 => (dir, None),
+            under => (Ino::ROOT, under),
+        };
         let client = self.client.clone();
-        let mut search = client.begin_search(Query { filter, under, paths: self.chance(0.7), limit, caller });
+        let mut search =
+            client.begin_search(Query { filter, top, under, paths: self.chance(0.7), limit, caller });
         for _ in 0..20 {
             match self.or_cancel(search.step()).await {
                 Ok(true) | Err(Error::Retry) => {}

@@ -87,7 +87,8 @@ pub fn scan(node: &Node, scan: Scan, expected: Digest, slowness: u32, least: Dur
                 Ok(u64::from_str_radix(str::from_utf8(&name[1..17])?, 16)?)
             };
             for key in keys {
-                let (mut values, mut last) = (node.counts(Some(key.as_bytes()), Caller::ROOT), None);
+                let (mut values, mut last) =
+                    (node.counts(Some(key.as_bytes()), shoal_format::Ino::ROOT, Caller::ROOT), None);
                 while let Some(counts) = slowly(values.next(), slowness)? {
                     take(&mut last, counts.into_iter().map(number).collect::<Result<_>>()?)?;
                 }

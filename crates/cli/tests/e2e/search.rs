@@ -65,7 +65,8 @@ fn a_query_is_told_from_an_exact_tag() {
     cluster.ok("cd D/mnt/0; mkdir dir; tag() { touch $1; setfattr -n user.tag.$2 -v \"$3\" $1; }
          tag dir/cast survey NR-7; tag dir/cast depth_m 1000; tag dir/cast lat 54.25
          tag bad survey NR-8; tag bad depth_m 200; tag bad lat 55.3; tag bad qc bad
-         tag star k 'a*'; tag ab k ab; tag dots k 1..3; tag two k 2; tag words k 'ab or qc=bad'; tag open k '(a and'");
+         tag star k 'a*'; tag ab k ab; tag dots k 1..3; tag two k 2; tag words k 'ab or qc=bad'; tag open k '(a and'
+         tag spaces k 'North Sea'; mkdir -p D/mnt/0/dir");
     for (arguments, expected) in [
         ("'survey=NR-* and depth_m>=200 and lat=54.1..55.3 and not qc=bad'", "dir/cast"),
         ("'survey=NR-*' 'depth_m<999'", "bad"),
@@ -73,11 +74,15 @@ fn a_query_is_told_from_an_exact_tag() {
         ("'has lat' --under dir", "dir/cast"),
         ("'has lat' --under D/mnt/0/dir", "dir/cast"),
         ("'not has k' --limit 5", "bad dir/cast"),
-        // Some file has each of these as a tag.
-        ("'k=a*'", "star"),
-        ("k=1..3", "dots"),
-        ("'k=ab or qc=bad'", "words"),
-        ("'k=(a and'", "open"),
+        // Some file has each of these as a tag, which makes no difference.
+        ("'k=a*'", "ab star words"),
+        ("k=1..3", "two"),
+        ("'k=ab or qc=bad'", "ab bad"),
+        ("--exact 'k=a*'", "star"),
+        ("--exact k=1..3", "dots"),
+        ("--exact 'k=ab or qc=bad'", "words"),
+        ("--exact 'k=(a and'", "open"),
+        ("'k=North Sea'", "spaces"),
         // None has.
         ("k=1..4", "two"),
         ("'k=ab '", ""),
@@ -97,6 +102,8 @@ fn a_query_is_told_from_an_exact_tag() {
     let said = String::from_utf8(bad.stderr).unwrap();
     assert_eq!(bad.status.code(), Some(2));
     assert!(said.ends_with("\n  k=ab and (lat>north or k=2)\n                ^^^^^\n"), "{said}");
+    assert_eq!(cluster.run("shoal search D/mnt/0 'k=(a and'").status.code(), Some(2));
+    cluster.refuses("shoal search D/mnt/0/dir k=2 --under ..", 2, "not a directory");
     cluster.refuses("shoal search D/mnt/0 k=2 --under ab", 2, "not a directory");
     cluster.refuses("shoal search D/mnt/0 k=2 --under /", 2, "not a directory");
 }
@@ -114,4 +121,24 @@ fn keys_and_values_are_listed_with_counts() {
     assert_eq!(cluster.json("shoal tags D/mnt/0 note --json")["value_bytes"], json!([255, 10]));
     assert_eq!(cluster.ok("shoal tags D/mnt/0 none"), "");
     cluster.refuses("shoal tags D/mnt/0 a=b", 2, "key");
+}
+
+#[test]
+fn a_search_is_confined_to_the_directory_that_it_is_given() {
+    let cluster = Scratch::up("--nodes 2 --servers 1");
+    cluster.ok("cd D/mnt/0; mkdir -p a/b ab; touch first ab/linked ab/file a/one a/b/two
+         ln ab/linked a/b/link; ln a/one ab/out; shoal tag set k=v . a a/b first ab/linked ab/file a/one a/b/two
+         shoal tag set k=elsewhere other=1 first");
+    for mount in ["D/mnt/0", "D/mnt/1"] {
+        let search = |rest: &str| cluster.ok(&format!("shoal search {mount}/{rest} | sort | xargs"));
+        assert_eq!(search("a k=v"), "b b/link b/two one\n");
+        assert_eq!(search("a 'not k=x'"), "b b/link b/two one\n");
+        assert_eq!(search("a k=v --under b"), "b/link b/two\n");
+        assert_eq!(search("a k=v --count"), "4\n");
+        assert_eq!(search("a/b k=v --limit 1"), "link\n");
+        let inodes = cluster.ok(&format!("stat -c %i {mount}/a/b/* | sort | xargs"));
+        assert_eq!(search("a/b k=v --inodes"), inodes);
+        assert_eq!(search(". k=v"), ". a a/b a/b/two a/one ab/file ab/linked\n");
+        assert_eq!(cluster.ok(&format!("shoal tags {mount}/a; shoal tags {mount}/a k")), "4\tk\n4\tv\n");
+    }
 }

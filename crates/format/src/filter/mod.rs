@@ -3,6 +3,7 @@
 //! `docs/search.md` is the language's manual. A filter travels as its text, so one parser guards
 //! every way in, and bounds how deep and how wide it can be.
 
+mod argument;
 mod condition;
 pub(crate) mod number;
 mod parse;
@@ -12,6 +13,7 @@ mod time;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::argument::BadArgument;
 pub use self::condition::{Condition, Interval, stretch_of_key};
 pub use self::parse::BadFilter;
 pub use self::spell::Word;

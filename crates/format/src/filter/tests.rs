@@ -140,3 +140,31 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_argument_is_a_query_if_it_reads_as_one_and_otherwise_a_plain_tag() {
+    let read = |text: &str| Filter::from_argument(text.as_bytes());
+    for query in ["k=a*", "k=1..3", "k=ab or qc=bad", "k='a b'", "k = v", "has k", "k!=v"] {
+        assert_eq!(read(query), Ok(Filter::parse(query).unwrap()), "{query}");
+    }
+    for tag in [
+        "k=v",
+        "k=",
+        "k=v ",
+        "k=North Sea",
+        "k=rock and roll or jazz",
+        "k=fish and chips (large)",
+        "k=it's",
+        "k=a=b",
+        "size(m)=3",
+    ] {
+        assert_eq!(read(tag), Ok(Filter::tags([Tag::parse(tag.as_bytes()).unwrap()])), "{tag}");
+    }
+    for mistake in ["k=a and", "k=a and j>deep", "k=a* and depth", "k=a or (has j", "(k=a", "k>=x", "has a b"]
+    {
+        assert!(matches!(read(mistake), Err(BadArgument::Query(_))), "{mistake}");
+    }
+    for neither in ["k", "=v", ""] {
+        assert!(matches!(read(neither), Err(BadArgument::Tag(_))), "{neither}");
+    }
+}

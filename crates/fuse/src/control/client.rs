@@ -76,7 +76,7 @@ impl Read for Client {
     }
 }
 
-/// The files with all of `tags`, in batches. The retry error is [`io::ErrorKind::WouldBlock`].
+/// The files beneath `mount`, which is any directory of one, that have all of `tags`, in batches. The retry error is [`io::ErrorKind::WouldBlock`].
 pub fn search(
     mount: &Path,
     tags: &[Tag],
@@ -97,10 +97,11 @@ pub fn query(
     query_after(mount, Query { under, paths, limit, ..Query::new(filter) }, Ino(0))
 }
 
-/// The rest of one that was cut short, whose last hit was `after`. The kernel says who the caller is.
+/// The rest of one that was cut short, whose last hit was `after`. The kernel says who the caller is,
+/// and the top is the directory `mount`.
 pub fn query_after(
     mount: &Path,
-    Query { filter, under, paths, limit, caller: _ }: Query,
+    Query { filter, under, paths, limit, top: _, caller: _ }: Query,
     after: Ino,
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
     if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {

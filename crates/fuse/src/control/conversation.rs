@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Lane, Task, TimedOut, frame_onto};
-use shoal_format::codec;
+use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Query, Search};
 
 use super::seats::{Seat, Seats};
@@ -53,19 +53,20 @@ fn frame(told: Result<Told, Error>, is_complete: bool) -> (Bytes, bool) {
 }
 
 impl Conversation {
-    /// Gives what the `ioctl` copies out.
+    /// Gives what the `ioctl` copies out. `top` is the directory on which it was made, and confines any answer.
     pub async fn handle(
         &mut self,
         node: &Node,
         seats: &Seats,
         asker: Asker,
+        top: Ino,
         command: u32,
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
         if self.seat.is_none() {
-            self.seat = Some(seats.take(asker.uid)?);
+            self.seat = Some(seats.take(asker)?);
         }
-        let answer = self.exchange(node, asker, command, packet).await;
+        let answer = self.exchange(node, asker, top, command, packet).await;
         if answer.is_err()
             || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
         {
@@ -78,6 +79,7 @@ impl Conversation {
         &mut self,
         node: &Node,
         asker: Asker,
+        top: Ino,
         command: u32,
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
@@ -88,22 +90,9 @@ impl Conversation {
         }
         if !self.asked.is_empty() {
             (self.search, self.slow, self.unsent) = Default::default();
-            match codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)? {
-                Ask::Status => {
-                    self.unsent =
-                        frame(node.status().await.map(|status| Told::Status(Box::new(status))), true).0
-                }
-                Ask::Search { filter, under, paths, limit, after } => {
-                    let query = Query { filter, under, paths, limit, caller: asker.caller() };
-                    self.search = Some(node.search_after(query, after))
-                }
-                Ask::Counts { key } => {
-                    let counts = stream::try_unfold(
-                        node.counts(key.as_deref(), asker.caller()),
-                        async |mut counts| Ok(counts.next().await?.map(|some| (Told::Counts(some), counts))),
-                    );
-                    self.slow = Some(Slow::start(node, counts));
-                }
+            let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
+            if let Err(error) = self.begin(node, asker, top, ask).await {
+                self.unsent = frame(Err(error), true).0;
             }
         }
         if self.unsent.is_empty() {
@@ -116,18 +105,42 @@ impl Conversation {
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
     }
 
+    async fn begin(&mut self, node: &Node, asker: Asker, top: Ino, ask: Ask) -> Result<(), Error> {
+        match ask {
+            Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?))), true).0,
+            Ask::Search { filter, under, paths, limit, after } => {
+                let query = Query { filter, top, under, paths, limit, caller: asker.caller()? };
+                self.search = Some(node.search_after(query, after))
+            }
+            Ask::Counts { key } => {
+                let counts = node.counts(key.as_deref(), top, asker.caller()?);
+                let counts = stream::try_unfold(counts, async |mut counts| {
+                    Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
+                });
+                self.slow = Some(Slow::start(node, counts));
+            }
+        }
+        Ok(())
+    }
+
     async fn next(&mut self, node: &Node) -> (Bytes, bool) {
-        if let Some(search) = self.search.take_if(|search| !search.is_awaited()) {
+        if let Some(search) = self.search.as_mut().filter(|search| search.is_awaited()) {
+            match search.step().await {
+                // To say so would tell the caller that there are matches which it may not know of.
+                Ok(Some(none)) if none.is_empty() => {}
+                hits => {
+                    let told = hits.map(|hits| hits.as_deref().map_or(Told::Complete, Told::hits));
+                    return frame(told, search.is_complete());
+                }
+            }
+        }
+        if let Some(search) = self.search.take() {
             let hits = stream::try_unfold(search, async |mut search| {
                 let hits = search.next().await?;
                 shoal_env::yield_now().await;
                 Ok(hits.map(|hits| (Told::hits(&hits), search)))
             });
             self.slow = Some(Slow::start(node, hits));
-        }
-        if let Some(search) = &mut self.search {
-            let told = search.step().await.map(|hits| hits.as_deref().map_or(Told::Complete, Told::hits));
-            return frame(told, search.is_complete());
         }
         let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked")), true) };
         match node.env().timeout(PATIENCE, slow.answers.next()).await {

@@ -2,7 +2,8 @@
 //!
 //! Two `ioctl`s make a pipe: the client sends one [`Ask`], and then receives [`Told`]s, each behind its
 //! length. Unlike a socket, this needs no address, works from any namespace, and the kernel vouches
-//! for who is asking. Any user can ask, so what each can make the mount hold is bounded.
+//! for who is asking, and for the directory, beneath which every answer is confined.
+//! Any user can ask, so what each can make the mount hold is bounded.
 
 mod client;
 mod conversation;

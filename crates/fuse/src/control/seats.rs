@@ -6,6 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_node::Error;
 
+use crate::owners::Asker;
+
 /// The conversations that one user other than root may have unfinished. Further ones are told to retry.
 const SEATS: usize = 64;
 
@@ -16,10 +18,11 @@ pub struct Seats(Arc<Mutex<BTreeMap<u32, usize>>>);
 pub struct Seat(Seats, u32);
 
 impl Seats {
-    pub fn take(&self, uid: u32) -> Result<Seat, Error> {
+    pub fn take(&self, asker: Asker) -> Result<Seat, Error> {
+        let uid = asker.uid;
         let mut taken = self.0.lock();
         let count = taken.entry(uid).or_default();
-        if uid != 0 && *count >= SEATS {
+        if *count >= SEATS && !asker.is_root() {
             return Err(Error::Retry);
         }
         *count += 1;

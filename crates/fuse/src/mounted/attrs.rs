@@ -43,7 +43,8 @@ impl Mounted {
     pub async fn list_xattrs(&self, asker: Asker, ino: Ino) -> Result<Vec<u8>> {
         let names = self.node.list_xattrs(ino).await;
         let names = self.or_remains(names, ino, &SetAttr::default(), |_| Ok(Vec::new()))?;
-        let visible = names.iter().filter(|name| asker.uid == 0 || !name.starts_with(b"trusted."));
+        let visible =
+            names.iter().filter(|name| !name.starts_with(b"trusted.") || asker.may_see_trusted_attributes());
         Ok(visible.flat_map(|name| name.iter().chain(&[0])).copied().collect())
     }
 
@@ -56,7 +57,7 @@ impl Mounted {
         existing: Existing,
         drop_sgid: bool,
     ) -> Result<()> {
-        asker.check_xattr(&self.node, ino, name).await?;
+        asker.check_xattr(&self.node, ino, self.known.is_directory(ino), name).await?;
         if drop_sgid {
             let mode = Some(self.node.glance(ino).await?.mode & !(libc::S_ISGID as u16));
             self.node.set_attr(ino, SetAttr { mode, ..SetAttr::default() }).await?;
@@ -65,7 +66,7 @@ impl Mounted {
     }
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
-        asker.check_xattr(&self.node, ino, name).await?;
+        asker.check_xattr(&self.node, ino, self.known.is_directory(ino), name).await?;
         self.node.remove_xattr(ino, name).await
     }
 

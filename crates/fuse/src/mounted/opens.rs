@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, New, Owner, Result, SetAttr};
+use shoal_node::{Attr, Error, FileType, New, Result, SetAttr};
 
 use super::Mounted;
 use crate::control::Conversation;
 use crate::listing::Listing;
+use crate::owners::Asker;
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
@@ -57,7 +58,14 @@ impl Mounted {
     }
 
     /// The kernel has just found the name missing, but another node may have made it since.
-    pub async fn create(&self, dir: Ino, name: &[u8], new: New<'_>, flags: i32) -> Result<Attr> {
+    pub async fn create(
+        &self,
+        asker: Asker,
+        dir: Ino,
+        name: &[u8],
+        new: New<'_>,
+        flags: i32,
+    ) -> Result<Attr> {
         loop {
             match self.node.create(dir, name, new).await {
                 Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
@@ -68,7 +76,7 @@ impl Mounted {
                 found => found?,
             };
             let ino = found.ino;
-            match self.open_existing(found, new.owner, flags).await.inspect_err(|_| self.withhold(ino)) {
+            match self.open_existing(found, asker, flags).await.inspect_err(|_| self.withhold(ino)) {
                 Err(Error::NotFound) => {}
                 opened => return opened,
             }
@@ -77,8 +85,8 @@ impl Mounted {
 
     /// The kernel takes this for a new file and checks no permissions. So we open only what the
     /// caller plainly may; "stale" makes the kernel look the name up again and decide for itself.
-    async fn open_existing(&self, found: Attr, caller: Owner, flags: i32) -> Result<Attr> {
-        let is_theirs = caller.uid == 0 || caller.uid == found.uid && found.mode & 0o600 == 0o600;
+    async fn open_existing(&self, found: Attr, asker: Asker, flags: i32) -> Result<Attr> {
+        let is_theirs = asker.uid == found.uid && found.mode & 0o600 == 0o600 || asker.is_root();
         if found.file_type != FileType::Regular || !is_theirs {
             return Err(Error::Stale);
         }

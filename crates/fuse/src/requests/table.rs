@@ -120,12 +120,13 @@ impl Filesystem for Requests {
     }
 
     fn create(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
-        answer!(self, reply, |fs| fs.create(dir, &name, new, flags).await,
+        let asker = Asker::of(request);
+        answer!(self, reply, |fs| fs.create(asker, dir, &name, new, flags).await,
             |attr| fs.created(reply, Some((dir, &name)), &attr, flags));
     }
 
@@ -298,7 +299,7 @@ impl Filesystem for Requests {
     }
 
     fn ioctl(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, packet: &[u8],
+        &self, request: &Request, top: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, packet: &[u8],
         _: u32, reply: ReplyIoctl,
     ) {
         let (true, Ok(dir)) = (control::is_ours(command), self.mounted.dir(handle)) else {
@@ -306,7 +307,7 @@ impl Filesystem for Requests {
         };
         let (asker, packet) = (Asker::of(request), packet.to_vec());
         answer!(self, reply,
-            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, command, &packet).await,
+            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, ino(top), command, &packet).await,
             |packet| reply.ioctl(0, &packet));
     }
 

@@ -118,20 +118,22 @@ pub struct Caller {
     pub uid: u32,
     /// The primary group and the supplementary ones.
     pub groups: Vec<u32>,
+    /// Whether a capability lets it read any file and search any directory. User 0 has no such right by itself.
+    pub reads_everything: bool,
 }
 
 impl Caller {
     /// Sees everything.
-    pub const ROOT: Caller = Caller { uid: 0, groups: Vec::new() };
+    pub const ROOT: Caller = Caller { uid: 0, groups: Vec::new(), reads_everything: true };
     pub(crate) const READ: u16 = 4;
     const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
 
-    /// Whether the kernel would allow `wanted` on a file with this inode and access ACL.
+    /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities.
     pub(crate) fn may(&self, wanted: u16, inode: &Inode, acl: Option<&[u8]>) -> bool {
         let grants = |allows: u16| allows & wanted == wanted;
-        if self.uid == 0 || self.uid == inode.uid {
-            return self.uid == 0 || grants(inode.mode >> 6);
+        if self.uid == inode.uid {
+            return grants(inode.mode >> 6);
         }
         // With an ACL, the group's triplet is its mask. Linux ignores an ACL whose mask is empty.
         let Some(acl) = acl.filter(|_| inode.mode & 0o070 != 0) else {

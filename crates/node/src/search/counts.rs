@@ -1,8 +1,8 @@
 //! Lists the keys, or one key's values, with how many files have each.
 //!
 //! It walks the index in the index's own order, and like a search goes on from where it was if a block
-//! has been reused. For root it only adds entries up. Anyone else is told only of files that a search
-//! would give them, which takes each file's inode.
+//! has been reused. For root, from the volume's root, it only adds entries up. Otherwise it counts only
+//! the files that a search would give, which takes each file's inode.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -34,6 +34,7 @@ pub struct Count {
 pub struct Counts {
     node: Node,
     caller: Caller,
+    top: Ino,
     by_value: bool,
     /// What has yet to be counted. `None` once all has.
     rest: Option<Range<Position>>,
@@ -55,11 +56,11 @@ struct Batch {
 }
 
 impl Node {
-    /// The values of `key`, or with none the keys, as of no earlier than this call.
-    pub fn counts(&self, key: Option<&[u8]>, caller: Caller) -> Counts {
+    /// The values of `key`, or with none the keys, beneath `top` and as of no earlier than this call.
+    pub fn counts(&self, key: Option<&[u8]>, top: Ino, caller: Caller) -> Counts {
         let (node, by_value, rest) = (self.clone(), key.is_some(), Some(stretch_of_key(key)));
         let (is_synced, terms, snapshots, open) = Default::default();
-        Counts { node, caller, by_value, rest, is_synced, terms, snapshots, open }
+        Counts { node, caller, top, by_value, rest, is_synced, terms, snapshots, open }
     }
 }
 
@@ -77,10 +78,13 @@ impl Counts {
             let walked = self.walk(&mut batch, rest.clone(), suspect.take()).await?;
             if !batch.unsifted.is_empty() {
                 let inos = Vec::from_iter(BTreeSet::from_iter(batch.unsifted.iter().map(|(ino, _)| *ino)));
-                let sifter = Sifter { caller: &self.caller, under: None, trial: None, paths: false };
-                let hits = sifter.sift(&core, &inos).await?;
-                let is_seen =
-                    |(ino, _): &&(Ino, usize)| hits.binary_search_by_key(ino, |hit| hit.ino).is_ok();
+                let (mut rest, mut hits) = (&inos[..], Vec::new());
+                while !rest.is_empty() {
+                    let (all, sifted) = self.sifter().sift(&core, rest).await?;
+                    hits.extend(all.iter().flat_map(|found| &found.hits).map(|(ino, _)| *ino));
+                    rest = &rest[sifted..];
+                }
+                let is_seen = |(ino, _): &&(Ino, usize)| hits.binary_search(ino).is_ok();
                 batch.unsifted.iter().filter(is_seen).for_each(|(_, place)| batch.counts[*place].files += 1);
             }
 
@@ -106,6 +110,10 @@ impl Counts {
             shoal_env::yield_now().await;
         }
         Ok(None)
+    }
+
+    fn sifter(&self) -> Sifter<'_> {
+        Sifter { caller: &self.caller, top: self.top, under: None, trial: None, paths: false }
     }
 
     async fn walk(
@@ -139,9 +147,10 @@ impl Counts {
                 batch.counts.push(Count { name: name.into_owned(), files: 0 });
             }
             let place = batch.counts.len() - 1;
-            match self.caller.uid {
-                0 => batch.counts[place].files += piece.count(),
-                _ => batch.unsifted.extend(piece.files()?.into_iter().map(|ino| (ino, place))),
+            if self.sifter().passes_all() {
+                batch.counts[place].files += piece.count();
+            } else {
+                batch.unsifted.extend(piece.files()?.into_iter().map(|ino| (ino, place)));
             }
             postings::encode_key(piece.tag, piece.through, &mut batch.through);
             entries += piece.entries();

@@ -6,11 +6,13 @@
 //! repeats nor skips one.
 
 mod counts;
+mod found;
 mod paths;
 mod plan;
 mod sifter;
 mod snapshot;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,7 @@ use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
 pub use self::counts::{Count, Counts};
+use self::found::Found;
 use self::plan::Plan;
 use self::sifter::Sifter;
 use self::snapshot::Snapshots;
@@ -34,23 +37,27 @@ const SHORT_ANSWER: u64 = 1024;
 /// Each batch costs a dozen round trips for its paths, so it waits this long to be filled.
 const GATHERING: Duration = Duration::from_millis(15);
 const LARGEST_BATCH: usize = 32 << 10;
+/// No more hits are given at once when their paths take this much.
+const PATH_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Clone)]
 pub struct Query {
     pub filter: Filter,
+    /// The directory that is searched. Only files beneath it are found, and paths start there.
+    pub top: Ino,
     /// Only files that have a name somewhere below this directory are found, and by that name.
     pub under: Option<Ino>,
     /// Paths are most of a selective search's cost.
     pub paths: bool,
     pub limit: Option<u64>,
-    /// Only files whose tags it could read by path are found.
+    /// Only files that it could find with `find` and `getfattr` from `top` are found.
     pub caller: Caller,
 }
 
 impl Query {
     /// For the paths of all the files that match, as root.
     pub fn new(filter: Filter) -> Self {
-        Self { filter, under: None, paths: true, limit: None, caller: Caller::ROOT }
+        Self { filter, top: Ino::ROOT, under: None, paths: true, limit: None, caller: Caller::ROOT }
     }
 
     /// The same, for the files that have all of these tags.
@@ -62,7 +69,7 @@ impl Query {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Hit {
     pub ino: Ino,
-    /// From the root, with no leading slash. Empty unless paths were asked for.
+    /// From the directory that was searched, with no leading slash. Empty unless paths were asked for.
     pub path: Vec<u8>,
 }
 
@@ -76,8 +83,10 @@ struct Progress {
     is_steady: bool,
     matches: Option<Matches>,
     snapshots: Snapshots,
-    /// Every match up to this one has been given.
+    /// Every match up to this one has been given, or is in `unspelled`.
     after: Ino,
+    /// None of them is empty.
+    unspelled: VecDeque<Found>,
     batch: usize,
     left: u64,
     /// For a caller that may have stopped waiting.
@@ -99,12 +108,16 @@ impl Node {
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
         Search(Arc::new(Mutex::new(Progress {
             node: self.clone(),
-            is_steady: query.under.is_none() && query.filter.is_anchored() && query.filter.is_exact(),
+            is_steady: query.top == Ino::ROOT
+                && query.under.is_none()
+                && query.filter.is_anchored()
+                && query.filter.is_exact(),
             query,
             plan,
             matches: None,
             snapshots: Snapshots::default(),
             after,
+            unspelled: VecDeque::new(),
             batch,
             left,
             found: None,
@@ -148,7 +161,7 @@ impl Search {
 
     /// Whether [`Search::next`] is known to have no more.
     pub fn is_complete(&self) -> bool {
-        self.0.try_lock().is_some_and(|progress| progress.found.is_none() && progress.left == 0)
+        self.0.try_lock().is_some_and(|progress| progress.found.is_none() && progress.is_complete())
     }
 
     /// The first hits are what somebody is waiting for, and take a dozen round trips and little else.
@@ -163,28 +176,58 @@ impl Search {
 }
 
 impl Progress {
+    fn is_complete(&self) -> bool {
+        self.left == 0 && self.unspelled.is_empty()
+    }
+
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
         match self.query.filter.conditions().len() {
             0 => return Err(Error::Invalid("a search needs a tag")),
             1..=MAX_QUERY_TAGS => {}
             _ => return Err(Error::Invalid("a search has too many tags")),
         }
-        if self.left == 0 {
-            return Ok(None);
+        if self.unspelled.is_empty() && self.left > 0 {
+            self.find_more().await?;
         }
+        let mut hits = Vec::with_capacity(self.unspelled.iter().map(|found| found.hits.len()).sum());
+        let mut bytes = 0;
+        while let Some(found) = self.unspelled.front_mut() {
+            while bytes < PATH_BYTES
+                && let Some(hit) = found.pop()
+            {
+                bytes += hit.path.len();
+                hits.push(hit);
+            }
+            if self.unspelled.pop_front_if(|found| found.hits.is_empty()).is_none() {
+                break;
+            }
+        }
+        Ok(Some(hits).filter(|hits| !hits.is_empty() || !self.is_complete()))
+    }
+
+    async fn find_more(&mut self) -> Result<()> {
         self.plan.choose(&self.node.core).await?;
         let (inos, after, matches) = self.next_matches().await?;
-        let Query { filter, under, paths, caller, .. } = &self.query;
-        let sifter =
-            Sifter { caller, under: *under, trial: self.plan.needs_trial().then_some(filter), paths: *paths };
-        let mut hits = sifter.sift(&self.node.core, &inos).await?;
-        hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
+        let Query { ref filter, top, under, paths, ref caller, .. } = self.query;
+        let sifter = Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths };
+        let (all, sifted) = sifter.sift(&self.node.core, &inos).await?;
+        for mut found in all {
+            found.hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
+            self.left -= found.hits.len() as u64;
+            self.unspelled.extend(Some(found).filter(|found| !found.hits.is_empty()));
+        }
 
-        self.left = if matches.is_finished() { 0 } else { self.left - hits.len() as u64 };
-        self.is_steady &= !hits.is_empty() && !matches.has_taken_long();
-        self.batch = (2 * self.batch).min(LARGEST_BATCH);
-        (self.after, self.matches) = (after, (!self.plan.moves_on(inos.len())).then_some(matches));
-        Ok(Some(hits).filter(|hits| !hits.is_empty() || self.left > 0))
+        self.is_steady &= !self.unspelled.is_empty() && !matches.has_taken_long() && sifted == inos.len();
+        let moves_on = self.plan.moves_on(sifted);
+        if sifted < inos.len() {
+            // The index is asked again for the rest, and for fewer at a time.
+            (self.after, self.batch) = (inos[sifted - 1], sifted);
+        } else {
+            self.left = if matches.is_finished() { 0 } else { self.left };
+            self.batch = (2 * self.batch).min(LARGEST_BATCH);
+            (self.after, self.matches) = (after, (!moves_on).then_some(matches));
+        }
+        Ok(())
     }
 
     /// The next matches, and where the search stands once they are dealt with. Until then it stands

@@ -1,20 +1,26 @@
 //! From inode numbers to paths, by the inodes' ways back to their names.
 //!
-//! A batch is read a level at a time, all in one view of the volume, so each path is one that the
-//! file really had at one moment.
+//! A batch is read all in one view of the volume, so each path is one that the file really had at one
+//! moment. A file is a hit if the caller may read it, and may list and search every directory from the
+//! sifter's top down to one of its names. What is above the top plays no part.
+//!
+//! Memory is bounded whatever the shape of the tree. Directories are read ahead, a level at a time, only
+//! up to [`MAX_LOADED`]; any others are read one by one and not kept. No path is kept whole, and a batch
+//! ends early once its directories take [`MAX_DIRECTORY_BYTES`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use foldhash::fast::FixedState;
 use shoal_format::inode::{FileType, Head, Inode};
 use shoal_format::key::range;
+use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Reply, View};
 use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag};
 use shoal_tree::Layers;
 use smallvec::SmallVec;
 
-use super::Hit;
+use super::found::{Found, PathId};
 use super::sifter::Sifter;
 use crate::fs::ACCESS_ACL;
 use crate::state::Core;
@@ -22,37 +28,86 @@ use crate::{Caller, Error, Result};
 
 /// Inodes this close are located as one range.
 const NEAR: u64 = 64;
+/// The most inodes that a batch keeps. With the longest names, they take 12 MiB.
+const MAX_LOADED: usize = 32 << 10;
+const MAX_DIRECTORY_BYTES: usize = 4 << 20;
+/// Each may take 64 KiB.
+const ACLS_AT_ONCE: usize = 64;
 
 /// The directories that have been asked for.
 type Seen = std::collections::HashSet<Ino, FixedState>;
 /// The levels of directories nearest the root are remembered, as far as they have no more than this in all.
 const TOP_DIRECTORIES: usize = 8;
 
-/// Only looked up, never iterated. `None` is a file that is gone.
+/// `None` is a file that is gone.
 pub type Inodes = std::collections::HashMap<Ino, Option<Known>, FixedState>;
+type Name = SmallVec<[u8; 32]>;
 
 /// What is kept of an inode that has a name. A long answer has millions, so it is no more than is needed.
+#[derive(Clone)]
 pub struct Known {
     pub parent: Ino,
-    name: SmallVec<[u8; 32]>,
+    name: Name,
     has_other_names: bool,
-    /// Only if the sifter has to judge it.
+    /// `None` while that depends on an ACL which didn't fit the inode.
+    rights: Option<Rights>,
+    /// Only until the rights are known, or if a filter is to be tried on it.
     whole: Option<Box<Inode>>,
 }
 
+/// What the caller may do with a file.
+#[derive(Clone, Copy)]
+struct Rights {
+    read: bool,
+    search: bool,
+}
+
+impl Rights {
+    fn of(caller: &Caller, inode: &Inode, acl: Option<&[u8]>) -> Self {
+        // The kernel is asked for each by itself, so different entries of an ACL may grant them.
+        Self { read: caller.may(Caller::READ, inode, acl), search: caller.may(Caller::SEARCH, inode, acl) }
+    }
+}
+
 impl Known {
-    pub fn decode(value: Option<&[u8]>, sifter: &Sifter) -> Result<Option<Self>> {
+    pub fn decode(value: Option<&[u8]>, caller: &Caller, is_tried: bool) -> Result<Option<Self>> {
         let Some(value) = value else { return Ok(None) };
         let Head { file_type, nlink, parent, name, .. } = Head::decode(value)?;
-        let is_judged = sifter.caller.uid != 0 || sifter.trial.is_some();
-        let whole = is_judged.then(|| Inode::decode(value).map(Box::new)).transpose()?;
-        let has_other_names = nlink > 1 && file_type != FileType::Directory;
-        Ok((nlink > 0).then(|| Self { parent, name: SmallVec::from_slice(name), has_other_names, whole }))
+        let is_judged = !caller.reads_everything;
+        let whole = (is_judged || is_tried).then(|| Inode::decode(value).map(Box::new)).transpose()?;
+        let rights = match whole.as_ref().filter(|_| is_judged) {
+            None => Some(Rights { read: true, search: true }),
+            Some(inode) => {
+                let acl = inode.xattrs.get(ACCESS_ACL);
+                (acl.is_some() || inode.spilled_names == 0).then(|| Rights::of(caller, inode, acl))
+            }
+        };
+        Ok((nlink > 0).then(|| Self {
+            parent,
+            name: Name::from_slice(name),
+            has_other_names: nlink > 1 && file_type != FileType::Directory,
+            rights,
+            whole: whole.filter(|_| is_tried || rights.is_none()),
+        }))
     }
 
     pub fn has_spilled(&self) -> bool {
         self.whole.as_ref().is_some_and(|inode| inode.spilled_names > 0)
     }
+
+    fn rights(&self) -> Rights {
+        self.rights.expect("an inode is judged as it is loaded")
+    }
+}
+
+/// How the caller gets from the top into a directory.
+#[derive(Clone, Copy)]
+struct Way {
+    /// Empty if no paths are wanted, or if the depth is beyond [`MAX_SEARCH_DEPTH`].
+    path: PathId,
+    depth: usize,
+    /// Whether it passes the sifter's `under`, if there is one.
+    is_under: bool,
 }
 
 pub struct Batch<'a> {
@@ -61,66 +116,102 @@ pub struct Batch<'a> {
     /// Fixed by the first read.
     pub view: Option<View>,
     inodes: Inodes,
-    /// Those that didn't fit their inodes.
-    acls: BTreeMap<Ino, bytes::Bytes>,
-    /// Directories' paths, each ending in a slash. `None` if the caller can't get into it.
-    dirs: std::collections::HashMap<Ino, Option<Vec<u8>>, FixedState>,
-    /// Those that are the sifter's directory, or below it.
-    inside: Seen,
+    /// `None` for a directory that the caller's `find` wouldn't get into.
+    ways: std::collections::HashMap<Ino, Option<Way>, FixedState>,
+    found: Found,
 }
 
 impl<'a> Batch<'a> {
     /// `inodes` are laid over the view.
     pub fn new(core: &'a Core, sifter: &'a Sifter<'a>, inodes: Inodes) -> Self {
-        let (view, acls, dirs, inside) = Default::default();
-        Self { core, sifter, view, inodes, acls, dirs, inside }
+        let (view, ways, found) = Default::default();
+        Self { core, sifter, view, inodes, ways, found }
     }
 
-    pub async fn resolve(&mut self, inos: &[Ino]) -> Result<Vec<Hit>> {
+    /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
+    pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
+        let Sifter { top, under, paths, trial, .. } = *self.sifter;
         // Most paths start alike. Asking for the last batch's top directories along with the hits
         // saves a level's round trips for each of them.
         let mut level = self.core.with(|state| state.top_directories.clone());
-        level.push(Ino::ROOT);
+        level.extend([Ino::ROOT, top]);
         let dirs = level.iter().copied().collect();
         level.extend(inos);
         level.sort_unstable();
         level.dedup();
+        if !self.sifter.caller.reads_everything {
+            let mut laid_over: Vec<Ino> = self.inodes.keys().copied().collect();
+            laid_over.sort_unstable();
+            self.judge_by_spilled_acls(&laid_over, &dirs, trial.is_some()).await?;
+        }
         self.inodes.reserve(level.len() + level.len() / 8);
-        self.load_with_ancestors(level, dirs).await?;
+        self.load_with_ancestors(level, dirs, trial.is_some()).await?;
 
-        let passed = match self.sifter.trial {
+        let passed = match trial {
             Some(filter) => Some(self.try_on(filter, inos).await?),
             None => None,
         };
-        let inos = passed.as_deref().unwrap_or(inos);
-
-        let mut hits = Vec::with_capacity(inos.len());
-        for &ino in inos {
-            let Some(inode) = self.inodes[&ino].as_ref().filter(|inode| self.may(Caller::READ, ino, inode))
-            else {
+        let (mut unresolved, mut directory_bytes) = (None, 0);
+        self.found.hits.reserve(inos.len());
+        for &ino in passed.as_deref().unwrap_or(inos) {
+            if directory_bytes >= MAX_DIRECTORY_BYTES {
+                unresolved = Some(ino);
+                break;
+            }
+            let Some(file) = self.inodes[&ino].as_ref().filter(|file| file.rights().read) else { continue };
+            if ino == top || ino == Ino::ROOT {
+                // No directory is beneath itself. But the root has no other from which it could be found.
+                if top == Ino::ROOT && under.is_none() {
+                    self.add_hit(ino, PathId::EMPTY, b".");
+                }
                 continue;
+            }
+            let (parent, mut name, has_other_names) = (file.parent, file.name.clone(), file.has_other_names);
+            let before = self.size();
+            let mut way = match self.ways.get(&parent) {
+                Some(way) => *way,
+                None => self.climb(parent).await?,
             };
-            let (parent, has_other_names) = (inode.parent, inode.has_other_names);
-            let name = SmallVec::<[u8; 32]>::from_slice(&inode.name);
-            self.enter(parent)?;
-            let path = match self.path_of(parent) {
-                _ if ino == Ino::ROOT => self.sifter.under.is_none().then(|| b".".to_vec()),
-                Some(dir) => Some([dir, &name].concat()),
-                None if has_other_names => self.other_path(ino).await?,
-                None => None,
-            };
-            hits.extend(
-                path.map(|path| Hit { ino, path: if self.sifter.paths { path } else { Vec::new() } }),
-            );
+            if has_other_names && !way.is_some_and(|way| way.is_under) {
+                let other = self.other_name(ino).await?;
+                (way, name) = other.map_or((None, name), |(way, name)| (Some(way), name));
+            }
+            directory_bytes += self.size().saturating_sub(before);
+            let Some(way) = way.filter(|way| way.is_under) else { continue };
+            if !paths || way.depth <= MAX_SEARCH_DEPTH {
+                self.add_hit(ino, way.path, &name);
+            } else if ino == inos[0] {
+                return Err(Error::TooDeep(ino));
+            } else {
+                unresolved = Some(ino);
+                break;
+            }
         }
-        let depth = |path: &Vec<u8>| path.iter().filter(|byte| **byte == b'/').count();
+        if top == Ino::ROOT {
+            self.remember_top_directories();
+        }
+        let resolved = unresolved.map_or(inos.len(), |first| inos.partition_point(|ino| *ino < first));
+        assert!(resolved > 0);
+        Ok((std::mem::take(&mut self.found), resolved))
+    }
+
+    fn add_hit(&mut self, ino: Ino, dir: PathId, name: &[u8]) {
+        let path = if self.sifter.paths { self.found.join(dir, name) } else { PathId::EMPTY };
+        self.found.hits.push_back((ino, path));
+    }
+
+    /// The memory that ways and names take.
+    fn size(&self) -> usize {
+        self.ways.len() * size_of::<(Ino, Option<Way>)>() + self.found.size()
+    }
+
+    fn remember_top_directories(&self) {
         let mut dirs: Vec<_> =
-            self.dirs.iter().filter_map(|(ino, path)| Some((depth(path.as_ref()?), *ino))).collect();
+            self.ways.iter().filter_map(|(ino, way)| Some(((*way)?.depth, *ino))).collect();
         dirs.sort_unstable();
         let too_deep = dirs.get(TOP_DIRECTORIES).map_or(usize::MAX, |(depth, _)| *depth);
         let top = dirs.into_iter().take_while(|(depth, _)| *depth < too_deep).map(|(_, ino)| ino).collect();
         self.core.with(|state| state.top_directories = top);
-        Ok(hits)
     }
 
     /// Those of `inos`, which are loaded, for whose tags the filter holds. Only a regular file passes with
@@ -147,56 +238,74 @@ impl<'a> Batch<'a> {
         Ok(inos.iter().copied().filter(passes).collect())
     }
 
-    /// The path of a directory that has been entered, if hits in it count.
-    fn path_of(&self, dir: Ino) -> Option<&[u8]> {
-        self.dirs[&dir].as_deref().filter(|_| self.sifter.under.is_none() || self.inside.contains(&dir))
-    }
-
-    fn may(&self, wanted: u16, ino: Ino, known: &Known) -> bool {
-        let Some(inode) = &known.whole else { return self.sifter.caller.uid == 0 };
-        let acl = || inode.xattrs.get(ACCESS_ACL).or(self.acls.get(&ino).map(|acl| &acl[..]));
-        self.sifter.caller.uid == 0 || self.sifter.caller.may(wanted, inode, acl())
-    }
-
-    /// Works out the path of `dir`, whose ancestors are loaded.
-    fn enter(&mut self, dir: Ino) -> Result<()> {
-        let mut chain = vec![];
-        let mut at = dir;
-        while !self.dirs.contains_key(&at) {
-            let inode =
-                self.inodes[&at].as_ref().filter(|_| chain.len() <= self.inodes.len()).ok_or(Error::Stale)?;
-            chain.push((at, inode));
-            if at == Ino::ROOT {
-                break;
+    /// Goes up from `dir` to the top, or to a directory whose way is known, and notes the ways of those between.
+    async fn climb(&mut self, dir: Ino) -> Result<Option<Way>> {
+        let Sifter { top, under, paths, .. } = *self.sifter;
+        // Only the lowest directories are kept. The rest are counted.
+        let (mut lowest, mut unkept, mut is_under_unkept) = (Vec::new(), 0, false);
+        let (mut at, mut landmark) = (dir, dir);
+        let way = loop {
+            if let Some(way) = self.ways.get(&at) {
+                break *way;
             }
-            at = inode.parent;
-        }
-        for (ino, inode) in chain.into_iter().rev() {
-            let path = match ino {
-                Ino::ROOT => Some(Vec::new()),
-                _ => self.dirs[&inode.parent].as_ref().map(|above| [above, &inode.name[..], b"/"].concat()),
+            let known = match self.inodes.get(&at) {
+                Some(known) => known.clone(),
+                None => {
+                    Box::pin(self.load(&[at], &Seen::default(), false)).await?;
+                    self.inodes.remove(&at).expect("it has just been loaded")
+                }
             };
-            let path = path.filter(|_| self.may(Caller::SEARCH, ino, inode));
-            self.dirs.insert(ino, path);
-            if self.sifter.under == Some(ino) || self.inside.contains(&inode.parent) {
-                self.inside.insert(ino);
+            let known = known.ok_or(Error::Stale)?;
+            let is_open = known.rights().read && known.rights().search;
+            if !is_open || at == top || at == Ino::ROOT {
+                let way = Way { path: PathId::EMPTY, depth: 0, is_under: under.is_none_or(|it| it == top) };
+                break *self.ways.entry(at).or_insert((is_open && at == top).then_some(way));
             }
+            if lowest.len() < MAX_SEARCH_DEPTH {
+                lowest.push((at, known.name));
+            } else {
+                (unkept, is_under_unkept) = (unkept + 1, is_under_unkept || under == Some(at));
+            }
+            at = known.parent;
+            // Our own changes, laid over a newer view, can make a loop. This is Brent's way to notice one.
+            if at == landmark {
+                return Err(Error::Stale);
+            } else if (lowest.len() + unkept).is_power_of_two() {
+                landmark = at;
+            }
+        };
+        let mut way = way.map(|way| Way {
+            depth: way.depth + unkept,
+            is_under: way.is_under || is_under_unkept,
+            ..way
+        });
+        for (ino, name) in lowest.into_iter().rev() {
+            way = way.map(|above| {
+                let is_spelled = paths && above.depth < MAX_SEARCH_DEPTH;
+                let path = if is_spelled { self.found.join(above.path, &name) } else { PathId::EMPTY };
+                Way { path, depth: above.depth + 1, is_under: above.is_under || under == Some(ino) }
+            });
+            self.ways.insert(ino, way);
         }
-        Ok(())
+        Ok(way)
     }
 
-    /// A path that the caller can follow, for a file whose first name it can't, or isn't looking under.
-    async fn other_path(&mut self, ino: Ino) -> Result<Option<Vec<u8>>> {
+    /// A name by which a file is a hit, if its first name isn't one, and the way to that name's directory.
+    async fn other_name(&mut self, ino: Ino) -> Result<Option<(Way, Name)>> {
+        let (size, names) = (self.size(), self.found.name_count());
         let mut keys = range::kind(ino, Kind::Link);
         let layers = self.locate(vec![keys.clone()]).await?;
         while !keys.is_empty() {
             let (covered, links) = layers.scan(&self.core.volume, &keys, &keys.end, 256).await?;
             for (link, _) in links {
                 let (parent, name) = link.as_link()?;
-                self.load_with_ancestors(vec![parent], Seen::default()).await?;
-                self.enter(parent)?;
-                if let Some(dir) = self.path_of(parent) {
-                    return Ok(Some([dir, name].concat()));
+                if let Some(way) = self.climb(parent).await?.filter(|way| way.is_under) {
+                    return Ok(Some((way, Name::from_slice(name))));
+                }
+                // A file may have thousands of names, each deep in a tree of its own.
+                if self.size() > size + MAX_DIRECTORY_BYTES {
+                    self.ways.clear();
+                    self.found.keep_names(names);
                 }
             }
             keys.start = covered.end;
@@ -204,24 +313,52 @@ impl<'a> Batch<'a> {
         Ok(None)
     }
 
-    async fn load_with_ancestors(&mut self, mut level: Vec<Ino>, mut seen: Seen) -> Result<()> {
-        while !level.is_empty() {
-            let missing =
-                level.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
-            for (ino, value) in self.get(missing.collect(), &seen).await? {
-                self.inodes.insert(ino, Known::decode(value.as_deref(), self.sifter)?);
-            }
-            let loaded = || level.iter().filter_map(|ino| Some((*ino, self.inodes[ino].as_ref()?)));
-            let judged = loaded().take_while(|_| self.sifter.caller.uid != 0);
-            let spilled = judged.filter(|(_, inode)| inode.has_spilled());
-            let acls = spilled.map(|(ino, _)| Key::xattr(ino, ACCESS_ACL)).collect();
-            let mut parents: Vec<Ino> = loaded().map(|(_, inode)| inode.parent).collect();
+    /// Loads all of `level`, and as many levels above it as there is room for.
+    async fn load_with_ancestors(
+        &mut self,
+        mut level: Vec<Ino>,
+        mut seen: Seen,
+        is_tried: bool,
+    ) -> Result<()> {
+        self.load(&level, &seen, is_tried).await?;
+        loop {
+            let below_top = level.iter().filter(|ino| **ino != self.sifter.top);
+            let loaded = below_top.filter_map(|ino| self.inodes[ino].as_ref());
+            let mut parents: Vec<Ino> = loaded.filter(|it| it.rights().read).map(|it| it.parent).collect();
             parents.dedup();
             parents.retain(|parent| seen.insert(*parent));
+            if parents.is_empty() || self.inodes.len() + parents.len() > MAX_LOADED {
+                return Ok(());
+            }
             parents.sort_unstable();
             level = parents;
-            let acls = self.get(acls, &seen).await?;
-            self.acls.extend(acls.into_iter().filter_map(|(ino, acl)| Some((ino, acl?))));
+            self.load(&level, &seen, false).await?;
+        }
+    }
+
+    /// Reads those of `inos`, which are sorted, that we don't have, and works out the caller's rights.
+    async fn load(&mut self, inos: &[Ino], dirs: &Seen, is_tried: bool) -> Result<()> {
+        let caller = self.sifter.caller;
+        let missing = inos.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
+        for (ino, value) in self.get(missing.collect(), dirs).await? {
+            self.inodes.insert(ino, Known::decode(value.as_deref(), caller, is_tried)?);
+        }
+        if !caller.reads_everything {
+            self.judge_by_spilled_acls(inos, dirs, is_tried).await?;
+        }
+        Ok(())
+    }
+
+    async fn judge_by_spilled_acls(&mut self, inos: &[Ino], dirs: &Seen, is_tried: bool) -> Result<()> {
+        let is_unjudged = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(|it| it.rights.is_none());
+        let keys: Vec<_> = inos.iter().filter(is_unjudged).map(|ino| Key::xattr(*ino, ACCESS_ACL)).collect();
+        for keys in keys.chunks(ACLS_AT_ONCE) {
+            for (ino, acl) in self.get(keys.to_vec(), dirs).await? {
+                let known = self.inodes.get_mut(&ino).and_then(Option::as_mut).expect("it is loaded");
+                let inode = known.whole.take().expect("it is kept until it is judged");
+                known.rights = Some(Rights::of(self.sifter.caller, &inode, acl.as_deref()));
+                known.whole = is_tried.then_some(inode);
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use shoal_env::Mark;
 use shoal_format::{Filter, Ino, Key, Malformed};
 use tracing::error;
 
-use super::Hit;
+use super::found::Found;
 use super::paths::{Batch, Inodes, Known};
 use crate::state::{Core, State};
 use crate::{Caller, Error, Result};
@@ -19,10 +19,14 @@ use crate::{Caller, Error, Result};
 const BATCH: usize = 2048;
 /// More would hold up this node's commits, with which a long search may share its thread.
 const AT_ONCE: usize = 4;
+/// No more batches are taken once their names take this much.
+const MAX_NAME_BYTES: usize = 12 << 20;
 
 /// What only a file's inode, and those above it, can tell.
 pub struct Sifter<'a> {
     pub caller: &'a Caller,
+    /// The directory that is searched.
+    pub top: Ino,
     pub under: Option<Ino>,
     /// To be tried on the tags in the inode.
     pub trial: Option<&'a Filter>,
@@ -30,18 +34,37 @@ pub struct Sifter<'a> {
 }
 
 impl Sifter<'_> {
-    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<Vec<Hit>> {
-        if self.paths || self.caller.uid != 0 || self.under.is_some() || self.trial.is_some() {
-            let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
-            stream::iter(batches).buffered(AT_ONCE).try_concat().await
-        } else {
-            Ok(inos.iter().map(|&ino| Hit { ino, path: Vec::new() }).collect())
+    /// Whether every file that the index gives is a hit.
+    pub fn passes_all(&self) -> bool {
+        self.caller.reads_everything && self.top == Ino::ROOT && self.under.is_none() && self.trial.is_none()
+    }
+
+    /// The hits among the first of `inos`, and how many were dealt with: all, unless the tree is very deep.
+    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<(Vec<Found>, usize)> {
+        if self.passes_all() && !self.paths {
+            return Ok((vec![Found::without_paths(inos)], inos.len()));
         }
+        let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
+        let mut batches = stream::iter(batches).buffered(AT_ONCE);
+        let (mut all, mut sifted, mut bytes) = (Vec::new(), 0, 0);
+        // After a batch that ended early, the next would leave a gap.
+        while sifted % BATCH == 0 && bytes < MAX_NAME_BYTES {
+            let (found, resolved) = match batches.try_next().await {
+                Ok(Some(batch)) => batch,
+                Ok(None) => break,
+                // The hits before that file are given first.
+                Err(Error::TooDeep(_)) if sifted > 0 => break,
+                Err(error) => return Err(error),
+            };
+            (sifted, bytes) = (sifted + resolved, bytes + found.size());
+            all.push(found);
+        }
+        Ok((all, sifted))
     }
 }
 
-/// The hits among `inos` that still exist, and that the caller may know of.
-async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<Vec<Hit>> {
+/// The hits that still exist, and that the caller may know of, among the first so many of `inos`.
+async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
     let mut patching = true;
     let mut suspect = None;
     for _ in 0..=core.settings.search_restarts {
@@ -92,7 +115,7 @@ fn uncommitted(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<In
         while !inodes.contains_key(&ino)
             && let Some(value) = state.items.changed(&Key::inode(ino))
         {
-            let inode = Known::decode(value.as_deref(), sifter)?;
+            let inode = Known::decode(value.as_deref(), sifter.caller, sifter.trial.is_some())?;
             let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
             inodes.insert(std::mem::replace(&mut ino, parent), inode);
         }

@@ -13,7 +13,8 @@ use shoal_node::{FileType, Hit, Query};
 use super::{Fate, Model, Moment, NodeId, Place, Verdict, ensure};
 
 const READ: u16 = 4;
-const ENTER: u16 = 1;
+/// A directory must be both listed and searched.
+const ENTER: u16 = 5;
 
 /// All that a search cares about in a file, as one change left it.
 #[derive(Debug)]
@@ -96,7 +97,7 @@ impl Searcher<'_> {
 
     fn permits(&self, version: &Version, wanted: u16) -> bool {
         let uid = self.query.caller.uid;
-        uid == 0 || (version.mode >> if uid == version.uid { 6 } else { 0 }) & wanted != 0
+        uid == 0 || (version.mode >> if uid == version.uid { 6 } else { 0 }) & wanted == wanted
     }
 
     /// Whether some choice of a version for each condition makes `filter` come out so.
@@ -136,8 +137,12 @@ impl Searcher<'_> {
         via: Option<Ino>,
         tried: &mut BTreeSet<(Ino, Option<Ino>)>,
     ) -> bool {
-        if ino == Ino::ROOT {
-            return path.is_none_or(str::is_empty) && via.is_none();
+        if ino == Ino::ROOT || ino == self.query.top {
+            let is_open = |version: &&Version| wanted == ENTER && self.permits(version, ENTER);
+            return ino == self.query.top
+                && path.is_none_or(str::is_empty)
+                && via.is_none()
+                && (ino == Ino::ROOT || self.versions(ino).iter().flatten().any(is_open));
         }
         let (above, last) = path.map(|path| path.rsplit_once('/').unwrap_or(("", path))).unzip();
         let versions =
@@ -152,16 +157,20 @@ impl Searcher<'_> {
     }
 
     fn must_find(&self, ino: Ino) -> bool {
-        let (versions, Query { filter, under, caller, .. }) = (self.versions(ino), self.query);
+        let (versions, Query { filter, top, under, caller, .. }) = (self.versions(ino), self.query);
         !Self::may_be(false, filter, &versions)
             && (filter.is_anchored() || versions.iter().all(|v| v.is_some_and(|v| self.is_candidate(v))))
-            && (caller.uid == 0 && under.is_none() || self.must_reach(ino, READ, *under, &[]))
+            && (caller.uid == 0 && *top == Ino::ROOT && under.is_none()
+                || self.must_reach(ino, READ, *under, &[]))
     }
 
     /// Whether the caller can get to it, through `via` if given, whichever versions it sees.
     fn must_reach(&self, ino: Ino, wanted: u16, via: Option<Ino>, below: &[Ino]) -> bool {
-        if ino == Ino::ROOT {
-            return via.is_none();
+        if ino == Ino::ROOT || ino == self.query.top {
+            let is_open = |version: &Version| wanted == ENTER && self.permits(version, ENTER);
+            return ino == self.query.top
+                && via.is_none()
+                && (ino == Ino::ROOT || self.versions(ino).into_iter().all(|v| v.is_some_and(is_open)));
         }
         let way = [below, &[ino]].concat();
         let leads_there = |(dir, _): &Place| self.must_reach(*dir, ENTER, via.filter(|via| via != dir), &way);

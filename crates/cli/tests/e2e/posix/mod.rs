@@ -70,7 +70,13 @@ scenarios! {
     }
     users {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",
-        a_search_shows_what_its_caller_could_read_by_path: "--nodes 2",
+        a_search_shows_what_its_caller_could_find: "--nodes 2",
+        a_container_finds_only_what_it_could_and_its_capabilities_count_only_there: "--nodes 2 --servers 1",
+    }
+    deep {
+        gigabytes_of_paths_take_little_memory: "--nodes 2 --servers 1",
+        many_deep_trees_are_searched_a_few_at_a_time: "--nodes 2 --servers 1",
+        a_path_that_is_too_deep_is_refused_only_to_those_who_would_be_given_it: "--nodes 2 --servers 1",
     }
     queries {
         random_queries_match_a_walk_while_the_index_is_compacted: "--nodes 3 --servers 1 --set page_bytes=256 \

@@ -46,12 +46,12 @@ def modes_sticky_and_setgid_directories_and_acls_are_enforced():
         read(f"{A}/tmp/dir/shared")
 
 
-def a_search_shows_what_its_caller_could_read_by_path():
+def a_search_shows_what_its_caller_could_find():
     def tagged(path, mode=0o644, group=0):
         write(f"{A}/{path}"), os.chown(f"{A}/{path}", 0, group), os.chmod(f"{A}/{path}", mode)
         os.setxattr(f"{A}/{path}", "user.tag.k", b"v")
 
-    for name, mode in ("open", 0o755), ("shut", 0o700), ("shut/inner", 0o755), ("unlisted", 0o711), ("acl", 0o700):
+    for name, mode in ("open", 0o755), ("shut", 0o700), ("shut/inner", 0o755), ("unlisted", 0o711), ("acl", 0o700), ("listed", 0o744):
         os.mkdir(f"{A}/{name}"), os.chmod(f"{A}/{name}", mode)
         tagged(f"{name}/file")
     tagged("private", 0o600), tagged("staff", 0o640, STAFF), tagged("granted", 0o600), tagged("denied")
@@ -62,21 +62,25 @@ def a_search_shows_what_its_caller_could_read_by_path():
     program = os.path.abspath(shutil.copy(shutil.which("shoal"), "."))
 
     def compare(mount, uid, groups):
-        everything = [os.path.join(top, name) for top, _, names in os.walk(mount) for name in names]
+        with user(uid, groups):
+            everything = [os.path.join(top, name) for top, _, names in os.walk(mount) for name in names]
         readable = {}
         for path in everything:
             with user(uid, groups), contextlib.suppress(PermissionError):
                 os.getxattr(path, "user.tag.k")
                 readable[os.path.relpath(path, mount)] = os.stat(path).st_ino
 
+        def run(*words):
+            return subprocess.check_output([program, *words], user=uid, group=uid, extra_groups=groups, text=True).split()
+
         def search(*flags):
-            command = [program, "search", mount, "k=v", *flags]
-            return subprocess.check_output(command, user=uid, group=uid, extra_groups=groups, text=True).split()
+            return run("search", mount, "k=v", *flags)
 
         inodes = sorted(set(readable.values()))
         same(sorted(readable[path] for path in search()), inodes)
         same((sorted(map(int, search("--inodes"))), search("--count")), (inodes, [str(len(inodes))]))
-        same(len(search("--limit", "3")), 3)
+        same(len(search("--limit", "2")), 2)
+        same(run("tags", mount), [str(len(inodes)), "k"])
         return len(inodes)
 
     def counts():
@@ -86,9 +90,48 @@ def a_search_shows_what_its_caller_could_read_by_path():
         same([compare(B, *caller) for caller in [(0, []), (ANN, []), (BOB, [STAFF])]], found)
         return found
 
-    same(counts(), [10, 5, 5])
+    same(counts(), [11, 4, 4])
     os.rename(f"{A}/shut/inner", f"{A}/open/inner"), os.rename(f"{A}/private", f"{A}/open/renamed")
     os.chmod(f"{A}/open/renamed", 0o644), os.unlink(f"{A}/again")
-    same(counts(), [10, 7, 7])
+    same(counts(), [11, 6, 6])
     os.unlink(f"{A}/open/link"), os.rename(f"{A}/open/file", f"{A}/shut/moved")
-    same(counts(), [10, 5, 5])
+    same(counts(), [11, 4, 4])
+
+
+def a_container_finds_only_what_it_could_and_its_capabilities_count_only_there():
+    for name in "ours/open", "ours/shut/inner", "theirs":
+        os.makedirs(f"{A}/{name}"), write(f"{A}/{name}/file"), os.setxattr(f"{A}/{name}/file", "user.tag.k", name.encode())
+    os.chown(f"{A}/ours/shut", BOB, BOB), os.chmod(f"{A}/ours/shut", 0o700)
+    os.setxattr(f"{A}/ours/open/file", "trusted.secret", b"")
+    for name in "data", "usr":
+        os.makedirs(f"jail/{name}")
+    for name in "bin", "lib", "lib64":
+        os.symlink(f"usr/{name}", f"jail/{name}")
+    shutil.copy(shutil.which("shoal"), "jail")
+
+    def jailed(directory, wrapper, command):
+        script = f"cd jail; mount --rbind /usr usr; mount --bind {A}/{directory} data; {wrapper} {command}"
+        return subprocess.check_output(["unshare", "-m", "sh", "-ec", script], text=True).split()
+
+    def finds(directory, wrapper):
+        found = sorted(jailed(directory, wrapper, "/shoal search /data 'has k'"))
+        same(jailed(directory, wrapper, "/shoal search /data 'has k' --count"), [str(len(found))])
+        same(len(jailed(directory, wrapper, "/shoal tags /data k")), 2 * len(found))
+        return found
+
+    everything, some = ["open/file", "shut/inner/file"], ["open/file"]
+    as_ann = f"setpriv --reuid {ANN} --regid {ANN} --clear-groups"
+    without_capabilities = "chroot . setpriv --bounding-set -all --inh-caps -all"
+    same(finds("ours", "chroot ."), everything)
+    same(finds("ours", without_capabilities), some)
+    same(finds("ours", f"chroot . {as_ann}"), some)
+    same(finds("ours", f"chroot . {as_ann} --inh-caps +dac_read_search --ambient-caps +dac_read_search"), everything)
+    # These have every capability, in a namespace of their own.
+    same(finds("ours", "unshare -Ur chroot ."), some)
+    same(finds("ours", f"{as_ann} unshare -Ur chroot ."), some)
+    # What is above the directory doesn't matter to one who has been put in it.
+    same(finds("ours/shut/inner", f"chroot . {as_ann}"), ["file"])
+
+    listing = "getfattr --absolute-names -m - /data/open/file"
+    for wrapper, is_shown in ("chroot .", True), (without_capabilities, False), ("unshare -Ur chroot .", False):
+        same((wrapper, "trusted.secret" in jailed("ours", wrapper, listing)), (wrapper, is_shown))

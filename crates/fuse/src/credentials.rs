@@ -1,0 +1,84 @@
+//! The groups and capabilities of the thread behind a request, which FUSE doesn't pass.
+//!
+//! The thread sleeps in its call until we answer, so they can't change meanwhile. Anybody can have every
+//! capability in a user namespace of their own. So one counts only in ours, which is the mount's, or over a
+//! file whose owner belongs to the thread's namespace, as the kernel has it.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use rustix::thread::{CapabilitySet, Pid, capabilities};
+
+/// Its number is 0 if it lives outside our PID namespace.
+#[derive(Clone, Copy)]
+pub struct Thread(pub u32);
+
+impl Thread {
+    /// In its own user namespace. `None` if it can't be seen from here.
+    fn effective(self) -> Option<CapabilitySet> {
+        Some(capabilities(Some(Pid::from_raw(self.0.try_into().ok()?)?)).ok()?.effective)
+    }
+
+    /// Those that count for the whole mount. `None` if it can't be seen from here.
+    pub fn capabilities(self) -> Option<CapabilitySet> {
+        let effective = self.effective()?;
+        Some(if effective.is_empty() || self.is_in_our_namespace() {
+            effective
+        } else {
+            CapabilitySet::empty()
+        })
+    }
+
+    /// Whether it has any of `wanted` over the files of user `owner`.
+    pub fn has_any_over(self, wanted: CapabilitySet, owner: u32) -> bool {
+        self.effective().is_some_and(|effective| effective.intersects(wanted))
+            && (self.is_in_our_namespace() || self.users().any(|users| users.contains(&owner.into())))
+    }
+
+    /// The supplementary ones. `None` if it can't be seen from here.
+    pub fn groups(self) -> Option<Vec<u32>> {
+        self.numbers("Groups:")
+    }
+
+    /// The user by whom it touches files, unless the kernel acts for it as another, as overlayfs does.
+    pub fn file_user(self) -> Option<u32> {
+        self.numbers("Uid:")?.get(3).copied()
+    }
+
+    fn is_in_our_namespace(self) -> bool {
+        static OURS: LazyLock<Option<PathBuf>> =
+            LazyLock::new(|| std::fs::read_link("/proc/self/ns/user").ok());
+        match std::fs::read_link(format!("/proc/{}/ns/user", self.0)) {
+            Ok(theirs) => OURS.as_ref() == Some(&theirs),
+            // We may not trace it, or the kernel has only one namespace. One that has all users is as good as ours.
+            Err(_) => OURS.is_none() || self.users().any(|users| users == (0..u32::MAX.into())),
+        }
+    }
+
+    /// The users that belong to its namespace, by our numbers for them.
+    fn users(self) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let numbers: Vec<u64> = self.read("uid_map").split_whitespace().flat_map(str::parse).collect();
+        numbers
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&[_, first, count]| first..first + count)
+            .collect::<Vec<_>>()
+            .into_iter()
+    }
+
+    fn numbers(self, field: &str) -> Option<Vec<u32>> {
+        let status = self.read("status");
+        status
+            .lines()
+            .find_map(|line| line.strip_prefix(field))?
+            .split_whitespace()
+            .map(|it| it.parse().ok())
+            .collect()
+    }
+
+    /// Empty if it can't be seen from here.
+    fn read(self, file: &str) -> String {
+        String::from_utf8_lossy(&std::fs::read(format!("/proc/{}/{file}", self.0)).unwrap_or_default()).into()
+    }
+}
