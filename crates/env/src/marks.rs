@@ -30,6 +30,8 @@ pub enum Mark {
     DuplicateGrant,
     LockGranted,
     LockRecalled,
+    /// A step of the work that was too much for the request that caused it.
+    LockWorkDeferred,
     Look,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.

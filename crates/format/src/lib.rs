@@ -13,6 +13,7 @@ pub mod filter;
 pub mod free;
 pub mod ids;
 pub mod inode;
+pub mod intervals;
 pub mod item;
 pub mod journal;
 pub mod key;

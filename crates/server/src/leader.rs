@@ -4,7 +4,7 @@
 //! written, and judges new records by them. `published` has what is durable, and is all that a node
 //! is ever told: a root that a failover could take back would let a node drop runs that it still needs.
 //!
-//! Mutexes nest only in this order: `roster`, `published`, the treasury's.
+//! Mutexes nest only in this order: `roster`, the locks', `published`, the treasury's.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,13 +23,14 @@ use crate::adding::{self, Offers};
 use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
+use crate::locks::{self, Locks};
 use crate::notices::Notices;
 use crate::published::Published;
 use crate::reindex::{self, Reindexer};
 use crate::roster::Roster;
 use crate::sketches::Sketches;
 use crate::space::Treasury;
-use crate::{Server, census, checkpoint, compacting, members, merging, purge, session, space};
+use crate::{Server, checkpoint, compacting, members, merging, purge, session, space};
 
 pub struct Leader {
     pub server: Server,
@@ -46,8 +47,9 @@ pub struct Leader {
     pub address: String,
     pub pulse: Arc<Pulse>,
     pub journal: Journal,
-    pub published: RwLock<Published>,
+    pub published: Arc<RwLock<Published>>,
     pub roster: Mutex<Roster>,
+    pub locks: Arc<Locks>,
     pub notices: Notices,
     pub offers: Offers,
     pub treasury: Treasury,
@@ -117,6 +119,12 @@ impl Leader {
         let treasury = Treasury::new(&state.accounts, settings, env.now());
         let beside = || volume.open_beside(Access::Leader(term));
         let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
+        let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead, env.now()));
+        let recovering = state.accounts.open_members().next().is_some();
+        let journal = Journal::new(volume.label(), state.accounts.clone(), superblock.journal, journal_end);
+        let published = Arc::new(RwLock::new(Published::new(state, journal_end, env.now())));
+        let locks =
+            Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
         let leader = Leader {
             server: server.clone(),
             env: env.clone(),
@@ -124,9 +132,10 @@ impl Leader {
             term,
             address: address.to_owned(),
             pulse,
-            journal: Journal::new(volume.label(), state.accounts.clone(), superblock.journal, journal_end),
-            roster: Mutex::new(Roster::new(&state.accounts, settings, took_lead, env.now())),
-            published: RwLock::new(Published::new(state, journal_end, env.now())),
+            journal,
+            roster,
+            published,
+            locks: Arc::new(locks),
             notices: Notices::default(),
             offers: Offers::default(),
             treasury,
@@ -155,19 +164,20 @@ impl Elect {
         let mut duties = vec![
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
-            env.start(Lane::Prompt, members::reclaim(leader.clone())),
+            env.start(locks::LANE, members::reclaim(leader.clone())),
+            env.start(locks::LANE, leader.locks.clone().run()),
             env.start(Lane::Prompt, adding::run(leader.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
             env.start(Lane::Bulk, merging::run(leader.clone())),
             env.start(Lane::Bulk, purge::run(leader.clone())),
-            env.start(Lane::Bulk, census::run(leader.clone())),
+            env.start(Lane::Bulk, leader.locks.clone().take_censuses()),
             env.start(Lane::Bulk, reindex::run(leader.clone())),
         ];
         duties.extend(
             compacting::TIERS.map(|tier| env.start(Lane::Bulk, compacting::run(leader.clone(), tier))),
         );
-        let watching = env.start(Lane::Prompt, members::watch(leader.clone()));
+        let watching = env.start(locks::LANE, members::watch(leader.clone()));
         let leases = leader.roster.lock().leases;
         let welcoming = async {
             leases.raise_bound(&leader.journal).await?;

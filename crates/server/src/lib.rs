@@ -1,24 +1,21 @@
 //! The server. Any number run; the disk decides which one leads.
 //!
 //! The leader handles pointers and does nothing per file. It orders commits (`journal`), hands out
-//! locks (`locks`, `file_locks`) and space (`space`), merges runs into the main tree (`merging`), compacts the tag
+//! locks (`locks`) and space (`space`), merges runs into the main tree (`merging`), compacts the tag
 //! index (`compacting`) and fences nodes that have gone silent (`members`). All that it must
 //! remember is on the disk, so a standby holds nothing and any one server is enough.
 
 mod adding;
 mod backlog;
-mod census;
 mod changes;
 mod checkpoint;
 mod compacting;
 mod diary;
 mod election;
-mod file_locks;
 mod journal;
 mod leader;
 mod leases;
 mod locks;
-mod looks;
 mod members;
 mod merging;
 mod mkfs;

@@ -5,6 +5,7 @@
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
@@ -19,6 +20,7 @@ use tracing::warn;
 use crate::diary::{Accused, Troubles};
 use crate::leader::Leader;
 use crate::leases::with_slack;
+use crate::locks::Holder;
 use crate::roster::{Roster, Seat};
 
 enum Verdict {
@@ -39,19 +41,20 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
         try_join_all(leader.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let now = env.now();
         let stepped_aside = journal.ahead(|accounts| accounts.stepped_aside).0;
-        let verdict = leader.with_roster(|roster| {
+        let silent = leader.with_roster(|roster| {
             // If we or a disk stood still, that is reason enough for a node not to have been heard.
             if now - before > settings.heartbeat + settings.lease / 4 {
                 roster.listening_since = now;
             }
             let is_silent =
                 |seat: &&Seat| now - seat.last_heard.max(roster.listening_since) > 2 * settings.heartbeat;
-            let silent = roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect();
-            roster.locks.work_round(silent, now);
-            roster.locks.tick(now);
-            roster.file_locks.tick(now);
+            roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
+        });
+        leader.locks.tick(silent).await;
+        let awaited = leader.locks.awaited();
+        let verdict = leader.with_roster(|roster| {
             assign_sweeps(&leader, roster);
-            judge(&leader, roster, stepped_aside, now)
+            judge(&leader, roster, &awaited, stepped_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -80,7 +83,13 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
     }
 }
 
-fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant) -> Verdict {
+fn judge(
+    leader: &Leader,
+    roster: &mut Roster,
+    awaited: &BTreeSet<Holder>,
+    stepped_aside: bool,
+    now: Instant,
+) -> Verdict {
     let settings = &leader.settings;
     // A node whose connection broke while it was joining is a member that we have never heard.
     for (who, _) in leader.published.read().state.accounts.open_members() {
@@ -104,7 +113,6 @@ fn judge(leader: &Leader, roster: &mut Roster, stepped_aside: bool, now: Instant
         return Verdict::StepAside;
     }
 
-    let awaited = &roster.locks.awaited() | &roster.file_locks.awaited();
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
@@ -159,7 +167,12 @@ pub async fn reclaim(leader: Arc<Leader>) -> Result<()> {
         let pieces = leader.closed.until(unfinished).await;
         let closed: Vec<Incarnation> = pieces.iter().map(|(who, _)| *who).collect();
         try_join_all(leader.volume.disks().map(|disk| disk.fence(&closed))).await?;
-        leader.with_roster(|roster| roster.remove(&closed));
+        let (holders, have_all_declared) =
+            leader.with_roster(|roster| (roster.remove(&closed), roster.have_all_declared()));
+        leader.locks.depart(&holders);
+        if have_all_declared {
+            leader.locks.end_recovery();
+        }
         let records =
             pieces.into_iter().map(|(who, space)| leader.journal.append(Record::Reclaimed { who, space }));
         try_join_all(records).await.expect("a closed member's grant changes only here");

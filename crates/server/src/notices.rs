@@ -21,18 +21,23 @@ use crate::roster::{Roster, Seat};
 
 #[derive(Default)]
 pub struct Notices {
-    /// Who has answered each that is under way, and whether they heeded it.
-    noted: Mutex<BTreeMap<u64, BTreeMap<Incarnation, bool>>>,
-    answered: Signal,
+    /// Those that are under way, by their numbers.
+    posted: Mutex<BTreeMap<u64, Arc<Answers>>>,
+}
+
+/// Each notice has its own, so that an answer wakes no other.
+#[derive(Default)]
+struct Answers {
+    /// Who has answered, and whether they heeded it.
+    noted: Mutex<BTreeMap<Incarnation, bool>>,
+    arrived: Signal,
 }
 
 impl Notices {
     pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool) {
-        self.noted
-            .lock()
-            .entry(ticket.number)
-            .and_modify(|noted| *noted.entry(who).or_default() |= is_heeded);
-        self.answered.raise();
+        let Some(answers) = self.posted.lock().get(&ticket.number).cloned() else { return };
+        *answers.noted.lock().entry(who).or_default() |= is_heeded;
+        answers.arrived.raise();
     }
 }
 
@@ -43,6 +48,7 @@ pub struct Posted {
     ticket: Ticket,
     notice: Notice,
     told: BTreeSet<Holder>,
+    answers: Arc<Answers>,
     /// Those that it may concern, with and without a lease.
     awaited: Vec<Incarnation>,
     lapsed: Vec<Incarnation>,
@@ -50,7 +56,7 @@ pub struct Posted {
 
 impl Drop for Posted {
     fn drop(&mut self) {
-        self.leader.notices.noted.lock().remove(&self.ticket.number);
+        self.leader.notices.posted.lock().remove(&self.ticket.number);
     }
 }
 
@@ -58,15 +64,16 @@ impl Posted {
     pub fn new(leader: &Arc<Leader>, roster: &Roster, by: Incarnation, ino: Ino, notice: Notice) -> Self {
         let (ticket, (told, awaited, lapsed)) =
             (Ticket { ino, number: leader.env.random() }, Default::default());
-        leader.notices.noted.lock().insert(ticket.number, BTreeMap::new());
-        let mut posted = Self { leader: leader.clone(), by, ticket, notice, told, awaited, lapsed };
+        let answers = Arc::<Answers>::default();
+        leader.notices.posted.lock().insert(ticket.number, answers.clone());
+        let mut posted = Self { leader: leader.clone(), by, ticket, notice, told, answers, awaited, lapsed };
         posted.tell(roster);
         posted.notice.make_timeless();
         posted
     }
 
     fn tell(&mut self, roster: &Roster) {
-        let (openers, now) = (roster.locks.openers(self.ticket.ino), self.leader.env.now());
+        let (openers, now) = (self.leader.locks.openers(self.ticket.ino), self.leader.env.now());
         let is_opener = |seat: &Seat| seat.holder.map_or(seat.undeclared, |holder| openers.contains(&holder));
         let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
         (self.awaited, self.lapsed) = Default::default();
@@ -86,10 +93,11 @@ impl Posted {
     pub async fn answered(mut self) -> Reply {
         let leader = self.leader.clone();
         loop {
-            let all_noted = leader.notices.answered.until(|| {
-                let noted = &leader.notices.noted.lock()[&self.ticket.number];
+            let all_noted = self.answers.arrived.until(|| {
+                let noted = self.answers.noted.lock();
+                while self.awaited.pop_if(|who| noted.contains_key(who)).is_some() {}
                 let is_heeded = || !self.lapsed.is_empty() || noted.values().any(|is_heeded| *is_heeded);
-                self.awaited.iter().all(|who| noted.contains_key(who)).then(is_heeded)
+                self.awaited.is_empty().then(is_heeded)
             });
             match leader.env.timeout(leader.settings.heartbeat, all_noted).await {
                 Ok(true) => return Reply::Done,

@@ -43,6 +43,12 @@ impl Published {
         Self { run_index, run_bytes, chunk_entries, merging, compacting, tally, arrivals, journal_end, state }
     }
 
+    /// The items as they are now, and the index of their runs.
+    pub fn view(&self) -> (View, RunIndex) {
+        let catalog = &self.state.catalog;
+        (View { main: catalog.main.clone(), upto: catalog.last_commit }, self.run_index.clone())
+    }
+
     /// How many chunks are waiting. They are the last of the catalog's files.
     pub fn chunks(&self) -> usize {
         let files = &self.state.catalog.files;
@@ -149,8 +155,7 @@ impl Leader {
 
     /// The items as they are now, and the index of their runs.
     pub fn view(&self) -> (View, RunIndex) {
-        let Published { run_index, state, .. } = &*self.published.read();
-        (View { main: state.catalog.main.clone(), upto: state.catalog.last_commit }, run_index.clone())
+        self.published.read().view()
     }
 
     pub fn news(&self) -> News {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use shoal_disk::Traffic;
 use shoal_env::Instant;
-use shoal_format::status::{Backlog, Limit, MemberStatus, Status, Tier, Wait, Wanted};
+use shoal_format::status::{Backlog, Limit, MemberStatus, Status, Tier, Wait};
 use shoal_format::wire::News;
 
 use crate::leader::Leader;
@@ -29,6 +29,7 @@ pub async fn traffic(leader: &Leader) -> Vec<Option<Traffic>> {
 
 pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (leader.news(), leader.env.now());
+    let locks = leader.locks.report(WAITS);
     let roster = leader.roster.lock();
     let published = leader.published.read();
     let catalog = &published.state.catalog;
@@ -59,12 +60,11 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         tier.compacting |= file.is_unfinished();
         tier.unmoved += file.unmoved.count.max(0) as u64;
     }
-    let (locked_ranges, lock_waiters) = roster.locks.counts();
     Status {
         leader: leader.address.clone(),
         term: leader.term,
         led_s: (now - leader.diary.began).as_secs_f64(),
-        recovering: roster.locks.is_recovering(),
+        recovering: locks.is_recovering,
         members: members.collect(),
         fences: leader.diary.fences(now),
         committed: published.tally.all,
@@ -77,9 +77,9 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
         traffic,
-        locked_ranges: locked_ranges as u64,
-        lock_waiters: (lock_waiters + roster.file_locks.waiter_count()) as u64,
-        waits: waits(&roster, &published, now),
+        locked_ranges: locks.ranges as u64,
+        lock_waiters: locks.waiters as u64,
+        waits: waits(locks.longest_waits, &roster, &published, now),
         marks: leader.env.marks().by_name(),
     }
 }
@@ -129,10 +129,7 @@ pub fn backlog(leader: &Leader, published: &Published, now: Instant) -> Backlog 
     }
 }
 
-fn waits(roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
-    let mut all = roster.locks.longest_waits(WAITS);
-    all.extend(roster.file_locks.longest_waits(WAITS));
-    all.sort_by_key(|waiting| (waiting.wants == Wanted::LastClose, waiting.since));
+fn waits(all: Vec<Waiting>, roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
     let members = &published.state.accounts.members;
     let seated = roster.seats.iter().filter_map(|(who, seat)| Some((seat.holder?, &members.get(who)?.name)));
     let names: BTreeMap<_, _> = seated.collect();
@@ -145,5 +142,5 @@ fn waits(roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
         holders: holders.into_iter().take(HOLDERS).map(name).collect(),
         waited_s: (now - since).as_secs_f64(),
     };
-    all.into_iter().take(WAITS).map(describe).collect()
+    all.into_iter().map(describe).collect()
 }

@@ -1,332 +1,284 @@
-//! Who holds which keys, and who waits. A plain state machine: calls come in, [`Action`]s go out.
+//! The leader's locks: on keys (`table`), and those that programs take on files (`file_locks`).
 //!
-//! Invariants:
-//! - Two holders never have the same key in modes that don't allow each other.
-//! - The server believes that a holder has at least what the holder believes.
-//! - Of two requests that overlap, the earlier is granted first. But opening a file doesn't wait
-//!   behind a deletion, which may itself wait for a close for ever; and nobody waits behind
-//!   a request that is *stuck* on a silent node, or one death would stall all who pass that way.
+//! Both are plain state machines. [`Locks`] keeps them under one mutex, which covers nothing else, and
+//! sends what they decide. So messages leave in the order in which they were decided, and renewing a
+//! lease doesn't need the mutex.
 //!
-//! There is no deadlock, because all of a request's needs are in one inode and are granted together,
-//! and an operation that waits keeps only locks on lower inodes from being recalled.
+//! Nobody keeps the mutex for more than a short step. Work that is larger is done a step at a time,
+//! by [`Locks::run`] or by the task that asked for it. The thread that shows the disk that we lead
+//! never takes the mutex.
 
-mod busy;
-mod holds;
-#[cfg(test)]
-mod tests;
-mod waits;
+mod census;
+mod connections;
+mod file_locks;
+mod looks;
+mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_env::Instant;
+use parking_lot::{Mutex, RwLock};
+use shoal_disk::Volume;
+use shoal_env::{Env, Lane, Mark, Signal};
+use shoal_format::file_lock::LockCall;
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode, Need, Recall, Release};
-use shoal_format::{Ino, Key, KeyRange, Kind};
-use tracing::trace;
+use shoal_format::lock::{Granted, Mode, Need, Release};
+use shoal_format::status::Wanted;
+use shoal_format::wire::{Grant, Ticket, ToNode, View};
+use shoal_format::{Ino, KeyRange, Settings};
+use shoal_tree::cached_leaves;
+use tokio::sync::oneshot;
 
-pub use self::holds::Holder;
-use self::holds::Holds;
-pub use self::waits::Waiting;
+use self::census::Censuses;
+use self::connections::Connection;
+pub use self::connections::Declared;
+use self::file_locks::FileLocks;
+use self::table::{Action, Table};
+pub use self::table::{Holder, Waiting};
+use crate::published::Published;
 
-#[derive(Debug, PartialEq, Eq)]
-pub enum Action {
-    Grant {
-        to: Holder,
-        id: u64,
-        serial: u64,
-        ranges: Vec<(KeyRange, Mode)>,
-    },
-    Recall {
-        from: Holder,
-        recall: Recall,
-    },
-    /// Only to be counted.
-    BecameBusy,
-}
-
-struct Waiter {
-    holder: Holder,
-    id: u64,
-    needs: Vec<Need>,
-    since: Instant,
-    /// The holds that were recalled for it: whose, of which grant, and for which need.
-    recalled: BTreeSet<(Holder, u64, usize)>,
-}
-
-impl Waiter {
-    /// Whatever the modes. Were readers to pass readers, each of a thousand would send its own
-    /// recalls and be looked at again on every release, when the first in line does for them all.
-    fn overlaps(&self, other: &Waiter) -> bool {
-        self.needs
-            .iter()
-            .any(|ours| other.needs.iter().any(|theirs| range::overlap(&ours.range, &theirs.range)))
-    }
-
-    /// Whether it only wants to have a file open.
-    fn opens(&self) -> bool {
-        self.needs.iter().all(|need| need.range.start.kind == Kind::Open && need.intent == Intent::Read)
-    }
-}
+/// Where the leader's own tasks run if they use the locks. The first thread is the pulse's.
+pub const LANE: Lane = Lane::PromptOn(1);
+/// The leaves that a grant names: enough for a directory of a few thousand files.
+const LEAVES: usize = 4;
+/// Some tens of microseconds.
+const SPINS: u32 = 2000;
+/// Between two steps of a long task, so that others get the mutex and the thread.
+const PAUSE: Duration = Duration::from_micros(200);
 
 pub struct Locks {
-    holds: Holds,
-    waiters: BTreeMap<Ino, Vec<Waiter>>,
-    /// Directories that nodes have queued for, and until when they count as busy.
-    busy: BTreeMap<Ino, Instant>,
-    busy_time: Duration,
-    /// Holders that may well be dead.
-    silent: BTreeSet<Holder>,
-    /// Some node has yet to say what it holds.
-    recovering: bool,
-    actions: Vec<Action>,
+    env: Env,
+    /// Only read.
+    published: Arc<RwLock<Published>>,
+    /// For its cache of pages, and for counting names.
+    volume: Volume,
+    /// For the reads that a node is waiting for.
+    prompt_volume: Volume,
+    state: Mutex<State>,
+    /// The busy directories that heartbeats have named since the last tick.
+    stamped: Mutex<Vec<Ino>>,
+    fell_behind: Signal,
 }
 
+struct State {
+    table: Table,
+    file_locks: FileLocks,
+    censuses: Censuses,
+    connections: BTreeMap<Holder, Connection>,
+}
+
+/// For an operator.
+pub struct Report {
+    pub is_recovering: bool,
+    pub ranges: usize,
+    pub waiters: usize,
+    /// Those that hold up no program come last.
+    pub longest_waits: Vec<Waiting>,
+}
+
+/// The connection has ended, or its node has connected again or is fenced.
+#[derive(Debug)]
+pub struct Disconnected;
+
 impl Locks {
-    pub fn new(busy_time: Duration, recovering: bool) -> Self {
-        let (holds, waiters, busy, silent, actions) = Default::default();
-        Self { holds, waiters, busy, busy_time, silent, recovering, actions }
+    /// While it is `recovering`, nothing is granted.
+    pub fn new(
+        env: &Env,
+        settings: &Settings,
+        published: Arc<RwLock<Published>>,
+        [volume, prompt_volume]: [Volume; 2],
+        recovering: bool,
+    ) -> Self {
+        let state = Mutex::new(State {
+            table: Table::new(settings.busy_time, recovering),
+            file_locks: FileLocks::new(recovering),
+            censuses: Censuses::new(settings),
+            connections: BTreeMap::new(),
+        });
+        let (stamped, fell_behind) = Default::default();
+        Self { env: env.clone(), published, volume, prompt_volume, state, stamped, fell_behind }
     }
 
-    /// What must be sent, in this order.
-    pub fn take_actions(&mut self) -> Vec<Action> {
-        self.actions.iter().for_each(|action| trace!(?action));
-        std::mem::take(&mut self.actions)
-    }
-
-    pub fn is_recovering(&self) -> bool {
-        self.recovering
-    }
-
-    /// How many ranges are held, and how many requests wait.
-    pub fn counts(&self) -> (usize, usize) {
-        (self.holds.len(), self.waiters.values().map(Vec::len).sum())
-    }
-
-    /// Those that may have `ino` open.
-    pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
-        self.holds.over(&Key::open(ino).only()).map(|hold| hold.holder).collect()
-    }
-
-    /// The parts of `keys` that some node may be changing.
-    pub fn held_exclusively<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
-        self.holds.exclusive(keys)
-    }
-
-    /// A new connection, which holds `locks`, in place of the same node's `earlier` one.
-    /// `None` if another holder has any of them.
-    pub fn enter(
-        &mut self,
-        earlier: Option<Holder>,
-        locks: &[(KeyRange, Mode)],
-        now: Instant,
-    ) -> Option<Holder> {
-        let clashes = |(keys, mode): &(KeyRange, Mode)| {
-            keys.is_empty()
-                || self.holds.over(keys).any(|hold| Some(hold.holder) != earlier && !hold.mode.allows(*mode))
-        };
-        if locks.iter().any(clashes) {
-            return None;
-        }
-        let holder = self.holds.enter();
-        for (keys, mode) in locks {
-            self.holds.give(holder, 0, keys, *mode);
-            if *mode == Mode::Joint {
-                self.busy.insert(keys.start.ino, now + self.busy_time);
-            }
-        }
-        self.depart(earlier);
-        Some(holder)
-    }
-
-    /// These holders hold and await nothing any more.
-    pub fn depart(&mut self, holders: impl IntoIterator<Item = Holder>) {
-        let gone: BTreeSet<Holder> = holders.into_iter().collect();
-        if !gone.is_empty() {
-            gone.iter().for_each(|holder| self.holds.depart(*holder));
-            self.waiters.values_mut().for_each(|queue| queue.retain(|waiter| !gone.contains(&waiter.holder)));
-            self.advance_all();
+    /// Does the work that calls have left over. It never returns.
+    pub async fn run(self: Arc<Self>) -> shoal_disk::Result<()> {
+        loop {
+            self.fell_behind.when(|| self.state.lock().is_behind()).await;
+            self.env.sleep(PAUSE).await;
+            self.env.mark(Mark::LockWorkDeferred);
+            self.with(|state| state.table.catch_up());
         }
     }
 
-    pub fn end_recovery(&mut self) {
-        if std::mem::take(&mut self.recovering) {
-            self.advance_all();
+    /// Gives the mode through `looked`, if there is one and the grant leaves anything to read.
+    pub fn acquire(
+        &self,
+        holder: Holder,
+        id: u64,
+        needs: Vec<Need>,
+        looked: Option<oneshot::Sender<Option<Mode>>>,
+    ) -> Result<(), Disconnected> {
+        let now = self.env.now();
+        self.with(|state| {
+            state.connection(holder)?.looks.extend(looked.map(|looked| (id, looked)));
+            state.table.acquire(holder, id, needs, now);
+            Ok(())
+        })
+    }
+
+    pub fn release(&self, holder: Holder, release: Release) -> Result<(), Disconnected> {
+        self.with_holder(holder, |state| state.table.release(holder, release))
+    }
+
+    /// Grants inode numbers that were never used. False if anyone has locked them.
+    pub fn grant_fresh(&self, holder: Holder, id: u64, inos: Range<Ino>) -> Result<bool, Disconnected> {
+        let keys = range::inodes(inos.clone());
+        self.with_holder(holder, |state| {
+            let Some(serial) = state.table.grant_fresh(holder, &keys) else { return false };
+            self.send_grant(state, holder, id, serial, vec![(keys, Mode::Exclusive)], Some(inos));
+            true
+        })
+    }
+
+    pub fn call_file_lock(&self, holder: Holder, id: u64, call: LockCall) -> Result<(), Disconnected> {
+        self.with_holder(holder, |state| state.file_locks.call(holder, id, call))
+    }
+
+    pub fn withdraw_file_lock(&self, holder: Holder, ino: Ino, id: u64) -> Result<(), Disconnected> {
+        self.with_holder(holder, |state| state.file_locks.withdraw(holder, ino, id))
+    }
+
+    pub fn caught_up(&self, holder: Holder, doubt: Ticket) -> Result<(), Disconnected> {
+        self.with_holder(holder, |state| state.file_locks.caught_up(holder, doubt))
+    }
+
+    /// A node has changed these directories under joint locks. This doesn't wait for the table.
+    pub fn note_stamps(&self, dirs: Vec<Ino>) {
+        self.stamped.lock().extend(dirs);
+    }
+
+    /// For each heartbeat of ours. `silent` are the holders that haven't been heard lately.
+    pub async fn tick(&self, silent: BTreeSet<Holder>) {
+        /// Each takes one lookup.
+        const STAMPS_AT_ONCE: usize = 4096;
+        let mut stamped = std::mem::take(&mut *self.stamped.lock());
+        while stamped.len() > STAMPS_AT_ONCE {
+            let some = stamped.split_off(stamped.len() - STAMPS_AT_ONCE);
+            self.with(|state| state.table.stamped(&some, self.env.now()));
+            shoal_env::yield_now().await;
         }
-    }
-
-    /// Grants keys that were never used, and gives the grant's serial. `None` if anyone has them.
-    pub fn grant_fresh(&mut self, holder: Holder, keys: &KeyRange) -> Option<u64> {
-        if self.holds.over(keys).next().is_some() {
-            return None;
-        }
-        let serial = self.holds.next_serial(holder);
-        self.holds.give(holder, serial, keys, Mode::Exclusive);
-        Some(serial)
-    }
-
-    /// `needs` are not empty, and all within one inode.
-    pub fn acquire(&mut self, holder: Holder, id: u64, needs: Vec<Need>, now: Instant) {
-        trace!(?holder, id, ?needs, "acquire");
-        let ino = needs[0].range.start.ino;
-        let changed = self.note_crowd(holder, &needs, now).then(|| range::body(ino));
-        let queue = self.waiters.entry(ino).or_default();
-        let newcomer = queue.len();
-        queue.push(Waiter { holder, id, needs, since: now, recalled: BTreeSet::new() });
-        self.advance(ino, changed.as_slice(), Some(newcomer));
-    }
-
-    /// Grants `need`, which wasn't asked for, if that is in nobody's way.
-    pub fn offer(&mut self, holder: Holder, id: u64, need: Need) -> bool {
-        let is_free = self.holds.blocking(holder, &need.range, self.mode_for(holder, &need)).next().is_none()
-            && self.holds.mode_of(holder, &need.range.start).is_none()
-            && !self.recovering
-            && !self.waiters.contains_key(&need.range.start.ino);
-        if is_free {
-            let (since, recalled) = Default::default();
-            self.grant(Waiter { holder, id, needs: vec![need], since, recalled }, &[]);
-        }
-        is_free
-    }
-
-    pub fn release(&mut self, holder: Holder, release: &Release) {
-        trace!(?holder, ?release);
-        self.holds.take_back(holder, release);
-        let inos = self.waiters.range(release.range.start.ino..=release.range.end.ino).map(|(ino, _)| *ino);
-        for ino in inos.collect::<Vec<_>>() {
-            self.advance(ino, std::slice::from_ref(&release.range), None);
-        }
-    }
-
-    fn is_stuck(&self, waiter: &Waiter) -> bool {
-        let is_stuck = |need: &Need| {
-            let mode = self.mode_for(waiter.holder, need);
-            self.holds
-                .blocking(waiter.holder, &need.range, mode)
-                .any(|hold| self.silent.contains(&hold.holder))
-        };
-        !self.silent.is_empty() && waiter.needs.iter().any(is_stuck)
+        let now = self.env.now();
+        self.with(|state| {
+            state.table.stamped(&stamped, now);
+            state.table.work_round(silent, now);
+            state.table.tick(now);
+            state.file_locks.tick(now);
+        });
     }
 
     /// The holders that somebody is waiting for.
     pub fn awaited(&self) -> BTreeSet<Holder> {
-        let mut awaited = BTreeSet::new();
-        for waiter in self.waiters.values().flatten().filter(|waiter| !waiter.recalled.is_empty()) {
-            for need in &waiter.needs {
-                let mode = self.mode_for(waiter.holder, need);
-                awaited.extend(self.holds.blocking(waiter.holder, &need.range, mode).map(|hold| hold.holder));
-            }
-        }
-        awaited
+        let state = self.state.lock();
+        &state.table.awaited() | &state.file_locks.awaited()
     }
 
-    fn advance_all(&mut self) {
-        for ino in self.waiters.keys().copied().collect::<Vec<_>>() {
-            self.advance(ino, &[range::whole(ino)], None);
-        }
+    /// Those that may have `ino` open.
+    pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
+        self.state.lock().table.openers(ino)
     }
 
-    /// Looks again at the waiters that `changed` concerns, and at a newcomer.
-    fn advance(&mut self, ino: Ino, changed: &[KeyRange], newcomer: Option<usize>) {
-        if self.recovering {
-            return;
-        }
-        let Some(mut queue) = self.waiters.remove(&ino) else { return };
-        let mut stirred: Vec<bool> = (queue.iter().enumerate())
-            .map(|(i, waiter)| {
-                Some(i) == newcomer
-                    || waiter
-                        .needs
-                        .iter()
-                        .any(|need| changed.iter().any(|keys| range::overlap(keys, &need.range)))
-            })
-            .collect();
-        let mut at = 0;
-        while at < queue.len() {
-            let is_first = || {
-                let mut ahead = queue[..at].iter().filter(|earlier| earlier.overlaps(&queue[at])).peekable();
-                queue[at].opens()
-                    || ahead.peek().is_none()
-                    || !self.is_stuck(&queue[at]) && ahead.all(|earlier| self.is_stuck(earlier))
-            };
-            if !(stirred[at] && is_first() && self.recall_for(&mut queue[at])) {
-                at += 1;
-                continue;
-            }
-            let waiter = queue.remove(at);
-            stirred.remove(at);
-            // Those that were behind it must now recall from it.
-            for (later, stirred) in queue.iter().zip(&mut stirred).skip(at) {
-                *stirred |= waiter.overlaps(later);
-            }
-            self.grant(waiter, &queue);
-        }
-        if !queue.is_empty() {
-            self.waiters.insert(ino, queue);
-        }
+    /// With up to `most` waits.
+    pub fn report(&self, most: usize) -> Report {
+        let State { table, file_locks, .. } = &*self.state.lock();
+        let mut longest_waits = table.longest_waits(most);
+        longest_waits.extend(file_locks.longest_waits(most));
+        longest_waits.sort_by_key(|waiting| (waiting.wants == Wanted::LastClose, waiting.since));
+        longest_waits.truncate(most);
+        let (ranges, waiters) = table.counts();
+        let waiters = waiters + file_locks.waiter_count();
+        Report { is_recovering: table.is_recovering(), ranges, waiters, longest_waits }
     }
 
-    /// Recalls whatever is in the waiter's way and hasn't been recalled for it. True if nothing is.
-    fn recall_for(&mut self, waiter: &mut Waiter) -> bool {
-        let mut clear = true;
-        for (i, need) in waiter.needs.iter().enumerate() {
-            let mode = self.mode_for(waiter.holder, need);
-            // A holder may have a lock for each name in a directory, and one recall does for them all.
-            let mut asked = BTreeSet::new();
-            for hold in self.holds.blocking(waiter.holder, &need.range, mode) {
-                clear = false;
-                let keep_shared = mode == Mode::Shared && hold.mode == Mode::Exclusive;
-                // A hold that was let stay shared may be in the way again, if the mode has changed since.
-                if waiter.recalled.insert((hold.holder, hold.serial, 2 * i + usize::from(keep_shared)))
-                    && asked.insert((hold.holder, keep_shared))
-                {
-                    let recall = Recall { range: need.range.clone(), wish: need.wish.clone(), keep_shared };
-                    self.actions.push(Action::Recall { from: hold.holder, recall });
+    fn with_holder<T>(
+        &self,
+        holder: Holder,
+        change: impl FnOnce(&mut State) -> T,
+    ) -> Result<T, Disconnected> {
+        self.with(|state| {
+            state.connection(holder)?;
+            Ok(change(state))
+        })
+    }
+
+    /// Changes the state, and sends the grants and recalls that follow.
+    fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        // Whoever has it is running, and will be done far sooner than a sleeper could be woken.
+        (0..SPINS).take_while(|_| self.state.is_locked()).for_each(|_| std::hint::spin_loop());
+        let state = &mut *self.state.lock();
+        let was_behind = state.is_behind();
+        let result = change(state);
+        for action in state.table.take_actions() {
+            match action {
+                Action::Grant { to, id, serial, ranges } => {
+                    self.send_grant(state, to, id, serial, ranges, None)
                 }
+                Action::Recall { from, recall } => {
+                    self.env.mark(Mark::LockRecalled);
+                    state.send(from, ToNode::Recall(recall));
+                }
+                Action::BecameBusy => self.env.mark(Mark::DirectoryBusy),
             }
         }
-        clear
+        for (to, message) in state.file_locks.take_messages() {
+            state.send(to, message);
+        }
+        if state.is_behind() && !was_behind {
+            self.fell_behind.raise();
+        }
+        result
     }
 
-    /// Whoever looks at a file, or at a name in a busy directory, that nobody else wants is the
-    /// likeliest to change it next. Granting that at once saves a round trip.
-    fn is_likely_to_write(&self, need: &Need, queue: &[Waiter]) -> bool {
-        let Key { ino, kind, .. } = need.range.start;
-        let keys = match kind {
-            Kind::Entry if self.busy.contains_key(&ino) && need.range.end == need.range.start.next() => {
-                &need.range
-            }
-            Kind::Inode if need.wish == range::whole(ino) => &need.wish,
-            _ => return false,
+    /// The last holder committed before it released, and a commit is published before it is
+    /// acknowledged. So what is published now is all that has ever been done to these ranges.
+    fn send_grant(
+        &self,
+        state: &mut State,
+        to: Holder,
+        id: u64,
+        serial: u64,
+        ranges: Vec<(KeyRange, Mode)>,
+        fresh: Option<Range<Ino>>,
+    ) {
+        self.env.mark(Mark::LockGranted);
+        let ((View { main, upto }, index), volume) = (self.published.read().view(), self.volume.clone());
+        let bare = |(range, mode)| {
+            let is_vacant = state.censuses.grant(&range, mode, self.env.now()) && main.lost.is_empty();
+            self.env.marks().add(Mark::VacancyGranted, is_vacant.into());
+            Granted { range, mode, is_vacant, runs: Vec::new(), leaves: Vec::new() }
         };
-        let mut wanted = queue.iter().flat_map(|waiter| &waiter.needs);
-        self.holds.over(keys).next().is_none() && !wanted.any(|other| range::overlap(&other.range, keys))
-    }
-
-    fn grant(&mut self, waiter: Waiter, queue: &[Waiter]) {
-        let Waiter { holder, id, needs, .. } = waiter;
-        let serial = self.holds.next_serial(holder);
-        let mut ranges = Vec::new();
-        for need in &needs {
-            let mut mode = self.mode_for(holder, need);
-            if mode == Mode::Shared && needs.len() == 1 && self.is_likely_to_write(need, queue) {
-                mode = Mode::Exclusive;
+        let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
+        let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
+        let Ok(connection) = state.connection(to) else { return };
+        // This is most of a grant's cost, and needs no mutex.
+        connection.outbox.draft(move || {
+            for Granted { range, runs, leaves, .. } in ranges.iter_mut().filter(|granted| !granted.is_vacant)
+            {
+                runs.extend(index.touching(range, main.through, upto));
+                let root = main.root.filter(|_| fresh.is_none());
+                leaves.extend(root.into_iter().flat_map(|root| cached_leaves(&volume, root, range, LEAVES)));
             }
-            let mut keys = need.range.clone();
-            if mode != Mode::Joint && need.wish != need.range {
-                // What is only wished for must not get in the way of what is needed.
-                let mut wish = need.wish.clone();
-                let elsewhere =
-                    self.waiters.range(wish.start.ino..=wish.end.ino).flat_map(|(_, queue)| queue);
-                let others = queue.iter().chain(elsewhere).flat_map(|waiter| &waiter.needs).chain(&needs);
-                others
-                    .filter(|other| *other != need)
-                    .for_each(|other| holds::avoid(&mut wish, &keys, &other.range));
-                keys = self.holds.widen(holder, &keys, wish, mode);
-            }
-            self.holds.give(holder, serial, &keys, mode);
-            ranges.push((keys, mode));
+            ToNode::Grant(Grant { id, serial, ranges, fresh, main })
+        });
+        match connection.looks.remove(&id) {
+            Some(look) => _ = look.send(unread),
+            None => connection.outbox.flush(),
         }
-        self.actions.push(Action::Grant { to: holder, id, serial, ranges });
+    }
+}
+
+impl State {
+    fn is_behind(&self) -> bool {
+        self.table.is_behind()
     }
 }

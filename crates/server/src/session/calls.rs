@@ -4,9 +4,7 @@ use std::io;
 
 use shoal_env::Mark;
 use shoal_format::Ino;
-use shoal_format::key::range;
 use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS};
-use shoal_format::lock::Mode;
 use shoal_format::record::{Commit, Record, Refusal};
 use shoal_format::wire::{Call, Reply};
 use tracing::{error, info};
@@ -26,9 +24,9 @@ impl Session<'_> {
             Call::Heartbeat { stamped, urgent } => {
                 let now = leader.env.now();
                 self.with_roster(|roster| {
-                    roster.locks.stamped(&stamped, now);
                     roster.seats.entry(self.who).and_modify(|seat| seat.last_heard = now);
                 })?;
+                leader.locks.note_stamps(stamped);
                 if urgent {
                     leader.pulse.confirm().await
                 } else {
@@ -108,21 +106,7 @@ impl Session<'_> {
             let (end, ticket) =
                 journal.enqueue(Record::InodesGranted { count }, |a| a.next_ino).await.map_err(broken)?;
             journal.durable(ticket).await;
-            let fresh = Ino(end.0 - count)..end;
-            let keys = range::inodes(fresh.clone());
-            let sent = self.with_roster(|roster| {
-                let serial = roster.locks.grant_fresh(self.holder, &keys)?;
-                self.leader.grant(
-                    roster,
-                    self.holder,
-                    id,
-                    serial,
-                    vec![(keys, Mode::Exclusive)],
-                    Some(fresh),
-                );
-                Some(())
-            });
-            if sent?.is_some() {
+            if self.leader.locks.grant_fresh(self.holder, id, Ino(end.0 - count)..end)? {
                 return Ok(());
             }
         }

@@ -14,8 +14,8 @@ use tracing::{error, info};
 
 use super::broken;
 use crate::leader::Leader;
-use crate::locks::Holder;
-use crate::roster::{Declared, Unseated};
+use crate::locks::{Declared, Holder};
+use crate::roster::Roster;
 use crate::{changes, status};
 
 /// What the record adds to a commit, and more.
@@ -45,7 +45,7 @@ pub async fn greet(
             Hello { purpose: Purpose::Join { name }, .. } => {
                 let who = join(leader, name).await?;
                 if !leader.has_evicted(who) {
-                    return welcome(leader, who, &Declared::default(), outbox);
+                    return welcome(leader, who, Declared::default(), 0, outbox).await;
                 }
                 Greeting::Evicted
             }
@@ -54,7 +54,8 @@ pub async fn greet(
                     leader.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
                 if let Some((Standing::Open, _)) = standing {
                     leader.env.mark(Mark::LocksRedeclared);
-                    return welcome(leader, who, &Declared { locks, file_locks, attempt }, outbox);
+                    let declared = Declared { locks: &locks, file_locks: &file_locks };
+                    return welcome(leader, who, declared, attempt, outbox).await;
                 }
                 // A deposed leader wouldn't know the members that joined after its time.
                 leader.pulse.confirm().await;
@@ -80,10 +81,11 @@ async fn join(leader: &Leader, mut name: String) -> io::Result<Incarnation> {
 }
 
 /// A welcome carries no lease, so it needs no confirmation that we lead.
-fn welcome(
+async fn welcome(
     leader: &Leader,
     who: Incarnation,
-    declared: &Declared,
+    mut declared: Declared<'_>,
+    attempt: u64,
     outbox: &Outbox,
 ) -> io::Result<Option<(Incarnation, Holder)>> {
     // Unused numbers are granted on the assumption that nobody holds them.
@@ -91,20 +93,36 @@ fn welcome(
     if declared.locks.iter().any(|(keys, _)| keys.end > unused) {
         return Err(broken("the node claims inodes that nobody was given"));
     }
-    let (news, max_commit) = (leader.news(), leader.journal.max_record() - COMMIT_OVERHEAD);
-    leader.with_roster(|roster| {
+    let slot_if_in_time = |roster: &Roster| {
         // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
         let slot = leader.published.read().state.accounts.open(who).map_err(broken)?.slot;
-        let holder = roster.connect(who, declared, outbox.clone(), leader.env.now());
-        let holder = holder.map_err(|why| {
-            if let Unseated::Clash = why {
-                error!(incarnation = %who, "a node claims another's locks, and will be fenced");
-                leader.env.mark(Mark::LocksClashed);
-            }
-            broken(format_args!("the node gets no seat: {why:?}"))
-        })?;
+        if roster.is_too_late(who, attempt) { Err(broken("the hello is too late")) } else { Ok(slot) }
+    };
+    let declaration = leader.locks.begin_declaration(who);
+    while !declared.is_empty() {
+        // A hello that is too late may name locks that others have now.
+        slot_if_in_time(&leader.roster.lock())?;
+        let Some(rest) = declaration.step(declared) else {
+            slot_if_in_time(&leader.roster.lock())?;
+            error!(incarnation = %who, "a node claims another's locks, and will be fenced");
+            leader.env.mark(Mark::LocksClashed);
+            return Err(broken("the node claims another's locks"));
+        };
+        declared = rest;
+        if !declared.is_empty() {
+            shoal_env::yield_now().await;
+        }
+    }
+    let (news, max_commit) = (leader.news(), leader.journal.max_record() - COMMIT_OVERHEAD);
+    leader.with_roster(|roster| {
+        let (slot, holder) = (slot_if_in_time(roster)?, declaration.holder());
+        let earlier = roster.connect(who, holder, attempt, outbox.clone(), leader.env.now());
         let (term, lease) = (leader.term, leader.settings.lease);
         outbox.send(&Greeting::Welcome(Welcome { who, slot, term, lease, max_commit, news }));
+        declaration.accept(earlier, outbox.clone());
+        if roster.have_all_declared() {
+            leader.locks.end_recovery();
+        }
         Ok(Some((who, holder)))
     })
 }

@@ -22,13 +22,14 @@ use tracing::debug;
 
 use self::greeting::greet;
 use crate::leader::Leader;
-use crate::locks::Holder;
-use crate::looks;
+use crate::locks::{Disconnected, Holder};
 use crate::notices::Posted;
 use crate::roster::Roster;
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
 const MAX_CALLS: usize = 4096;
+/// After reading so many messages we let others have the thread, and heartbeats be answered.
+const MESSAGES_AT_ONCE: usize = 64;
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
 pub async fn secure(leader: Arc<Leader>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
@@ -59,6 +60,12 @@ fn broken(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
+impl From<Disconnected> for io::Error {
+    fn from(_: Disconnected) -> Self {
+        broken("the node has reconnected, or is fenced")
+    }
+}
+
 /// What a message leaves to be done.
 enum Errand {
     Call(Call),
@@ -78,10 +85,8 @@ struct Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        let mut roster = self.leader.roster.lock();
-        roster.outboxes.remove(&self.holder);
-        roster.looks.retain(|(holder, _), _| *holder != self.holder);
-        roster.file_locks.hang_up(self.holder);
+        self.leader.roster.lock().outboxes.remove(&self.holder);
+        self.leader.locks.hang_up(self.holder);
     }
 }
 
@@ -90,9 +95,12 @@ impl Session<'_> {
         let (queue, mut queued) = mpsc::channel(MAX_CALLS);
         let reading = async {
             loop {
-                if let Some(call) = self.receive(reader.read().await?)? {
-                    queue.send(call).await.map_err(broken)?;
+                for _ in 0..MESSAGES_AT_ONCE {
+                    if let Some(call) = self.receive(reader.read().await?)? {
+                        queue.send(call).await.map_err(broken)?;
+                    }
                 }
+                shoal_env::yield_now().await;
             }
         };
         let answering = async {
@@ -134,7 +142,7 @@ impl Session<'_> {
                     Some(granted) => granted.await.map_err(broken)?,
                     None => Some(Mode::Shared),
                 };
-                let found = mode.map(|mode| looks::look(self.leader, self.holder, id, keys, mode));
+                let found = mode.map(|mode| self.leader.locks.look(self.holder, id, keys, mode));
                 Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
             }
         };
@@ -146,44 +154,37 @@ impl Session<'_> {
     fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> io::Result<T> {
         self.leader.with_roster(|roster| match roster.seat(self.who, self.holder) {
             Some(_) => Ok(change(roster)),
-            None => Err(broken("the node has reconnected, or is fenced")),
+            None => Err(Disconnected.into()),
         })
     }
 
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
+        let (locks, holder) = (&self.leader.locks, self.holder);
         match message {
             ToServer::Call { id, call: Call::FileLock(call) } => {
                 if call.subject().1.is_empty() {
                     return Err(broken("a lock on no bytes"));
                 }
-                self.with_roster(|roster| roster.file_locks.call(self.holder, id, call))?;
+                locks.call_file_lock(holder, id, call)?;
             }
             ToServer::Call { id, call: Call::Announce(ino, notice) } => {
                 let posted =
                     self.with_roster(|roster| Posted::new(self.leader, roster, self.who, ino, notice))?;
                 return Ok(Some((id, Errand::Notice(posted.into()))));
             }
-            ToServer::Withdraw { ino, id } => {
-                self.with_roster(|roster| roster.file_locks.withdraw(self.holder, ino, id))?
-            }
-            ToServer::CaughtUp(doubt) => {
-                self.with_roster(|roster| roster.file_locks.caught_up(self.holder, doubt))?
-            }
+            ToServer::Withdraw { ino, id } => locks.withdraw_file_lock(holder, ino, id)?,
+            ToServer::CaughtUp(doubt) => locks.caught_up(holder, doubt)?,
             ToServer::Noted { ticket, is_heeded } => self.leader.notices.note(ticket, self.who, is_heeded),
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
-            ToServer::Release(release) => {
-                self.with_roster(|roster| roster.locks.release(self.holder, &release))?
-            }
+            ToServer::Release(release) => locks.release(holder, release)?,
             ToServer::Acquire { id, needs } => {
                 if let Some(ino) = self.unused_inode(&needs)? {
                     return Ok(Some((id, Errand::Refuse(ino))));
                 }
-                self.with_roster(|roster| {
-                    roster.locks.acquire(self.holder, id, needs, self.leader.env.now())
-                })?;
+                locks.acquire(holder, id, needs, None)?;
             }
             ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
             ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),
@@ -192,10 +193,7 @@ impl Session<'_> {
                     return Ok(Some((id, Errand::Refuse(ino))));
                 }
                 let (granted, mode) = oneshot::channel();
-                self.with_roster(|roster| {
-                    roster.looks.insert((self.holder, id), granted);
-                    roster.locks.acquire(self.holder, id, vec![need], self.leader.env.now());
-                })?;
+                locks.acquire(holder, id, vec![need], Some(granted))?;
                 return Ok(Some((id, Errand::Look(keys, Some(mode)))));
             }
         }

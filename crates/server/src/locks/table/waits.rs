@@ -7,7 +7,8 @@ use shoal_format::lock::{Intent, Need};
 use shoal_format::status::Wanted;
 use shoal_format::{Ino, Kind};
 
-use super::{Holder, Locks, Waiter};
+use super::queue::Request;
+use super::{Holder, Table};
 
 pub struct Waiting {
     pub waiter: Holder,
@@ -17,22 +18,17 @@ pub struct Waiting {
     pub since: Instant,
 }
 
-impl Locks {
+impl Table {
     /// Those that hold up no program come last, since they can be days old.
     pub fn longest_waits(&self, most: usize) -> Vec<Waiting> {
-        let mut all: Vec<&Waiter> = self.waiters.values().flatten().collect();
-        all.sort_by_key(|waiter| (wanted(&waiter.needs[0]) == Wanted::LastClose, waiter.since));
-        let describe = |Waiter { holder, needs, since, .. }: &Waiter| Waiting {
-            waiter: *holder,
-            wants: wanted(&needs[0]),
-            ino: needs[0].range.start.ino,
-            holders: (needs.iter())
-                .flat_map(|need| self.holds.blocking(*holder, &need.range, self.mode_for(*holder, need)))
-                .map(|hold| hold.holder)
-                .collect(),
-            since: *since,
+        let describe = |request: &Request| Waiting {
+            waiter: request.holder,
+            wants: wanted(&request.needs[0]),
+            ino: request.ino(),
+            holders: self.blockers(request).map(|asked| asked.holder).collect(),
+            since: request.since,
         };
-        all.into_iter().take(most).map(describe).collect()
+        self.queue.by_urgency().take(most).map(describe).collect()
     }
 }
 

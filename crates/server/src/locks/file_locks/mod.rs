@@ -20,7 +20,7 @@ use shoal_format::file_lock::{Family, FileLock, LockCall, LockSet};
 use shoal_format::status::Wanted;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 
-use crate::locks::{Holder, Waiting};
+use super::{Holder, Waiting};
 
 #[derive(Default)]
 pub struct FileLocks {
@@ -70,16 +70,24 @@ impl FileLocks {
         std::mem::take(&mut self.messages)
     }
 
-    /// Whether a node that was last connected as `earlier` can be holding `locks`.
-    pub fn admits(&self, earlier: Option<Holder>, locks: &[FileLock]) -> bool {
-        let rivals = |lock| self.held.in_the_way(earlier.unwrap_or(Holder::NOBODY), lock);
-        locks.iter().all(|lock| !lock.bytes.is_empty() && rivals(lock).all(|(node, _)| Some(node) == earlier))
-    }
-
-    /// A new connection, which holds `locks`, in place of the same node's `earlier` one.
-    pub fn enter(&mut self, holder: Holder, earlier: Option<Holder>, locks: &[FileLock]) {
-        locks.iter().for_each(|lock| self.held.take(holder, lock));
-        self.depart(earlier.as_slice());
+    /// Notes that `holder` has the first few of `locks`, and gives the rest. `None` if one of them is
+    /// another's. `is_same_node` picks the node's connections, this one included.
+    pub fn declare<'a>(
+        &mut self,
+        holder: Holder,
+        locks: &'a [FileLock],
+        is_same_node: impl Fn(Holder) -> bool,
+    ) -> Option<&'a [FileLock]> {
+        let (some, rest) = locks.split_at(locks.len().min(256));
+        for lock in some {
+            if lock.bytes.is_empty()
+                || !self.held.in_the_way(holder, lock).all(|(other, _)| is_same_node(other))
+            {
+                return None;
+            }
+            self.held.take(holder, lock);
+        }
+        Some(rest)
     }
 
     /// These hold and await nothing any more.

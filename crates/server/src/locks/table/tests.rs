@@ -1,13 +1,21 @@
+use shoal_format::lock::Intent;
+
 use super::*;
 
 const DIR: Ino = Ino(7);
 const BUSY_TIME: Duration = Duration::from_secs(1);
 const START: Instant = Instant::from_nanos(0);
 
-fn table<const N: usize>() -> (Locks, [Holder; N]) {
-    let mut locks = Locks::new(BUSY_TIME, false);
-    let holders = std::array::from_fn(|_| locks.enter(None, &[], START).unwrap());
+fn table<const N: usize>() -> (Table, [Holder; N]) {
+    let mut locks = Table::new(BUSY_TIME, false);
+    let holders = std::array::from_fn(|_| locks.enter());
     (locks, holders)
+}
+
+/// A new node's connection. `None` if it is refused.
+fn enter(locks: &mut Table, held: &[(KeyRange, Mode)]) -> Option<Holder> {
+    let holder = locks.enter();
+    locks.declare(holder, held, |_| false, START).map(|_| holder)
 }
 
 fn name(name: &str, intent: Intent) -> Vec<Need> {
@@ -18,12 +26,12 @@ fn body(intent: Intent) -> Vec<Need> {
     vec![Need { range: range::body(DIR), intent, wish: range::body(DIR) }]
 }
 
-fn release(locks: &mut Locks, holder: Holder, range: KeyRange, seen: u64) {
-    locks.release(holder, &Release { range, keep_shared: false, seen });
+fn release(locks: &mut Table, holder: Holder, range: KeyRange, seen: u64) {
+    locks.release(holder, Release { range, keep_shared: false, seen });
 }
 
 /// The actions so far, as "grant 0 Shared" and "recall 1".
-fn said(locks: &mut Locks, holders: &[Holder]) -> Vec<String> {
+fn said(locks: &mut Table, holders: &[Holder]) -> Vec<String> {
     let number = |holder| holders.iter().position(|h| *h == holder).unwrap();
     let words = |action| match action {
         Action::Grant { to, ranges, .. } => format!("grant {} {:?}", number(to), ranges[0].1),
@@ -111,18 +119,18 @@ fn a_directory_is_joint_only_while_nodes_crowd_it() {
 
 #[test]
 fn nothing_is_granted_until_every_node_has_declared() {
-    let mut locks = Locks::new(BUSY_TIME, true);
-    let a = locks.enter(None, &[], START).unwrap();
+    let mut locks = Table::new(BUSY_TIME, true);
+    let a = locks.enter();
     locks.acquire(a, 1, body(Intent::Read), START);
     let held = [(range::whole(DIR), Mode::Exclusive)];
-    let b = locks.enter(None, &held, START).unwrap();
-    assert_eq!(locks.enter(None, &held, START), None);
+    let b = enter(&mut locks, &held).unwrap();
+    assert_eq!(enter(&mut locks, &held), None);
     assert_eq!(said(&mut locks, &[a, b]), [""; 0]);
 
     locks.end_recovery();
     assert_eq!(said(&mut locks, &[a, b]), ["recall 1"]);
     assert_eq!(locks.awaited(), [b].into());
-    locks.depart([b]);
+    locks.depart(&[b]);
     assert_eq!(said(&mut locks, &[a, b]), ["grant 0 Shared"]);
 }
 
@@ -138,14 +146,14 @@ fn nobody_waits_behind_a_request_that_is_stuck_on_a_silent_node() {
         (said(&mut locks, &all), locks.awaited().contains(&dead)),
         (vec!["grant 2 Shared".into()], true)
     );
-    locks.depart([dead]);
+    locks.depart(&[dead]);
     assert_eq!(said(&mut locks, &all), ["recall 2"]);
 }
 
 #[test]
 fn a_directory_that_a_silent_node_holds_jointly_stays_busy() {
     let (mut locks, [maker]) = table();
-    let dead = locks.enter(None, &[(range::body(DIR), Mode::Joint)], START).unwrap();
+    let dead = enter(&mut locks, &[(range::body(DIR), Mode::Joint)]).unwrap();
     let later = START + BUSY_TIME;
     locks.tick(later);
     locks.acquire(maker, 1, body(Intent::Stamp), later);

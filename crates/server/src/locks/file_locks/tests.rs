@@ -1,21 +1,27 @@
 use std::ops::Range;
 
-use shoal_env::Instant;
 use shoal_format::file_lock::LockOwner;
 
 use super::*;
-use crate::locks::Locks;
+use crate::locks::table::Table;
 
 const FILE: Ino = Ino(7);
 const OWNER: LockOwner = LockOwner { ino: FILE, family: Family::Fcntl, id: 1 };
 
 fn holders<const N: usize>() -> [Holder; N] {
-    let mut locks = Locks::new(Default::default(), false);
-    std::array::from_fn(|_| locks.enter(None, &[], Instant::default()).unwrap())
+    let mut locks = Table::new(Default::default(), false);
+    std::array::from_fn(|_| locks.enter())
 }
 
 fn exclusive(bytes: Range<u64>) -> FileLock {
     FileLock { owner: OWNER, pid: 5, bytes, exclusive: true }
+}
+
+/// A new connection, in place of the same node's `earlier` one. False if it is refused.
+fn enter(locks: &mut FileLocks, holder: Holder, earlier: Option<Holder>, held: &[FileLock]) -> bool {
+    let rest = locks.declare(holder, held, |other| other == holder || Some(other) == earlier);
+    locks.depart(if rest.is_some() { earlier } else { Some(holder) }.as_slice());
+    rest.is_some_and(<[_]>::is_empty)
 }
 
 fn take(bytes: Range<u64>, wait: bool) -> LockCall {
@@ -66,7 +72,9 @@ fn waiters_go_in_order_unless_they_withdraw_or_hang_up() {
 #[test]
 fn the_wait_that_closes_a_circle_is_refused() {
     let (mut locks, [a, b, c]) = (FileLocks::new(false), holders());
-    (0..).zip([a, b, c]).for_each(|(i, holder)| locks.enter(holder, None, &[exclusive(i..i + 1)]));
+    (0..)
+        .zip([a, b, c])
+        .for_each(|(i, holder)| assert!(enter(&mut locks, holder, None, &[exclusive(i..i + 1)])));
     locks.call(a, 1, take(1..2, true));
     locks.call(b, 2, take(2..3, true));
     locks.call(c, 3, take(0..1, true));
@@ -75,13 +83,13 @@ fn the_wait_that_closes_a_circle_is_refused() {
 
 #[test]
 fn nothing_is_granted_until_every_node_has_declared() {
-    let (mut locks, [a, b, b_again]) = (FileLocks::new(true), holders());
+    let (mut locks, [a, b, b_again, stranger]) = (FileLocks::new(true), holders());
     locks.call(a, 1, take(0..1, true));
-    locks.enter(b, None, &[exclusive(0..2)]);
+    assert!(enter(&mut locks, b, None, &[exclusive(0..2)]));
     locks.end_recovery();
     assert_eq!(said(&mut locks), [""; 0]);
-    assert!(!locks.admits(None, &[exclusive(1..2)]) && locks.admits(Some(b), &[exclusive(1..2)]));
+    assert!(!enter(&mut locks, stranger, None, &[exclusive(1..2)]));
 
-    locks.enter(b_again, Some(b), &[exclusive(1..2)]);
+    assert!(enter(&mut locks, b_again, Some(b), &[exclusive(1..2)]));
     assert_eq!(said(&mut locks), ["1: Done"]);
 }

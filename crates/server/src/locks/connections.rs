@@ -1,0 +1,152 @@
+//! How a connection becomes a holder, and stops being one.
+//!
+//! A hello can declare any number of locks, so they are entered a step at a time. Until that is done
+//! the node's earlier connection keeps its own. The new ones are in others' way from the start, and
+//! what is sent about them is kept until the node has had its welcome.
+
+use std::collections::BTreeMap;
+
+use shoal_env::Outbox;
+use shoal_format::file_lock::FileLock;
+use shoal_format::lock::Mode;
+use shoal_format::wire::ToNode;
+use shoal_format::{Incarnation, KeyRange};
+use tokio::sync::oneshot;
+
+use super::{Disconnected, Holder, Locks, State};
+
+/// What a hello says that its node holds.
+#[derive(Default, Clone, Copy)]
+pub struct Declared<'a> {
+    pub locks: &'a [(KeyRange, Mode)],
+    pub file_locks: &'a [FileLock],
+}
+
+impl Declared<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty() && self.file_locks.is_empty()
+    }
+}
+
+pub(super) struct Connection {
+    who: Incarnation,
+    stage: Stage,
+}
+
+enum Stage {
+    /// With the messages that it is to get after its welcome.
+    Declaring(Vec<ToNode>),
+    Open(Open),
+    /// It keeps its locks. Messages for it are dropped, since the node will say again what it holds and wants.
+    Broken,
+}
+
+pub(super) struct Open {
+    pub outbox: Outbox,
+    /// The requests that are part of a look, which is told their mode if there is anything to read.
+    pub looks: BTreeMap<u64, oneshot::Sender<Option<Mode>>>,
+}
+
+impl State {
+    pub(super) fn connection(&mut self, holder: Holder) -> Result<&mut Open, Disconnected> {
+        match self.connections.get_mut(&holder) {
+            Some(Connection { stage: Stage::Open(open), .. }) => Ok(open),
+            _ => Err(Disconnected),
+        }
+    }
+
+    pub(super) fn send(&mut self, to: Holder, message: ToNode) {
+        match self.connections.get_mut(&to).map(|connection| &mut connection.stage) {
+            Some(Stage::Declaring(kept)) => kept.push(message),
+            Some(Stage::Open(open)) => open.outbox.send(&message),
+            Some(Stage::Broken) | None => {}
+        }
+    }
+
+    fn depart(&mut self, holders: &[Holder]) {
+        holders.iter().for_each(|holder| _ = self.connections.remove(holder));
+        self.file_locks.depart(holders);
+        self.table.depart(holders);
+    }
+}
+
+/// A new connection that is saying what it holds. If it is dropped, all that it said is forgotten.
+pub struct Declaration<'a> {
+    locks: &'a Locks,
+    holder: Holder,
+    is_accepted: bool,
+}
+
+impl Declaration<'_> {
+    pub fn holder(&self) -> Holder {
+        self.holder
+    }
+
+    /// Enters the first few of `declared`, and gives the rest. `None` if one of them is another node's.
+    pub fn step<'a>(&self, declared: Declared<'a>) -> Option<Declared<'a>> {
+        let (holder, now) = (self.holder, self.locks.env.now());
+        self.locks.with(|State { table, file_locks, connections, .. }| {
+            let node_of = |holder| connections.get(&holder).map(|connection| connection.who);
+            let is_same_node = |other| node_of(other) == node_of(holder);
+            Some(Declared {
+                locks: table.declare(holder, declared.locks, is_same_node, now)?,
+                file_locks: file_locks.declare(holder, declared.file_locks, is_same_node)?,
+            })
+        })
+    }
+
+    /// It takes the place of the node's `earlier` connection. The welcome has been sent.
+    pub fn accept(mut self, earlier: Option<Holder>, outbox: Outbox) {
+        self.is_accepted = true;
+        self.locks.with(|state| {
+            let stage = &mut state.connections.get_mut(&self.holder).expect("only we remove it").stage;
+            if let Stage::Declaring(kept) = stage {
+                kept.iter().for_each(|message| outbox.send(message));
+            }
+            *stage = Stage::Open(Open { outbox, looks: BTreeMap::new() });
+            state.depart(earlier.as_slice());
+        });
+    }
+}
+
+impl Drop for Declaration<'_> {
+    fn drop(&mut self) {
+        if !self.is_accepted {
+            self.locks.depart(&[self.holder]);
+        }
+    }
+}
+
+impl Locks {
+    pub fn begin_declaration(&self, who: Incarnation) -> Declaration<'_> {
+        let holder = self.with(|state| {
+            let holder = state.table.enter();
+            state.connections.insert(holder, Connection { who, stage: Stage::Declaring(Vec::new()) });
+            holder
+        });
+        Declaration { locks: self, holder, is_accepted: false }
+    }
+
+    /// The connection has broken.
+    pub fn hang_up(&self, holder: Holder) {
+        self.with(|state| {
+            state.connections.entry(holder).and_modify(|connection| connection.stage = Stage::Broken);
+            state.file_locks.hang_up(holder);
+        });
+    }
+
+    /// Hands on the locks of nodes that are fenced.
+    pub fn depart(&self, holders: &[Holder]) {
+        self.with(|state| state.depart(holders));
+    }
+
+    /// Every node has declared its locks, or is fenced.
+    pub fn end_recovery(&self) {
+        self.with(|state| {
+            if state.table.is_recovering() {
+                state.table.end_recovery();
+                state.file_locks.end_recovery();
+            }
+        });
+    }
+}

@@ -1,0 +1,67 @@
+//! Reads a few items for a node, and locks the file that a name among them leads to.
+//!
+//! A node that follows a path into cold directories would otherwise take turns at asking for a lock and
+//! reading a leaf, each only to learn what to ask for next. We have the inner pages, the pages that all
+//! nodes pass through, and the runs; and the leaf that we read now is one that a merge will soon want.
+//!
+//! The items are as of a moment after the grant was sent, so they are right for as long as it is held.
+
+use shoal_env::Mark;
+use shoal_format::inode::FileType;
+use shoal_format::item::Entry;
+use shoal_format::key::range;
+use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::wire::{Found, View};
+use shoal_format::{KeyRange, Kind};
+use shoal_tree::{Layers, Reach};
+use tokio::sync::oneshot;
+
+use super::{Holder, Locks};
+
+impl Locks {
+    /// The items at the start of `keys`, which `holder` has in `mode`, and those of the file that they name.
+    /// Whatever goes wrong, the node will meet too when it reads for itself.
+    pub async fn look(&self, holder: Holder, id: u64, keys: KeyRange, mode: Mode) -> Vec<Found> {
+        self.env.mark(Mark::Look);
+        let Some(first) = self.read(keys, mode).await else { return Vec::new() };
+        let named = match &first.items[..] {
+            [(key, value)] if key.kind == Kind::Entry => Entry::decode(value).ok(),
+            _ => None,
+        };
+        let is_given = |entry: &Entry| entry.ino < self.published.read().state.accounts.next_ino;
+        let offered = named.filter(is_given).and_then(|Entry { ino, file_type }| {
+            // Somebody who only passes through a directory should not be in the way of those who add to it.
+            let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
+            let need = Need { range: range::body(ino), intent: Intent::Pass, wish };
+            Some((range::body(ino), self.offer(holder, id, need)?))
+        });
+        match offered {
+            Some((keys, mode)) => [first].into_iter().chain(self.read(keys, mode).await).collect(),
+            None => vec![first],
+        }
+    }
+
+    /// Grants `need` as part of a look, if that is in nobody's way, and gives its mode.
+    fn offer(&self, holder: Holder, id: u64, need: Need) -> Option<Mode> {
+        let (granted, mut mode) = oneshot::channel();
+        self.with(|state| {
+            if state.connection(holder).is_ok() && state.table.offer(holder, id, need) {
+                state.connection(holder).ok()?.looks.insert(id, granted);
+            }
+            Some(())
+        });
+        mode.try_recv().ok()?
+    }
+
+    async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {
+        let mut window = mode.readable(keys);
+        let (View { main, upto }, index) = self.published.read().view();
+        let runs = index.touching(&window, main.through, upto).collect();
+        let layers = Layers::within_reach(main, runs, Vec::new(), &mut window, Reach::POINT);
+        let (keys, items) =
+            layers.scan(&self.prompt_volume, &window, &window.end, Reach::POINT.items).await.ok()?;
+        // Large attributes aren't worth a place in the queue of everybody's locks.
+        (items.iter().map(|(_, value)| value.len()).sum::<usize>() <= Found::MAX_BYTES)
+            .then_some(Found { keys, items })
+    }
+}
