@@ -37,7 +37,7 @@ and 270 with 60, because each then starts with another process's caches.
 
 Five locks, and for each a read of a leaf and some runs, one after another. We thought of sending a retag to the server to do, but then the server
 writes items, and has a log of its own. Instead it *reads*: a request for one name or one inode comes back with its items, and with the lock and the inode
-of the file that the name leads to (`server/looks.rs`). A path costs a round trip for each directory, and the store's reads fell from 7.9 to 3.5 for 100 files.
+of the file that the name leads to (`server/locks/looks.rs`). A path costs a round trip for each directory, and the store's reads fell from 7.9 to 3.5 for 100 files.
 
 We expected that to halve a retag. On one machine it gave 3% by library and nothing by mount: the server now did the reads, and recalls hadn't fallen.
 A count of them by kind showed why. In a run of 20 s each directory is visited every two seconds, so most visits meet the last visitor's lock. That share

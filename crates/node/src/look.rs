@@ -1,4 +1,4 @@
-//! Has the server read one name or one inode for us, along with granting its lock (`server/looks.rs`).
+//! Has the server read one name or one inode for us, along with granting its lock (`server/locks/looks.rs`).
 //!
 //! The server reads after it has sent the grant, so a fill that begins when the grant arrives is in
 //! time: any commit of ours that the server's view lacks is acknowledged behind the grant.

@@ -10,17 +10,15 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_format::intervals::Intervals;
 use shoal_format::key::range;
 use shoal_format::lock::{Mode, Release};
 use shoal_format::{Key, KeyRange};
 use smallvec::SmallVec;
 
 use super::BATCH;
+use super::index::Index;
 
 const MODES: [Mode; 3] = [Mode::Shared, Mode::Joint, Mode::Exclusive];
-/// A grant is widened over this many ranges at most, on each side.
-const WIDEN_OVER: usize = 64;
 
 /// One connection of one node. A node that reconnects declares its locks anew, as a new holder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +27,7 @@ pub struct Holder(u32);
 #[derive(Default)]
 pub struct Holds {
     /// One index for each mode, so that a search meets only the holds that can be in its way.
-    by_key: [Intervals<Holder>; 3],
+    by_key: [Index; 3],
     by_holder: BTreeMap<Holder, Held>,
     entered: u32,
     lookups: Cell<u64>,
@@ -78,11 +76,11 @@ fn is_in_the_way(held: Mode, wanted: Mode, is_own: bool) -> bool {
 
 impl Holds {
     pub fn len(&self) -> usize {
-        self.by_key.iter().map(Intervals::len).sum()
+        self.by_key.iter().map(Index::len).sum()
     }
 
     pub fn steps(&self) -> u64 {
-        self.lookups.get() + self.by_key.iter().map(Intervals::steps).sum::<u64>()
+        self.lookups.get() + self.by_key.iter().map(Index::steps).sum::<u64>()
     }
 
     pub fn enter(&mut self) -> Holder {
@@ -133,7 +131,7 @@ impl Holds {
 
     /// Whether nobody has any of `keys`, not even a holder that has just departed.
     pub fn is_vacant(&self, keys: &KeyRange) -> bool {
-        !self.by_key.iter().any(|index| index.overlaps(keys))
+        !self.by_key.iter().any(|index| index.holders(keys).next().is_some())
     }
 
     pub fn has(&self, holder: Holder, keys: &KeyRange, mode: Mode) -> bool {
@@ -147,7 +145,7 @@ impl Holds {
     /// Those that have some of `keys` in `mode`. Where there are many holds, it asks each holder instead.
     pub fn holders(&self, keys: &KeyRange, mode: Mode) -> BTreeSet<Holder> {
         let mut found = BTreeSet::new();
-        for (seen, (_, holder)) in self.by_key[mode as usize].overlapping(keys).enumerate() {
+        for (seen, holder) in self.by_key[mode as usize].holders(keys).enumerate() {
             if seen > self.by_holder.len() {
                 return self
                     .by_holder
@@ -191,7 +189,7 @@ impl Holds {
 
     /// Visits some of the parts of `keys` that are held exclusively. Gives the part that is left to look at.
     pub fn visit_exclusive(&self, keys: &KeyRange, mut visit: impl FnMut(KeyRange)) -> Option<KeyRange> {
-        self.by_key[Mode::Exclusive as usize].visit_some(keys, BATCH, |held, holder| {
+        self.by_key[Mode::Exclusive as usize].visit_some(keys, |held, holder| {
             if self.is_live(holder) {
                 visit(range::clip(held, keys));
             }
@@ -202,7 +200,7 @@ impl Holds {
     pub fn narrow(&self, asker: Holder, keys: &KeyRange, wish: &mut KeyRange, mode: Mode) {
         for held in MODES.into_iter().filter(|held| !held.allows(mode)) {
             let bars = |holder| (holder != asker || held == Mode::Joint) && self.is_live(holder);
-            avoid_all(wish, keys, &self.by_key[held as usize], bars);
+            self.by_key[held as usize].narrow(wish, keys, bars);
         }
     }
 
@@ -263,44 +261,5 @@ impl Holds {
                 .insert(keys.start.clone(), (keys.end.clone(), serial));
             self.by_key[mode as usize].insert(keys, holder);
         }
-    }
-}
-
-/// Shrinks `wish`, which holds `keys`, until it has no more of the ranges that `bars` picks than `keys` has.
-pub fn avoid_all<T: Ord + Copy>(
-    wish: &mut KeyRange,
-    keys: &KeyRange,
-    index: &Intervals<T>,
-    bars: impl Fn(T) -> bool,
-) {
-    let stops = |(seen, (_, value)): &(usize, (&KeyRange, T))| *seen >= WIDEN_OVER || bars(*value);
-    if keys.end < wish.end {
-        let above = keys.end.clone()..wish.end.clone();
-        if let Some((_, (obstacle, _))) = index.overlapping(&above).enumerate().find(stops) {
-            avoid(wish, keys, obstacle);
-        }
-    }
-    // The range that starts last isn't always the one that ends last, so this may take several tries.
-    for _ in 0..WIDEN_OVER {
-        let below = wish.start.clone()..keys.start.clone();
-        if below.is_empty() {
-            return;
-        }
-        let Some((_, (obstacle, _))) = index.overlapping_backwards(&below, None).enumerate().find(stops)
-        else {
-            return;
-        };
-        avoid(wish, keys, obstacle);
-    }
-    wish.start = keys.start.clone();
-}
-
-/// Shrinks `wish`, which holds `keys`, until it has no more of `obstacle` than `keys` has.
-pub fn avoid(wish: &mut KeyRange, keys: &KeyRange, obstacle: &KeyRange) {
-    if obstacle.start < keys.start && obstacle.end > wish.start {
-        wish.start = (&obstacle.end).min(&keys.start).clone();
-    }
-    if obstacle.end > keys.end && obstacle.start < wish.end {
-        wish.end = (&obstacle.start).max(&keys.end).clone();
     }
 }

@@ -17,6 +17,7 @@ mod bounds;
 mod busy;
 mod chores;
 mod holds;
+mod index;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -311,7 +312,7 @@ impl Table {
             if mode != Mode::Joint && need.wish != need.range {
                 // What is only wished for must not get in the way of what is needed.
                 keys = need.wish.clone();
-                needs.iter().for_each(|other| holds::avoid(&mut keys, &need.range, &other.range));
+                needs.iter().for_each(|other| index::avoid(&mut keys, &need.range, &other.range));
                 self.queue.narrow(&need.range, &mut keys);
                 self.holds.narrow(holder, &need.range, &mut keys, mode);
             }

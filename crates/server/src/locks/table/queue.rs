@@ -11,8 +11,7 @@ use shoal_format::intervals::Intervals;
 use shoal_format::lock::{Intent, Need};
 use shoal_format::{Ino, KeyRange, Kind};
 
-use super::BATCH;
-use super::holds::{self, Holder};
+use super::{BATCH, Holder, index};
 
 /// A request's place in the order of arrival.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +70,9 @@ struct Waiter {
     has_recalled: bool,
 }
 
+/// A request that stamps a directory, if the flag is set, or else passes through it. `None` is only searched for.
+type AtDirectory = (Ino, bool, Option<(Holder, Place)>);
+
 #[derive(Default)]
 pub struct Queue {
     waiters: BTreeMap<Place, Waiter>,
@@ -79,8 +81,7 @@ pub struct Queue {
     needs: Intervals<(Place, usize)>,
     /// The needs of those that have sent recalls. No other waiter cares about a release.
     recalling: Intervals<(Place, usize)>,
-    /// Those that pass through or stamp each directory. The flag is set for stamping.
-    at_directories: BTreeSet<(Ino, bool, Option<(Holder, Place)>)>,
+    at_directories: BTreeSet<AtDirectory>,
     /// Those that hold up a program, which all do but the ones that await a close.
     pressing: BTreeSet<Place>,
     /// How many recalls each holder has yet to answer.
@@ -129,13 +130,13 @@ impl Queue {
 
     /// Shrinks `wish`, which holds `keys`, so that it takes nothing more that a waiter needs.
     pub fn narrow(&self, keys: &KeyRange, wish: &mut KeyRange) {
-        holds::avoid_all(wish, keys, &self.needs, |_| true);
+        index::avoid_all(wish, keys, &self.needs, |_| true);
     }
 
     /// Whether any holder but `asker` waits to stamp `dir`, or else to pass through it.
     pub fn has_other_at(&self, dir: Ino, stamps: bool, asker: Holder) -> bool {
         let from = |first| self.at_directories.range((dir, stamps, first)..).next();
-        let is_other = |(ino, flag, who): &(Ino, bool, Option<(Holder, Place)>)| {
+        let is_other = |(ino, flag, who): &AtDirectory| {
             (*ino, *flag) == (dir, stamps) && who.is_some_and(|(holder, _)| holder != asker)
         };
         from(None).is_some_and(is_other) || from(Some((asker, self.next))).is_some_and(is_other)
@@ -246,10 +247,7 @@ impl Queue {
     }
 }
 
-fn at_directories(
-    request: &Request,
-    place: Place,
-) -> impl Iterator<Item = (Ino, bool, Option<(Holder, Place)>)> {
+fn at_directories(request: &Request, place: Place) -> impl Iterator<Item = AtDirectory> {
     let intents = [Intent::Pass, Intent::Stamp].into_iter().filter(|intent| request.has(*intent));
     intents.map(move |intent| (request.ino(), intent == Intent::Stamp, Some((request.holder, place))))
 }
