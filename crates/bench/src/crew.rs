@@ -83,6 +83,11 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
         interrupt::check()?;
         Ok(heard)
     }
+
+    /// All that has been said so far, with no wait.
+    pub fn heard(&self) -> impl Iterator<Item = (usize, Option<M>)> {
+        self.inbox.try_iter()
+    }
 }
 
 impl<M> Drop for Crew<M> {
@@ -113,17 +118,23 @@ pub fn say(message: &impl Serialize) -> Result<()> {
     Ok(write_message(&mut io::stdout().lock(), message)?)
 }
 
+/// A message's length, and then the message.
+pub fn frame(message: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+    let length = bytes.len() as u32 - 4;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    Ok(bytes)
+}
+
 fn write_message(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
-    pipe.write_all(&(bytes.len() as u32).to_le_bytes())?;
-    pipe.write_all(&bytes)?;
+    pipe.write_all(&frame(message)?)?;
     pipe.flush()
 }
 
-fn read_message<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
-    let mut length = [0; 4];
+pub fn read_message<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
+    let (mut length, mut bytes) = ([0; 4], Vec::new());
     pipe.read_exact(&mut length)?;
-    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
-    pipe.read_exact(&mut bytes)?;
+    // The length may be a stranger's, so memory is taken only as the bytes arrive.
+    pipe.take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }

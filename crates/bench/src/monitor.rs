@@ -88,13 +88,24 @@ impl Monitor {
         self.statuses.try_iter().inspect(|status| self.leaders.get_or_insert_default().observe(status)).last()
     }
 
+    /// By role, up to the last sample.
+    pub fn cpu_s(&self) -> BTreeMap<String, f64> {
+        let mut cpu_s = BTreeMap::new();
+        for process in &self.processes {
+            *cpu_s.entry(process.role.clone()).or_default() += process.cpu_s;
+        }
+        cpu_s
+    }
+
     pub fn finish(mut self, site: &Site) -> Watched {
         self.catch_up();
-        let mut cpu_s = BTreeMap::new();
-        for process in self.processes {
-            *cpu_s.entry(process.role).or_default() += process.cpu_s;
-        }
-        let traffic = self.traffic.zip(site.traffic()).and_then(|(then, now)| traffic_between(&then, &now));
+        let cpu_s = self.cpu_s();
+        // The stores of a cluster that isn't our own are known only through the leader.
+        let ends = match site.cluster() {
+            Some(_) => self.traffic.zip(site.traffic()),
+            None => self.leaders.as_mut().and_then(|leaders| leaders.traffic.take()),
+        };
+        let traffic = ends.and_then(|(then, now)| traffic_between(&then, &now));
         let processes = site.cluster().into_iter().flat_map(|cluster| cluster.ps());
         let dead = processes.filter(|process| !process.alive).map(|process| process.name).collect();
         Watched { leaders: self.leaders, cpu_s, traffic, dead }
@@ -122,6 +133,8 @@ pub struct Leaders {
     marks: BTreeMap<String, [BTreeMap<String, u64>; 2]>,
     /// The first and the last.
     terms: Option<[Term; 2]>,
+    /// The first and the last in which every store answered.
+    traffic: Option<(Vec<Traffic>, Vec<Traffic>)>,
     /// The highest value of each part.
     pub worst: Backlog,
     pub highest_tier: usize,
@@ -133,6 +146,9 @@ impl Leaders {
         self.marks.entry(status.leader.clone()).or_insert([before, BTreeMap::new()])[1] =
             status.marks.clone();
         self.terms.get_or_insert([status.term; 2])[1] = status.term;
+        if let Some(traffic) = status.traffic.iter().copied().collect::<Option<Vec<_>>>() {
+            self.traffic.get_or_insert_with(|| (traffic.clone(), Vec::new())).1 = traffic.clone();
+        }
 
         let (worst, now) = (&mut self.worst, &status.backlog);
         worst.runs = worst.runs.max(now.runs);

@@ -15,6 +15,10 @@ use crate::{ingest, interrupt};
 pub fn run(mut ours: ingest::Args) -> Result<()> {
     interrupt::catch()?;
     ensure!(ours.site.via() == Via::Mount, "the ceiling is that of mounts");
+    ensure!(
+        ours.meet.is_none() && ours.records.is_none() && !ours.change_earlier,
+        "the ceiling is of one machine and one run"
+    );
     (ours.shape.shared_percent, ours.shape.change_percent) = (0, 0);
     (ours.no_searches, ours.no_scan, ours.no_reads) = (true, true, true);
 

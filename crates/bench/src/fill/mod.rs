@@ -5,6 +5,7 @@
 //! reports the progress, and keeps a [`probe`] searching.
 
 mod probe;
+pub(crate) mod survey;
 pub(crate) mod worker;
 
 use std::collections::BTreeMap;

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use shoal_format::Ino;
 
+use super::survey::{refuse_if_changed, written};
 use crate::client::{Client, Library};
 use crate::crew::{hear, say, start_own_session};
 use crate::ingest::pen::{Pen, Places};
@@ -61,6 +61,7 @@ fn or_fail(outcome: Result<()>) {
 
 fn work(Orders { job, node, config, files, window }: Orders) -> Result<()> {
     let (client, workload) = (Library::join(&config, &format!("fill-{node}"))?, Workload::new(job.clone()));
+    refuse_if_changed(&client, &job.run)?;
     check_plan(&client, &job, node)?;
     let places = Places::open(&workload, &client, node)?;
     let found = |writer| Ok((writer, written(&client, &workload, &places.top, writer)?.into()));
@@ -114,21 +115,4 @@ fn check_plan(client: &Library, job: &Job, node: u32) -> Result<()> {
             }
         }
     }
-}
-
-/// How many files a writer has on the volume.
-pub fn written(client: &Library, workload: &Workload, top: &Ino, writer: u32) -> Result<u64> {
-    let has = |files: u64| match client.read(top, &workload.path(FileId::new(writer, files - 1))) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        found => found.map(|_| true),
-    };
-    let (mut files, mut step) = (0, 1);
-    while has(files + step)? {
-        (files, step) = (files + step, step * 2);
-    }
-    while step > 1 {
-        step /= 2;
-        files += if has(files + step)? { step } else { 0 };
-    }
-    Ok(files)
 }

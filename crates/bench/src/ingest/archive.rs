@@ -1,8 +1,9 @@
-//! What earlier runs wrote to a volume, kept beside it so that later runs can search old data too,
-//! and can tell exactly what the checker should count.
+//! How much a volume in `--dir` holds, kept beside it so that a run can tell exactly what the checker
+//! should count, and whether the [records](super::earlier) of earlier runs are still true.
 //!
 //! The records hold only while nobody else writes. So each run notes the totals that it left, and
-//! if the volume has another number of tags when it is reopened, all are forgotten.
+//! if the volume has another number of tags when it is reopened, all are forgotten but a fill's, which can't be
+//! made again.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shoal_format::status::Status;
 
 use super::board::View;
-use super::oracle::{History, Oracle};
+use super::oracle::Oracle;
 use super::workload::SURVEYS;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,30 +30,26 @@ impl Totals {
         Self { inodes: check.files + check.directories, tags: check.tags }
     }
 
-    /// By a run that got as far as `end`.
-    fn added_by(oracle: &Oracle, end: &View) -> Self {
-        let workload = &oracle.workload;
+    /// By a run that got as far as `end`. It deletes fewer files than it writes, whichever run they are of.
+    fn added_by(current: &Oracle, earlier: &[Oracle], end: &View) -> Self {
+        let workload = &current.workload;
         let mut added = Self { inodes: u64::from(1 + SURVEYS + workload.job.shape.shared_dirs), tags: 0 };
         for (writer, progress) in (0..).zip(end) {
             added.inodes += progress.files + workload.own_directories(writer, progress.files);
             added.tags += workload.tags_among(progress.files);
         }
-        for file in oracle.deleted() {
-            added.inodes -= 1;
-            added.tags -= workload.labels(file, None).count() as u64;
+        for oracle in earlier.iter().chain([current]) {
+            for file in oracle.deleted() {
+                added.inodes -= 1;
+                added.tags -= oracle.workload.labels(file, None).count() as u64;
+            }
         }
         added
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Finished {
-    pub history: History,
-    pub end: View,
-}
-
 pub struct Archive {
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// As the leader had them.
     before: Totals,
     /// Whether the volume is as the last run left it. If not, the leader's inodes may include
@@ -66,27 +63,28 @@ impl Archive {
         let (dir, before) = (dir.join("ingest"), Totals { inodes: status.inodes, tags: status.tags });
         let left = fs::read(dir.join("totals.json")).ok().and_then(|json| serde_json::from_slice(&json).ok());
         let left = left.unwrap_or(Totals::NEW_VOLUME);
-        if left.tags != before.tags && dir.exists() {
-            fs::remove_dir_all(&dir)?;
+        if left.tags != before.tags && dir.join("runs").exists() {
+            fs::remove_dir_all(dir.join("runs"))?;
         }
-        fs::create_dir_all(dir.join("runs"))?;
         Ok(Self { dir, before, untouched: left == before })
     }
 
-    /// A record that can't be decoded, such as another release's, is left out.
-    pub fn load(&self) -> Result<Vec<Finished>> {
-        let mut runs = Vec::new();
-        for entry in fs::read_dir(self.dir.join("runs"))? {
-            runs.extend(postcard::from_bytes::<Finished>(&fs::read(entry?.path())?));
-        }
-        runs.retain(|run| !run.history.job.shape.no_tags);
-        Ok(runs)
+    /// For untagged files that were made after it was opened, but before the run.
+    pub fn allow_for(&mut self, files: u64) {
+        self.before.inodes += files;
     }
 
     /// What the run added. If a node was struck, that is as much of what it had begun as was `found`.
-    pub fn added(&self, oracle: &Oracle, synced: &View, begun: &View, found: Totals) -> Totals {
-        let (least, most) = (Totals::added_by(oracle, synced), Totals::added_by(oracle, begun));
-        let spared = oracle.deleted_in_doubt(synced);
+    pub fn added(
+        &self,
+        current: &Oracle,
+        earlier: &[Oracle],
+        synced: &View,
+        begun: &View,
+        found: Totals,
+    ) -> Totals {
+        let [least, most] = [synced, begun].map(|end| Totals::added_by(current, earlier, end));
+        let spared: u64 = earlier.iter().chain([current]).map(|oracle| oracle.deleted_in_doubt(synced)).sum();
         Totals {
             inodes: found.inodes.saturating_sub(self.before.inodes).clamp(least.inodes, most.inodes + spared),
             tags: found.tags.saturating_sub(self.before.tags).clamp(least.tags, most.tags + 4 * spared),
@@ -101,10 +99,8 @@ impl Archive {
         (!agrees).then(|| format!("the checker counts {found:?}, but the writers left {due:?}"))
     }
 
-    pub fn save(&self, run: &Finished, left: Totals) -> Result<()> {
-        let (record, totals) = (postcard::to_stdvec(run)?, serde_json::to_vec(&left)?);
-        fs::write(self.dir.join("runs").join(&run.history.job.run), record)
-            .and_then(|()| fs::write(self.dir.join("totals.json"), totals))
+    pub fn save(&self, left: Totals) -> Result<()> {
+        fs::write(self.dir.join("totals.json"), serde_json::to_vec(&left)?)
             .with_context(|| format!("can't record the run in {}", self.dir.display()))
     }
 }

@@ -1,6 +1,7 @@
 //! The flags of `shoal bench ingest`. Their defaults are the main job.
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,7 @@ use super::workload::{Job, SURVEYS};
 use crate::site::SiteArgs;
 
 const VARIATIONS: &str = "Variations, to find out what each part costs";
+const EARLIER: &str = "Earlier runs on the volume";
 const MACHINES: &str = "One run on several machines, each with its own --mounts or --config";
 
 #[derive(Debug, Clone, clap::Parser)]
@@ -44,24 +46,34 @@ pub struct Args {
     #[arg(long, help_heading = VARIATIONS)]
     pub no_reads: bool,
     /// Don't search for what earlier runs wrote to the volume
-    #[arg(long, help_heading = VARIATIONS)]
+    #[arg(long, help_heading = EARLIER)]
     pub no_earlier_runs: bool,
+    /// Retag and delete the files of earlier runs, and of a fill, as well as this run's
+    #[arg(long, help_heading = EARLIER, conflicts_with = "no_earlier_runs")]
+    pub change_earlier: bool,
+    /// The name of that fill
+    #[arg(long, help_heading = EARLIER, value_name = "NAME", default_value = "fill", requires = "change_earlier")]
+    pub fill: String,
+    /// Where the first machine keeps what runs have done, for a cluster that isn't in --dir
+    #[arg(long, help_heading = EARLIER, value_name = "DIR", conflicts_with = "dir")]
+    pub records: Option<PathBuf>,
     /// For mounts that keep nothing to read back.
     #[arg(skip)]
     pub no_audit: bool,
 
-    /// A name for the run, new to the volume and the same on all machines
-    #[arg(long, help_heading = MACHINES, value_name = "NAME", conflicts_with = "dir")]
+    /// A name for the run, new to the volume [default: a random one]
+    #[arg(long, value_name = "NAME", conflicts_with = "dir")]
     run: Option<String>,
+
+    /// Where the machine with node 0 listens, and the others find it. It prints the report
+    #[arg(long, help_heading = MACHINES, value_name = "HOST:PORT", requires = "total_nodes", conflicts_with = "dir")]
+    pub meet: Option<String>,
     /// How many nodes there are on all machines together
-    #[arg(long, help_heading = MACHINES, value_name = "N", requires = "run")]
+    #[arg(long, help_heading = MACHINES, value_name = "N", requires = "meet")]
     total_nodes: Option<u32>,
     /// The number of this machine's first node
     #[arg(long, help_heading = MACHINES, value_name = "K", requires = "total_nodes", default_value_t = 0)]
     first_node: u32,
-    /// When all machines are to start writing, in seconds since 1970
-    #[arg(long, help_heading = MACHINES, value_name = "DATE", requires = "run")]
-    pub start: Option<u64>,
 
     #[command(flatten)]
     pub site: SiteArgs,
@@ -154,6 +166,16 @@ impl Args {
 
     pub(super) fn is_first_machine(&self) -> bool {
         self.first_node == 0
+    }
+
+    /// What all machines of a run must agree on.
+    pub(super) fn terms(&self) -> String {
+        let Self { secs, rate, seed, shape, no_searches, no_scan, no_reads, total_nodes, .. } = self;
+        let terms = serde_json::json!({
+            "secs": secs, "rate": rate, "seed": seed, "shape": shape, "total_nodes": total_nodes,
+            "no_searches": no_searches, "no_scan": no_scan, "no_reads": no_reads,
+        });
+        terms.to_string()
     }
 
     pub(super) fn job(&self) -> Result<Job> {

@@ -3,6 +3,7 @@
 //! Each word has one thread that writes it. Work is posted as begun before the file system can know
 //! of it, and as done or synced only after it is. So a [`View`] taken before an operation holds only
 //! what it must see, and a view of what is begun, taken after, holds all that it may.
+//! The writers of other machines are shown as of their last [news](super::news).
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -21,8 +22,8 @@ use super::workload::{Change, FileId};
 const COUNTER_WORDS: usize = 8;
 /// The word among those that says that the writer's node has been struck.
 const LOST_WORD: usize = 6;
-/// Room for the changes of all writers. Only what is used takes memory.
-const LOG_WORDS: usize = 1 << 30;
+/// Room for the changes of all writers, at two words each. Only what is used takes memory.
+const LOG_WORDS: usize = 1 << 31;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Stage {
@@ -40,6 +41,15 @@ pub struct Progress {
 
 /// By writer.
 pub type View = Vec<Progress>;
+
+/// A change, and the file that it is made to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// The earlier run that wrote the file, if this one didn't.
+    pub earlier: Option<usize>,
+    pub file: FileId,
+    pub change: Change,
+}
 
 pub struct Board {
     file: File,
@@ -79,9 +89,9 @@ impl Board {
         (&self.words()[at], &self.words()[at + 1])
     }
 
-    fn log(&self, writer: u32) -> &[AtomicU64] {
+    fn log(&self, writer: u32) -> &[[AtomicU64; 2]] {
         let room = LOG_WORDS / self.writers;
-        &self.words()[self.writers * COUNTER_WORDS + writer as usize * room..][..room]
+        self.words()[self.writers * COUNTER_WORDS + writer as usize * room..][..room].as_chunks().0
     }
 
     pub fn post(&self, writer: u32, stage: Stage, progress: Progress) {
@@ -111,15 +121,17 @@ impl Board {
     }
 
     /// Notes a writer's `nth` change, which it then posts as begun.
-    pub fn note_change(&self, writer: u32, nth: u64, file: FileId, change: Change) -> Result<()> {
-        let word = self.log(writer).get(nth as usize).context("no room to note more changes")?;
-        word.store(file.0 << 2 | change as u64, Release);
+    pub fn note_change(&self, writer: u32, nth: u64, edit: Edit) -> Result<()> {
+        let [run, word] = self.log(writer).get(nth as usize).context("no room to note more changes")?;
+        run.store(edit.earlier.map_or(0, |run| run as u64 + 1), Release);
+        word.store(edit.file.0 << 2 | edit.change as u64, Release);
         Ok(())
     }
 
     /// A change that has been posted as begun.
-    pub fn change(&self, writer: u32, nth: u64) -> (FileId, Change) {
-        let word = self.log(writer)[nth as usize].load(Acquire);
-        (FileId(word >> 2), [Change::Delete, Change::NewStation, Change::NewInstrument][word as usize & 3])
+    pub fn change(&self, writer: u32, nth: u64) -> Edit {
+        let [run, word] = self.log(writer)[nth as usize].each_ref().map(|word| word.load(Acquire));
+        let change = [Change::Delete, Change::NewStation, Change::NewInstrument][word as usize & 3];
+        Edit { earlier: (run as usize).checked_sub(1), file: FileId(word >> 2), change }
     }
 }

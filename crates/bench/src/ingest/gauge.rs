@@ -39,11 +39,11 @@ impl Gauge {
         let node = join(&Config { settings, ..config }, "gauge")?;
         let (sender, timings) = mpsc::channel();
         let thread = thread::spawn(move || {
-            let (mut rng, writers) = (SmallRng::seed_from_u64(job.seed), job.local_writers());
+            let (mut rng, writers) = (SmallRng::seed_from_u64(job.seed), job.writers());
             let workload = Workload::new(job);
             loop {
                 thread::sleep(PAUSE);
-                let writer = writers[rng.random_range(0..writers.len())];
+                let writer = rng.random_range(0..writers);
                 let synced = board.progress(writer, Stage::Synced).files;
                 let file = (synced > 0).then(|| FileId::new(writer, rng.random_range(0..synced)));
                 let timing = file.map(|file| block_on(measure(&node, &workload, file))).transpose()?;

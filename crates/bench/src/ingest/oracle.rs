@@ -2,6 +2,7 @@
 //!
 //! Each operation comes with [`Bounds`]: the work that it had to see, and the work that it could
 //! have seen. A file in between may go either way; any other has exactly one right outcome.
+//! Bounds are always of the current run's writers, since only those can be changing an earlier run's files.
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use shoal_format::Tag;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::board::View;
+use super::earlier::{LANES, lane_of};
 use super::workload::{Change, FileId, Job, Label, Workload};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -90,69 +92,123 @@ struct Noted {
     nth: u32,
 }
 
-/// All that there is to know about a run, in 17 bytes for each changed file.
+/// All that there is to know about a run's files, as of the start of the current run.
 #[derive(Serialize, Deserialize)]
 pub struct History {
     pub job: Job,
-    /// How many changes of each writer have been learned.
-    learned: Vec<u64>,
-    changes: HashMap<FileId, Noted>,
+    pub is_fill: bool,
+    /// How far it got. `None` for the current run.
+    pub end: Option<View>,
+    changes: HashMap<FileId, Change>,
+    /// For each lane that a later run has taken, whether that run failed to record what it changed.
+    lanes_in_doubt: Vec<bool>,
 }
 
 impl History {
     pub fn new(job: Job) -> Self {
-        Self { learned: vec![0; job.writers() as usize], changes: HashMap::default(), job }
+        Self { job, is_fill: false, end: None, changes: HashMap::default(), lanes_in_doubt: Vec::new() }
+    }
+
+    pub fn changed(&self) -> impl Iterator<Item = FileId> {
+        self.changes.keys().copied()
+    }
+
+    /// Takes the next lane, if one is left. `record` gets the history as it will be if this run is cut short.
+    pub fn take_lane<E>(&mut self, record: impl FnOnce(&Self) -> Result<(), E>) -> Result<Option<u64>, E> {
+        let lane = self.lanes_in_doubt.len();
+        if lane as u64 == LANES {
+            return Ok(None);
+        }
+        self.lanes_in_doubt.push(true);
+        record(self)?;
+        self.lanes_in_doubt[lane] = false;
+        Ok(Some(lane as u64))
     }
 }
 
+/// For the files of one run, the current or an earlier one.
 pub struct Oracle {
     pub workload: Workload,
-    pub history: History,
+    history: History,
+    /// How many changes of each current writer have been learned.
+    learned: Vec<u64>,
+    /// Those among them that are to this run's files.
+    changes: HashMap<FileId, Noted>,
 }
 
 impl Oracle {
     pub fn new(history: History) -> Self {
-        Self { workload: Workload::new(history.job.clone()), history }
+        Self {
+            workload: Workload::new(history.job.clone()),
+            history,
+            learned: Vec::new(),
+            changes: HashMap::default(),
+        }
     }
 
-    /// Catches up with the changes in `view`, given a way to look up a writer's nth.
-    pub fn learn(&mut self, view: &View, look_up: impl Fn(u32, u64) -> (FileId, Change)) {
-        for (writer, (learned, progress)) in (0..).zip(self.history.learned.iter_mut().zip(view)) {
+    /// Catches up with the changes in `view`, given a way to look up a writer's nth if it is to this run's files.
+    pub fn learn(&mut self, view: &View, look_up: impl Fn(u32, u64) -> Option<(FileId, Change)>) {
+        self.learned.resize(view.len(), 0);
+        for (writer, (learned, progress)) in (0..).zip(self.learned.iter_mut().zip(view)) {
             while *learned < progress.changes {
-                let (file, change) = look_up(writer, *learned);
-                let earlier =
-                    self.history.changes.insert(file, Noted { change, writer, nth: *learned as u32 });
-                assert!(earlier.is_none(), "no file is changed twice");
+                if let Some((file, change)) = look_up(writer, *learned) {
+                    let before = self.changes.insert(file, Noted { change, writer, nth: *learned as u32 });
+                    assert!(
+                        before.is_none() && !self.history.changes.contains_key(&file),
+                        "no file is changed twice"
+                    );
+                }
                 *learned += 1;
             }
         }
     }
 
+    /// How many of its files the current run has changed.
+    pub fn changes(&self) -> u64 {
+        self.changes.len() as u64
+    }
+
+    /// When the current run has synced all that it did, and got as far as `end`.
+    pub fn into_history(mut self, end: &View) -> History {
+        self.history.end.get_or_insert_with(|| end.clone());
+        self.history.changes.extend(self.changes.into_iter().map(|(file, noted)| (file, noted.change)));
+        self.history
+    }
+
+    /// By the current run.
     pub fn deleted(&self) -> impl Iterator<Item = FileId> {
-        self.history.changes.iter().filter(|(_, noted)| noted.change == Change::Delete).map(|(&file, _)| file)
+        self.changes.iter().filter(|(_, noted)| noted.change == Change::Delete).map(|(&file, _)| file)
     }
 
     /// The deletions that may have done nothing: they, or their files, are not in `synced`.
     pub fn deleted_in_doubt(&self, synced: &View) -> u64 {
         let is_in_doubt = |file: &FileId| {
-            let Noted { writer, nth, .. } = self.history.changes[file];
-            !holds(synced, *file) || u64::from(nth) >= synced[writer as usize].changes
+            let Noted { writer, nth, .. } = self.changes[file];
+            !holds(self.files_in(synced), *file) || u64::from(nth) >= synced[writer as usize].changes
         };
         self.deleted().filter(is_in_doubt).count() as u64
     }
 
+    /// How far this run's writers had got, when the current run's were as in `view`.
+    fn files_in<'a>(&'a self, view: &'a View) -> &'a View {
+        self.history.end.as_ref().unwrap_or(view)
+    }
+
     /// The states in which an operation may have seen a file. `None` is the file as written.
-    fn states(&self, file: FileId, bounds: &Bounds) -> [Option<Change>; 3] {
-        if !self.workload.job.is_local(file.writer()) {
-            return [None, Some(Change::NewStation), Some(Change::NewInstrument)];
+    fn states(&self, file: FileId, bounds: &Bounds) -> [Option<Change>; 4] {
+        if let Some(&change) = self.history.changes.get(&file) {
+            return [Some(change); 4];
         }
-        let noted = self.history.changes.get(&file);
+        if self.history.lanes_in_doubt.get(lane_of(file) as usize) == Some(&true) {
+            return [None, Some(Change::Delete), Some(Change::NewStation), Some(Change::NewInstrument)];
+        }
+        let noted = self.changes.get(&file);
         let in_view = |view: &View| {
             let noted = noted.filter(|noted| u64::from(noted.nth) < view[noted.writer as usize].changes);
             noted.map(|noted| noted.change)
         };
         let (first, last) = (in_view(&bounds.sure), in_view(&bounds.possible));
-        [first, last, last]
+        [first, last, last, last]
     }
 
     fn matches(&self, file: FileId, state: Option<Change>, query: &Query) -> bool {
@@ -183,7 +239,7 @@ impl Oracle {
         if !complete || files.len() == limit {
             return Ok(());
         }
-        let missing = self.candidates(&query, &bounds.sure).find(|&file| {
+        let missing = self.candidates(&query, self.files_in(&bounds.sure)).find(|&file| {
             files.binary_search(&file).is_err()
                 && self.states(file, &bounds).iter().all(|&state| self.matches(file, state, &query))
         });
@@ -191,7 +247,7 @@ impl Oracle {
     }
 
     fn judge_hit(&self, file: FileId, query: &Query, bounds: &Bounds) -> Result<(), Wrong> {
-        if self.workload.job.is_local(file.writer()) && !holds(&bounds.possible, file) {
+        if !holds(self.files_in(&bounds.possible), file) {
             Err(Wrong::Unwritten(self.workload.name(file)))
         } else if self.states(file, bounds).iter().any(|&state| self.matches(file, state, query)) {
             Ok(())
@@ -222,12 +278,12 @@ impl Oracle {
     pub fn judge_reading(&self, reading: Reading) -> Result<(), Wrong> {
         let Reading { file, found, bounds } = reading;
         let states = self.states(file, &bounds);
-        let is_in_doubt = !holds(&bounds.sure, file);
+        let is_in_doubt = !holds(self.files_in(&bounds.sure), file);
         let Some((hash, mut tags)) = found else {
             let may_be_gone = is_in_doubt || states.contains(&Some(Change::Delete));
             return if may_be_gone { Ok(()) } else { Err(Wrong::Missing(self.workload.name(file))) };
         };
-        if states == [Some(Change::Delete); 3] {
+        if states == [Some(Change::Delete); 4] {
             return Err(Wrong::Removed(self.workload.name(file)));
         }
         let mut contents = Vec::new();

@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::board::{Stage, View};
+use super::board::{Edit, Stage, View};
 use super::oracle::{Answer, Bounds, Hits, Query, Reading};
 use super::worker::{Event, Worker, or_fail};
 use super::workload::{FileId, Label, Workload};
@@ -42,13 +42,11 @@ const SCAN_BATCH: usize = 4096;
 
 pub struct Prober<'a, C: Client> {
     worker: &'a Worker<C>,
-    earlier: Vec<Workload>,
 }
 
 impl<'a, C: Client> Prober<'a, C> {
     pub fn new(worker: &'a Worker<C>) -> Self {
-        let earlier = worker.orders.earlier.iter().map(|(job, _)| Workload::new(job.clone()));
-        Self { worker, earlier: earlier.collect() }
+        Self { worker }
     }
 
     /// Keeps this node's entries in the timetable.
@@ -70,7 +68,7 @@ impl<'a, C: Client> Prober<'a, C> {
                     or_fail(if is_read {
                         self.read_any(rng).and_then(|()| say(&Event::Read { due, returned: clock.now() }))
                     } else {
-                        self.search_any(rng, entry - entry / READ_EVERY, clock)
+                        self.search(self.pick_for_search(rng), entry - entry / READ_EVERY, clock)
                             .and_then(|(returned, hits)| say(&Event::Searched { due, returned, hits }))
                     });
                 });
@@ -80,26 +78,30 @@ impl<'a, C: Client> Prober<'a, C> {
 
     /// When all is synced, and every answer is known exactly.
     pub fn audit(&self, clock: Clock) -> Result<()> {
-        let Worker { orders, board, .. } = self.worker;
+        let orders = &self.worker.orders;
         let rng = &mut SmallRng::seed_from_u64(mix(!orders.job.seed) ^ u64::from(orders.node));
-        let share = |total: usize| total.div_ceil(orders.job.local_nodes.len());
+        let share = |total: usize| total.div_ceil(orders.job.nodes as usize);
         for turn in 0..share(AUDIT_READS) {
-            // Changed files are too few to come up by chance.
-            let writer = self.other_writer(rng);
-            match board.progress(writer, Stage::Done).changes {
-                changes @ 1.. if turn % 2 == 0 => {
-                    self.read(board.change(writer, rng.random_range(0..changes)).0)?
-                }
-                _ => self.read_any(rng)?,
+            match self.pick_changed(rng).filter(|_| turn % 2 == 0) {
+                Some((earlier, file)) => self.read(earlier, file)?,
+                None => self.read_any(rng)?,
             }
         }
         if orders.searchable {
-            for _ in 0..share(AUDIT_SEARCHES) {
-                let number = rng.random();
-                self.search_any(rng, number, clock)?;
+            for turn in 0..share(AUDIT_SEARCHES) {
+                let changed = self.pick_changed(rng).filter(|_| turn % 2 == 1);
+                self.search(changed.unwrap_or_else(|| self.pick_for_search(rng)), rng.random(), clock)?;
             }
         }
         Ok(())
+    }
+
+    /// A file that another node has changed. Those are too few to come up by chance.
+    fn pick_changed(&self, rng: &mut SmallRng) -> Option<(Option<usize>, FileId)> {
+        let (board, writer) = (&self.worker.board, self.other_writer(rng));
+        let last = board.progress(writer, Stage::Done).changes.checked_sub(1)?;
+        let Edit { earlier, file, .. } = board.change(writer, rng.random_range(0..=last));
+        Some((earlier, file))
     }
 
     /// The scan that is under way when the time is up goes on to its end, and so is checked whole.
@@ -128,10 +130,14 @@ impl<'a, C: Client> Prober<'a, C> {
         Ok(())
     }
 
-    /// Searches for some file's tags until there is an answer. Returns when that was, and its size.
-    fn search_any(&self, rng: &mut SmallRng, number: u32, clock: Clock) -> Result<(Duration, u64)> {
-        let (earlier, file) = self.pick_for_search(rng);
-        let workload = earlier.map_or(&self.worker.workload, |run| &self.earlier[run]);
+    /// Searches for a file's tags until there is an answer. Returns when that was, and its size.
+    fn search(
+        &self,
+        (earlier, file): (Option<usize>, FileId),
+        number: u32,
+        clock: Clock,
+    ) -> Result<(Duration, u64)> {
+        let (workload, _) = self.worker.run(earlier);
         let query = if number.is_multiple_of(10) {
             Query {
                 labels: vec![workload.survey(file), workload.instrument(file, None)],
@@ -146,10 +152,7 @@ impl<'a, C: Client> Prober<'a, C> {
             let (mut paths, sure) = (Vec::new(), self.sure_of_search());
             let complete = self.try_search(workload, &query, |path| paths.push(path))?;
             let returned = clock.now();
-            let bounds = match earlier.map(|run| &self.worker.orders.earlier[run].1) {
-                Some(end) => Bounds { sure: end.clone(), possible: end.clone() },
-                None => self.bounds(sure),
-            };
+            let bounds = self.bounds(sure);
             let (mut hits, count) = (Hits::default(), paths.len() as u64);
             paths.into_iter().for_each(|path| hits.add(workload, path));
             say(&Event::Answered {
@@ -172,7 +175,8 @@ impl<'a, C: Client> Prober<'a, C> {
             return (None, fresh_file(rng, writer, board.progress(writer, Stage::Synced).files));
         }
         let now = board.view(Stage::Synced);
-        let runs = (0..).zip(&orders.earlier).map(|(run, (_, end))| (Some(run), end)).chain([(None, &now)]);
+        let runs =
+            (0..).zip(&orders.earlier).map(|(run, earlier)| (Some(run), &earlier.end)).chain([(None, &now)]);
         let writers = runs.flat_map(|(run, view)| (0..).zip(view).map(move |(id, had)| (run, id, had.files)));
         let mut place = rng.random_range(0..writers.clone().map(|(.., files)| files).sum::<u64>().max(1));
         for (run, writer, files) in writers {
@@ -203,6 +207,7 @@ impl<'a, C: Client> Prober<'a, C> {
         view
     }
 
+    /// The first machine fills in what the writers of other machines had begun.
     fn bounds(&self, sure: View) -> Bounds {
         Bounds { sure, possible: self.worker.board.view(Stage::Begun) }
     }
@@ -212,16 +217,16 @@ impl<'a, C: Client> Prober<'a, C> {
         let writer = self.other_writer(rng);
         match self.worker.board.progress(writer, Stage::Done).files {
             0 => Ok(()),
-            closed if rng.random() => self.read(fresh_file(rng, writer, closed)),
-            closed => self.read(FileId::new(writer, rng.random_range(0..closed))),
+            closed if rng.random() => self.read(None, fresh_file(rng, writer, closed)),
+            closed => self.read(None, FileId::new(writer, rng.random_range(0..closed))),
         }
     }
 
     /// A read sees what any node has done, synced or not, unless that node has been struck since.
-    fn read(&self, file: FileId) -> Result<()> {
-        let Worker { workload, board, client, places, .. } = self.worker;
+    fn read(&self, earlier: Option<usize>, file: FileId) -> Result<()> {
+        let (Worker { board, client, .. }, (workload, top)) = (self.worker, self.worker.run(earlier));
         let mut sure = board.view(Stage::Done);
-        let found = match client.read(&places.top, &workload.path(file)) {
+        let found = match client.read(top, &workload.path(file)) {
             Ok((contents, tags)) => Some((xxh3_64(&contents), tags)),
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {
                 None
@@ -233,14 +238,13 @@ impl<'a, C: Client> Prober<'a, C> {
                 (sure.files, sure.changes) = (sure.files.min(saved.files), sure.changes.min(saved.changes));
             }
         }
-        say(&Event::Found(Reading { file, found, bounds: self.bounds(sure) }))
+        say(&Event::Found { earlier, reading: Reading { file, found, bounds: self.bounds(sure) } })
     }
 
-    /// On another node of this machine, if there is one.
+    /// On another node, of any machine, if there is one.
     fn other_writer(&self, rng: &mut SmallRng) -> u32 {
         let (job, me) = (&self.worker.orders.job, self.worker.orders.node);
-        let (first, count) = (job.local_nodes.start, job.local_nodes.len() as u32);
-        let node = first + (me - first + rng.random_range(1..count.max(2))) % count;
+        let node = (me + rng.random_range(1..job.nodes.max(2))) % job.nodes;
         job.writers_of(node).nth(rng.random_range(0..job.shape.writers) as usize).expect("it has that many")
     }
 }

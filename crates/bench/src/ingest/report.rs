@@ -9,6 +9,7 @@ use shoal_disk::Traffic;
 
 use super::args::{Args, Shape};
 use super::judge::Verdicts;
+use super::machines::first::Contact;
 use super::tally::{Second, Stalls, Tally};
 use super::workload::Job;
 use super::writer::Step;
@@ -18,7 +19,8 @@ use crate::site::Via;
 #[derive(Debug, Serialize)]
 pub struct Report {
     run: String,
-    nodes: usize,
+    nodes: u32,
+    machines: usize,
     secs: u64,
     via: Via,
     rate: Option<u64>,
@@ -38,6 +40,9 @@ pub struct Report {
     last_synced_s: f64,
     /// Retags and deletions.
     changes_per_s: f64,
+    /// Of those, how many in all were to the files of earlier runs.
+    pub earlier_files_changed: u64,
+    /// From when each was due, as for searches and reads.
     sync_p50_ms: Option<f64>,
     sync_p99_ms: Option<f64>,
     sync_max_ms: Option<f64>,
@@ -62,6 +67,8 @@ pub struct Report {
 
     max_unmerged_runs: Option<u64>,
     max_merge_lag_s: Option<f64>,
+    /// The longest in each, at a look once a second.
+    merge_lag_s_by_quarter: [Option<f64>; 4],
     max_uncompacted_chunks: Option<u64>,
     max_pressure: Option<f64>,
     highest_tier: Option<usize>,
@@ -86,13 +93,17 @@ pub struct Report {
     /// By role, within the window. A library node's includes its writers'.
     cpu_s: BTreeMap<String, f64>,
 
+    /// How long the machines took to exchange their progress. What one has done is owed to all within three exchanges.
+    exchange_p50_ms: Option<f64>,
+    exchange_p99_ms: Option<f64>,
+    exchange_max_ms: Option<f64>,
+    /// The machines began their windows at most this far apart.
+    start_spread_ms: Option<f64>,
+
     check_clean: Option<bool>,
     problems: Vec<String>,
     check: Option<shoal_check::Report>,
     series: Vec<Second>,
-    /// For adding up several machines' reports: of each kind of call, how many took each number of milliseconds.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    latencies_ms: BTreeMap<&'static str, BTreeMap<u64, u64>>,
 }
 
 impl Report {
@@ -101,7 +112,8 @@ impl Report {
         job: &Job,
         tally: Tally,
         verdicts: Verdicts,
-        seen: Watched,
+        mut seen: Watched,
+        contact: Contact,
         earlier: usize,
     ) -> Self {
         let per_s = |count: u64| count as f64 / args.secs as f64;
@@ -111,14 +123,24 @@ impl Report {
         let mark = |name: &str| marks.as_ref().map(|marks| marks.get(name).copied().unwrap_or(0));
         let peak_rss = |role: &str| {
             let samples = tally.seconds.iter().filter_map(|second| second.cluster.rss_mib.get(role));
-            samples.copied().reduce(f64::max)
+            let elsewhere = contact.usages.iter().filter_map(|usage| usage.peak_rss_mib.get(role));
+            samples.chain(elsewhere).copied().reduce(f64::max)
         };
-        let latencies = [("sync", &tally.syncs), ("search", &tally.searches), ("read", &tally.reads)];
-        let latencies = latencies.into_iter().filter(|_| args.start.is_some());
+        for (role, cpu_s) in contact.usages.iter().flat_map(|usage| &usage.cpu_s) {
+            *seen.cpu_s.entry(role.clone()).or_default() += cpu_s;
+        }
+        let lag_in = |quarter: usize| {
+            let count = tally.seconds.len();
+            let seconds = &tally.seconds[quarter * count / 4..((quarter + 1) * count).div_ceil(4)];
+            seconds
+                .iter()
+                .filter_map(|second| Some(second.cluster.backlog.as_ref()?.merge_lag_s))
+                .reduce(f64::max)
+        };
         Self {
-            latencies_ms: latencies.map(|(kind, all)| (kind, all.by_ms())).collect(),
             run: job.run.clone(),
-            nodes: job.local_nodes.len(),
+            nodes: job.nodes,
+            machines: 1 + contact.usages.len(),
             secs: args.secs,
             via: args.site.via(),
             rate: args.rate,
@@ -134,6 +156,7 @@ impl Report {
             files_written: tally.files_written,
             last_synced_s: tally.last_synced.as_secs_f64(),
             changes_per_s: per_s(tally.changes),
+            earlier_files_changed: 0,
             sync_p50_ms: tally.syncs.quantile_ms(0.5),
             sync_p99_ms: tally.syncs.quantile_ms(0.99),
             sync_max_ms: tally.syncs.quantile_ms(1.0),
@@ -155,6 +178,7 @@ impl Report {
 
             max_unmerged_runs: leaders.map(|leaders| leaders.worst.runs),
             max_merge_lag_s: leaders.map(|leaders| leaders.worst.merge_lag_s),
+            merge_lag_s_by_quarter: std::array::from_fn(lag_in),
             max_uncompacted_chunks: leaders.map(|leaders| leaders.worst.chunks),
             max_pressure: leaders.map(|leaders| leaders.worst.pressure),
             highest_tier: leaders.map(|leaders| leaders.highest_tier),
@@ -173,6 +197,11 @@ impl Report {
             node_rss_mib: peak_rss("node"),
             store_rss_mib: peak_rss("store"),
             cpu_s: seen.cpu_s,
+
+            exchange_p50_ms: contact.exchanges.quantile_ms(0.5),
+            exchange_p99_ms: contact.exchanges.quantile_ms(0.99),
+            exchange_max_ms: contact.exchanges.quantile_ms(1.0),
+            start_spread_ms: contact.start_spread.map(|spread| spread.as_micros() as f64 / 1000.0),
 
             check_clean: None,
             problems: Vec::new(),
@@ -223,6 +252,15 @@ impl fmt::Display for Report {
         line("Reads", spread(self.read_p50_ms, self.read_p99_ms))?;
         line("Longest", self.longest())?;
         line("Backlog", self.backlog())?;
+        let lags =
+            self.merge_lag_s_by_quarter.map(|lag| lag.map_or("unknown".into(), |lag| format!("{lag:.1} s")));
+        line("Merge lag", self.max_merge_lag_s.map(|_| format!("by quarter, at most {}", lags.join(", "))))?;
+        let changed = self.earlier_files_changed;
+        line(
+            "Earlier",
+            (changed > 0).then(|| format!("{changed} files of earlier runs retagged or deleted")),
+        )?;
+        line("Machines", self.contact())?;
         line("Died", (!self.dead_processes.is_empty()).then(|| self.dead_processes.join(", ")))?;
         line("Cost", self.cost())?;
         let cpu: Vec<_> =
@@ -256,11 +294,19 @@ impl Report {
         ))
     }
 
-    fn cost(&self) -> Option<String> {
-        let (bytes, server, node) =
-            (self.disk_bytes_written_per_file?, self.server_rss_mib?, self.node_rss_mib?);
+    fn contact(&self) -> Option<String> {
+        let (machines, start) = (self.machines, self.start_spread_ms?);
+        let (p50, p99, max) = (self.exchange_p50_ms?, self.exchange_p99_ms?, self.exchange_max_ms?);
         Some(format!(
-            "{bytes:.0} bytes written a file; memory of a server {server:.0} MiB, of a node {node:.0} MiB"
+            "{machines}, started within {start:.0} ms; exchanges p50 {p50:.0} ms, p99 {p99:.0} ms, longest {max:.0} ms"
         ))
+    }
+
+    fn cost(&self) -> Option<String> {
+        let bytes = self.disk_bytes_written_per_file?;
+        let memory = self.server_rss_mib.zip(self.node_rss_mib).map_or(String::new(), |(server, node)| {
+            format!("; memory of a server {server:.0} MiB, of a node {node:.0} MiB")
+        });
+        Some(format!("{bytes:.0} bytes written a file{memory}"))
     }
 }

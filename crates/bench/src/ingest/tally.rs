@@ -24,21 +24,12 @@ impl Default for Latencies {
 }
 
 impl Latencies {
-    fn record(&mut self, from: Duration, to: Duration) {
+    pub fn record(&mut self, from: Duration, to: Duration) {
         self.0.record(to.saturating_sub(from).as_micros() as u64).expect("the histogram grows as needed");
     }
 
     pub fn count(&self) -> u64 {
         self.0.len()
-    }
-
-    /// How many took each number of milliseconds, rounded up.
-    pub fn by_ms(&self) -> BTreeMap<u64, u64> {
-        let mut counts = BTreeMap::new();
-        for step in self.0.iter_recorded() {
-            *counts.entry(step.value_iterated_to().div_ceil(1000)).or_default() += step.count_at_value();
-        }
-        counts
     }
 
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
@@ -66,7 +57,7 @@ impl Mean {
 pub struct Second {
     /// Those whose sync returned in it.
     pub files: u64,
-    /// Of those that began or were due in it.
+    /// Of those that were due in it.
     pub slowest_sync_ms: u64,
     pub slowest_search_ms: u64,
     /// Whether the leader's work was held.
@@ -76,7 +67,7 @@ pub struct Second {
     pub stats_us: Vec<u64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub requests_us: Vec<u64>,
-    /// The means, again of those that began or were due in it.
+    /// The means, again of those that were due in it.
     pub sync_ms: Mean,
     pub search_ms: Mean,
     #[serde(flatten)]
@@ -90,7 +81,7 @@ pub struct Stalls {
     pub max_ms: u64,
 }
 
-/// Work counts if it was finished within the window. A latency counts if it began there.
+/// Work counts if it was finished within the window. A latency counts if it was due there.
 #[derive(Default)]
 pub struct Tally {
     pub window: Duration,
@@ -123,14 +114,13 @@ impl Tally {
 
     pub fn count(&mut self, event: &Event) {
         match *event {
-            Event::Synced { began, returned, files, changes } => {
+            Event::Synced { due, returned, files, changes } => {
                 self.files_written += files;
                 self.last_synced = self.last_synced.max(returned);
-                if let Some(second) = self.second(began) {
-                    second.slowest_sync_ms =
-                        second.slowest_sync_ms.max((returned - began).as_millis() as u64);
-                    second.sync_ms.add(returned - began);
-                    self.syncs.record(began, returned);
+                if let Some(second) = self.second(due) {
+                    second.slowest_sync_ms = second.slowest_sync_ms.max((returned - due).as_millis() as u64);
+                    second.sync_ms.add(returned - due);
+                    self.syncs.record(due, returned);
                 }
                 if let Some(second) = self.second(returned) {
                     second.files += files;
@@ -208,11 +198,10 @@ mod tests {
     #[test]
     fn files_count_when_their_sync_returns_and_a_late_sync_is_still_timed() {
         let mut tally = Tally::new(4);
-        for (began, returned, files) in
-            [(900, 1100, 10), (3000, 3100, 20), (3900, 9000, 40), (9000, 9001, 80)]
+        for (due, returned, files) in [(900, 1100, 10), (3000, 3100, 20), (3900, 9000, 40), (9000, 9001, 80)]
         {
-            let [began, returned] = [began, returned].map(Duration::from_millis);
-            tally.count(&Event::Synced { began, returned, files, changes: 0 });
+            let [due, returned] = [due, returned].map(Duration::from_millis);
+            tally.count(&Event::Synced { due, returned, files, changes: 0 });
         }
         assert_eq!(tally.files_by_quarter, [0, 10, 0, 20]);
         assert_eq!(tally.files_written, 150);

@@ -10,8 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::board::{Board, Stage, View};
-use super::oracle::{Answer, Reading};
+use super::board::{Board, Stage};
+use super::earlier::Earlier;
+use super::oracle::{Answer, Bounds, Reading};
 use super::pen::Places;
 use super::prober::Prober;
 use super::workload::{FileId, Job, Workload};
@@ -33,18 +34,18 @@ pub struct Orders {
     pub searches: bool,
     pub scan: bool,
     pub reads: bool,
-    /// The runs that the volume holds from before, and how far each got.
-    pub earlier: Vec<(Job, View)>,
+    /// The runs that the volume holds from before.
+    pub earlier: Vec<Earlier>,
 }
 
-/// Times are by the run's [`Clock`].
+/// Times are by the [`Clock`] of the worker's machine.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Event {
     StepDone,
     Failed(String),
     /// With the files and changes that no earlier sync covered.
     Synced {
-        began: Duration,
+        due: Duration,
         returned: Duration,
         files: u64,
         changes: u64,
@@ -76,7 +77,20 @@ pub enum Event {
         earlier: Option<usize>,
         answer: Answer,
     },
-    Found(Reading),
+    Found {
+        earlier: Option<usize>,
+        reading: Reading,
+    },
+}
+
+impl Event {
+    pub(super) fn bounds_mut(&mut self) -> Option<&mut Bounds> {
+        match self {
+            Event::Scanned(answer) | Event::Answered { answer, .. } => Some(&mut answer.bounds),
+            Event::Found { reading, .. } => Some(&mut reading.bounds),
+            _ => None,
+        }
+    }
 }
 
 pub(super) struct Worker<C: Client> {
@@ -85,6 +99,8 @@ pub(super) struct Worker<C: Client> {
     pub board: Board,
     pub client: C,
     pub places: Places<C>,
+    /// Each earlier run's files, and its top directory.
+    earlier: Vec<(Workload, C::Dir)>,
 }
 
 pub fn run() -> Result<()> {
@@ -115,7 +131,20 @@ impl<C: Client> Worker<C> {
         let workload = Workload::new(orders.job.clone());
         let places = Places::open(&workload, &client, orders.node)?;
         let board = Board::open(&orders.board, orders.job.writers())?;
-        Ok(Self { orders, workload, board, client, places })
+        let open = |Earlier { job, .. }: &Earlier| {
+            let name = job.top_directory();
+            let top = client
+                .open_dir(client.root(), name.as_bytes())
+                .with_context(|| format!("can't open {name}"))?;
+            Ok((Workload::new(job.clone()), top))
+        };
+        let earlier = orders.earlier.iter().map(open).collect::<Result<_>>()?;
+        Ok(Self { orders, workload, board, client, places, earlier })
+    }
+
+    /// The files and the top directory of an earlier run, or else of this one.
+    pub fn run(&self, earlier: Option<usize>) -> (&Workload, &C::Dir) {
+        earlier.map_or((&self.workload, &self.places.top), |run| (&self.earlier[run].0, &self.earlier[run].1))
     }
 
     fn work(&self) -> Result<()> {
@@ -134,7 +163,7 @@ impl<C: Client> Worker<C> {
             or_fail(self.sync_every_second(clock));
             writers.into_iter().for_each(|writer| writer.join().expect("a writer panicked"));
             clock.sleep_until(self.orders.window);
-            or_fail(self.sync(clock));
+            or_fail(self.sync(clock, self.orders.window).map(drop));
         });
         say(&Event::StepDone)?;
 
@@ -152,17 +181,21 @@ impl<C: Client> Worker<C> {
         let mut due = second * (2 * self.orders.node + 1) / (2 * self.orders.job.nodes);
         while due < self.orders.window {
             clock.sleep_until(due);
-            self.sync(clock)?;
-            // A stall is followed by one sync at once, not by one for each second missed.
-            due += second * clock.now().saturating_sub(due).as_secs().max(1) as u32;
+            let (began, returned) = (clock.now(), self.sync(clock, due)?);
+            due += second;
+            // After a stall, one sync stands for all that have come due, and each is timed from its own turn.
+            while due <= began && due < self.orders.window {
+                say(&Event::Synced { due, returned, files: 0, changes: 0 })?;
+                due += second;
+            }
         }
         Ok(())
     }
 
-    fn sync(&self, clock: Clock) -> Result<()> {
+    /// Says when it returned.
+    fn sync(&self, clock: Clock, due: Duration) -> Result<Duration> {
         let writers = self.orders.job.writers_of(self.orders.node);
         let covered: Vec<_> = writers.map(|id| (id, self.board.progress(id, Stage::Done))).collect();
-        let began = clock.now();
         self.client.sync().context("can't sync")?;
         let returned = clock.now();
 
@@ -173,6 +206,6 @@ impl<C: Client> Worker<C> {
             files += progress.files - before.files;
             changes += progress.changes - before.changes;
         }
-        say(&Event::Synced { began, returned, files, changes })
+        say(&Event::Synced { due, returned, files, changes }).map(|()| returned)
     }
 }

@@ -31,7 +31,7 @@ pub struct Job {
     pub seed: u64,
     /// On all machines together.
     pub nodes: u32,
-    /// Those on this machine. Nothing is known of how far the others have got.
+    /// Those on this machine.
     pub local_nodes: Range<u32>,
     pub shape: Shape,
 }
@@ -72,12 +72,8 @@ impl Job {
         (node..self.writers()).step_by(self.nodes as usize)
     }
 
-    pub fn is_local(&self, writer: u32) -> bool {
-        self.local_nodes.contains(&self.node_of(writer))
-    }
-
     pub fn local_writers(&self) -> Vec<u32> {
-        (0..self.writers()).filter(|&writer| self.is_local(writer)).collect()
+        (0..self.writers()).filter(|&writer| self.local_nodes.contains(&self.node_of(writer))).collect()
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! No file is changed twice, so the order of changes never matters to an answer. That takes no
 //! agreement: of every writer's files each writer may change a different stride, and remembers
-//! which of those it has.
+//! which of those it has. [`earlier`](super::earlier) shares out the files of earlier runs likewise.
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use rand::{RngExt, SeedableRng};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::board::{Progress, Stage};
-use super::pen::{Pen, Places};
+use super::board::{Edit, Progress, Stage};
+use super::pen::Pen;
 use super::worker::{Event, Worker};
 use super::workload::{Change, FileId};
 use crate::client::{Client, errno};
@@ -41,20 +41,25 @@ pub enum Step {
 pub struct Writer<'a, C: Client> {
     worker: &'a Worker<C>,
     id: u32,
-    /// The writers whose progress can be seen from here, this one among them.
-    peers: Vec<u32>,
+    /// The earlier runs that may be changed, each with the count of its files and those before it.
+    earlier: Vec<(usize, u64)>,
     rng: SmallRng,
     done: Progress,
-    changed: HashSet<FileId>,
+    changed: HashSet<(Option<usize>, FileId)>,
     pen: Pen<'a, C>,
 }
 
 impl<'a, C: Client> Writer<'a, C> {
     pub fn new(worker: &'a Worker<C>, id: u32) -> Self {
+        let open = worker.orders.earlier.iter().enumerate().filter(|(_, run)| run.lane.is_some());
+        let earlier = open.scan(0, |files, (number, run)| {
+            *files += run.files();
+            Some((number, *files))
+        });
         Self {
             worker,
             id,
-            peers: worker.orders.job.local_writers(),
+            earlier: earlier.collect(),
             rng: SmallRng::seed_from_u64(mix(worker.orders.job.seed) ^ u64::from(id)),
             done: Progress::default(),
             changed: HashSet::default(),
@@ -76,13 +81,17 @@ impl<'a, C: Client> Writer<'a, C> {
 
             // A change for which there is no file yet stays owed.
             while self.done.changes < self.done.files * orders.job.shape.change_percent / 100
-                && let Some((file, change)) = self.pick_change()
+                && let Some(edit) = self.pick_change()
             {
-                board.note_change(self.id, self.done.changes, file, change)?;
+                board.note_change(self.id, self.done.changes, edit)?;
                 self.done.changes += 1;
                 board.post(self.id, Stage::Begun, self.done);
-                self.change(file, change).or_else(|error| self.excuse(file, error)).with_context(|| {
-                    format!("can't change {} ({change:?})", self.worker.workload.name(file))
+                self.change(edit).or_else(|error| self.excuse(edit, error)).with_context(|| {
+                    format!(
+                        "can't change {} ({:?})",
+                        self.worker.run(edit.earlier).0.name(edit.file),
+                        edit.change
+                    )
                 })?;
                 board.post(self.id, Stage::Done, self.done);
                 began = time(Step::Change, began, clock)?;
@@ -103,16 +112,9 @@ impl<'a, C: Client> Writer<'a, C> {
         now.max(due) < orders.window
     }
 
-    /// Any closed file of any node, synced or not.
-    fn pick_change(&mut self) -> Option<(FileId, Change)> {
-        let (shape, stride) = (&self.worker.orders.job.shape, self.peers.len());
-        let me = self.peers.binary_search(&self.id).expect("a writer is its own peer");
-        let them = self.rng.random_range(0..stride);
-        let (owner, first) = (self.peers[them], ((me + them) % stride) as u64);
-        let closed = self.worker.board.progress(owner, Stage::Done).files;
-        let choices = closed.checked_sub(first + 1)? / stride as u64 + 1;
-        let file = FileId::new(owner, first + self.rng.random_range(0..choices) * stride as u64);
-
+    fn pick_change(&mut self) -> Option<Edit> {
+        let shape = &self.worker.orders.job.shape;
+        let (earlier, file) = self.pick_earlier_file().or_else(|| Some((None, self.pick_file()?)))?;
         let change = if shape.no_tags || self.rng.random_range(0..100) < shape.delete_percent {
             Change::Delete
         } else if self.rng.random() {
@@ -120,11 +122,31 @@ impl<'a, C: Client> Writer<'a, C> {
         } else {
             Change::NewInstrument
         };
-        self.changed.insert(file).then_some((file, change))
+        self.changed.insert((earlier, file)).then_some(Edit { earlier, file, change })
     }
 
-    fn change(&self, file: FileId, change: Change) -> std::io::Result<()> {
-        let Worker { workload, client, places: Places { top, .. }, .. } = self.worker;
+    /// Any closed file of any node, synced or not.
+    fn pick_file(&mut self) -> Option<FileId> {
+        let writers = self.worker.orders.job.writers();
+        let owner = self.rng.random_range(0..writers);
+        let (first, stride) = (u64::from((self.id + owner) % writers), u64::from(writers));
+        let closed = self.worker.board.progress(owner, Stage::Done).files;
+        let choices = closed.checked_sub(first + 1)? / stride + 1;
+        Some(FileId::new(owner, first + self.rng.random_range(0..choices) * stride))
+    }
+
+    /// Each run is picked in proportion to its files. `None` leaves the turn to this run.
+    fn pick_earlier_file(&mut self) -> Option<(Option<usize>, FileId)> {
+        let (orders, &(_, old_files)) = (&self.worker.orders, self.earlier.last()?);
+        let writers = orders.job.writers();
+        let place = self.rng.random_range(0..old_files + self.done.files * u64::from(writers));
+        let &(run, _) = self.earlier.iter().find(|(_, files)| place < *files)?;
+        let picked = (Some(run), orders.earlier[run].pick(&mut self.rng, self.id, writers)?);
+        (!self.changed.contains(&picked)).then_some(picked)
+    }
+
+    fn change(&self, Edit { earlier, file, change }: Edit) -> std::io::Result<()> {
+        let ((workload, top), client) = (self.worker.run(earlier), &self.worker.client);
         let path = workload.path(file);
         let label = match change {
             Change::Delete => return client.remove(top, &path),
@@ -135,8 +157,8 @@ impl<'a, C: Client> Writer<'a, C> {
     }
 
     /// A file, or its tag, may be missing if its node was struck before it had synced it.
-    fn excuse(&self, file: FileId, error: std::io::Error) -> std::io::Result<()> {
-        let saved = self.worker.board.saved_by_lost(file.writer());
+    fn excuse(&self, Edit { earlier, file, .. }: Edit, error: std::io::Error) -> std::io::Result<()> {
+        let saved = earlier.is_none().then(|| self.worker.board.saved_by_lost(file.writer())).flatten();
         let is_missing = matches!(errno(&error), Some(Errno::NOENT | Errno::STALE | Errno::NODATA));
         if is_missing && saved.is_some_and(|saved| file.serial() >= saved.files) {
             Ok(())

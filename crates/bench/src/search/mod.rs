@@ -16,13 +16,9 @@ use serde::{Deserialize, Serialize};
 use shoal_cluster::Bar;
 
 use crate::client::{Client, Library, Route};
-use crate::fill::worker::written;
-use crate::ingest::workload::{Job, Workload};
+use crate::fill::survey::Filled;
 use crate::site::{Site, SiteArgs};
-use crate::{fill, interrupt, memory};
-
-/// The threads that find out how far the fill's writers have got.
-const SURVEYORS: usize = 16;
+use crate::{interrupt, memory};
 
 #[derive(Debug, clap::Parser)]
 pub struct Args {
@@ -46,14 +42,6 @@ pub struct Args {
     site: SiteArgs,
 }
 
-/// What is known to be on the volume.
-#[derive(Clone, Serialize, Deserialize)]
-struct Filled {
-    job: Job,
-    /// Files, by writer.
-    saved: Vec<u64>,
-}
-
 /// Fails on a wrong answer.
 pub fn run(mut args: Args) -> Result<()> {
     interrupt::catch()?;
@@ -65,6 +53,9 @@ pub fn run(mut args: Args) -> Result<()> {
     let Route::Library(config) = &site.routes[0] else { unreachable!("that was checked") };
     let client = Library::join(config, "search")?;
     let filled = Bar::during("Surveying the fill", || Filled::find(&client, &args.run))?;
+    let filled = filled.with_context(|| {
+        format!("the volume has no fill named {}; make one with `shoal bench fill`", args.run)
+    })?;
     let print = |name, timings: Timings| {
         let line = Line::new(name, filled.saved.iter().sum(), timings)?;
         println!("{}", if args.json { serde_json::to_string(&line)? } else { line.to_string() });
@@ -86,26 +77,6 @@ pub fn run(mut args: Args) -> Result<()> {
         print("crowd", Bar::during("Timing a crowd", || crowd::run(&orders, site.routes.len()))?)?;
     }
     site.close().map(drop)
-}
-
-impl Filled {
-    fn find(client: &Library, run: &str) -> Result<Self> {
-        let none = || format!("the volume has no fill named {run}; make one with `shoal bench fill`");
-        let (nodes, _) = client.read(client.root(), fill::plan_path(run).as_bytes()).with_context(none)?;
-        let job =
-            Job::new(run.into(), fill::SEED, 0, String::from_utf8(nodes)?.parse()?, None, fill::shape())?;
-        let (workload, writers) = (Workload::new(job.clone()), job.local_writers());
-        let top = client.open_dir(client.root(), job.top_directory().as_bytes())?;
-        let find =
-            |some: &[u32]| some.iter().map(|writer| written(client, &workload, &top, *writer)).collect();
-        let saved: Vec<Vec<u64>> = std::thread::scope(|scope| {
-            let shares = writers.chunks(writers.len().div_ceil(SURVEYORS));
-            let threads: Vec<_> = shares.map(|share| scope.spawn(|| find(share))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("it panicked")).collect::<Result<_>>()
-        })?;
-        ensure!(saved.iter().flatten().any(|files| *files > 0), none());
-        Ok(Self { job, saved: saved.concat() })
-    }
 }
 
 /// Of one kind of search.

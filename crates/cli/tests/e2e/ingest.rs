@@ -1,6 +1,8 @@
 //! The main job, small. It fails by itself on a wrong answer or an unclean check, so these tests
 //! mostly make sure that there was something to check.
 
+use std::collections::BTreeSet;
+
 use nix::sys::signal::Signal::{SIGUSR1, SIGUSR2};
 use serde_json::Value;
 
@@ -15,6 +17,28 @@ fn ingest(scratch: &Scratch, flags: &str) -> Value {
     let report = scratch.json(&format!("shoal bench ingest --json {flags}"));
     assert_eq!(report["wrong_answers"], 0);
     assert!(report["files_written"].as_u64() > Some(0) && report["answers_checked"].as_u64() > Some(0));
+    report
+}
+
+/// An address for a run's machines that no other test has, in this process or another.
+fn meeting(test: u16) -> String {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{middle}.{low}:{}", 128 + high, 10900 + test)
+}
+
+/// Runs one benchmark process for each of `places`, with two nodes each, and gives the one report.
+#[track_caller]
+fn on_machines(scratch: &Scratch, test: u16, flags: &str, places: &[&str]) -> Value {
+    let (address, nodes) = (meeting(test), 2 * places.len());
+    let part = |(machine, place)| {
+        let first = 2 * machine;
+        format!(
+            "shoal bench ingest --json {flags} --meet {address} --total-nodes {nodes} --first-node {first} {place} & all+=($!)\n"
+        )
+    };
+    let parts: String = places.iter().enumerate().map(part).collect();
+    let report = scratch.json(&format!("{parts} for part in ${{all[@]}}; do wait $part; done"));
+    assert_eq!((&report["wrong_answers"], &report["machines"]), (&0.into(), &places.len().into()));
     report
 }
 
@@ -96,7 +120,8 @@ fn a_run_outlives_a_paused_leader_and_a_lost_node() {
 #[test]
 fn a_run_can_use_a_running_cluster_and_be_split_over_machines() {
     let scratch = Scratch::up("--nodes 2");
-    let part = "shoal bench ingest --json --secs 2 --rate 2000 --run both --total-nodes 4";
+    let part =
+        format!("shoal bench ingest --json --secs 2 --rate 2000 --total-nodes 4 --meet {}", meeting(1));
     scratch.ok(&format!(
         "{part} --mounts D/mnt/0 D/mnt/1 & {part} --first-node 2 --nodes 2 --config D/shoal.toml; wait $!"
     ));
@@ -104,6 +129,141 @@ fn a_run_can_use_a_running_cluster_and_be_split_over_machines() {
     scratch.ok("mkdir -p D/mnt/0/a/b");
     assert_eq!(ingest(&scratch, "--mounts D/mnt/0/a/b D/mnt/1/a/b --secs 1 --rate 1000")["searches"], 50);
     assert!(scratch.down_and_check()["files"].as_u64() > Some(0));
+}
+
+#[test]
+fn several_machines_do_one_job_and_change_each_others_files() {
+    let scratch = Scratch::up(&format!("--nodes 4 {SMALL}"));
+    let places = ["--mounts D/mnt/0 D/mnt/1", "--config D/shoal.toml --nodes 2", "--mounts D/mnt/2 D/mnt/3"];
+    let flags = "--run r --secs 4 --rate 3000 --change-percent 20 --delete-percent 100";
+    let report = on_machines(&scratch, 2, flags, &places);
+    assert_eq!((&report["nodes"], &report["searches"]), (&6.into(), &200.into()));
+    assert!(report["merge_lag_s_by_quarter"].as_array().unwrap().iter().any(Value::is_number), "{report}");
+    assert!(report["cpu_s"]["node"].is_number() && report["exchange_max_ms"].is_number(), "{report}");
+
+    // Of 12 writers, only writer `w` may change the files of writer 0 whose numbers leave the remainder `w`.
+    let left = scratch.ok("find D/mnt/0/run-r -type f -name '0000-*' -printf '%f\\n'");
+    let left: BTreeSet<u64> = left.lines().map(|name| name[5..].parse().unwrap()).collect();
+    let gone = (0..*left.last().unwrap()).filter(|serial| !left.contains(serial));
+    assert_eq!(gone.map(|serial| serial % 6 / 2).collect::<BTreeSet<_>>(), [0, 1, 2].into());
+    scratch.down_and_check();
+}
+
+#[test]
+fn a_machine_notices_that_another_machines_files_lost_their_tags() {
+    for (victim, witness) in [(0, 1), (1, 0)] {
+        let scratch = Scratch::up("--nodes 2");
+        let flags =
+            format!("--run r --secs 3 --rate 100 --change-percent 0 --total-nodes 2 --meet {}", meeting(3));
+        // The audit waits for a word from the first machine, so while that is stopped the damage is in time.
+        let output = scratch.run(&format!(
+            "shoal bench ingest --json {flags} --mounts D/mnt/1 --first-node 1 &
+            shoal bench ingest --json {flags} --mounts D/mnt/0 &
+            cd D/mnt/{victim}
+            until shoal search . cast=r-000{victim}-00000006 | grep -q .; do kill -0 $!; done
+            kill -STOP $!
+            for serial in 0 3; do shoal search . cast=r-000{victim}-0000000$serial; done |
+                xargs setfattr -x user.tag.station
+            sync .
+            kill -CONT $!
+            wait $!"
+        ));
+        let said = String::from_utf8_lossy(&output.stderr);
+        let report: Value = serde_json::from_slice(&output.stdout).expect(&said);
+        assert_eq!(output.status.code(), Some(1));
+        let examples = report["wrong_answer_examples"].as_array().unwrap();
+        for (call, wrong) in [("search", "didn't find"), ("read", "wrong tags")] {
+            let words = [&format!("on node {witness}, a {call}"), wrong, &format!("/000{victim}-0000000")];
+            let tells = |example: &Value| words.iter().all(|word| example.as_str().unwrap().contains(word));
+            assert!(examples.iter().any(tells), "no {words:?} in {examples:?}");
+        }
+    }
+}
+
+#[test]
+fn machines_that_disagree_or_are_lost_end_the_run() {
+    let scratch = Scratch::new();
+    let part = format!("shoal bench ingest --mounts . --rate 100 --total-nodes 3 --meet {}", meeting(4));
+    for (flags, reason) in [("--secs 2 --first-node 2", "was given"), ("--secs 1 --first-node 1", "overlap")]
+    {
+        let script = format!("{part} {flags} 2> other & {part} --secs 1 --nodes 2 || (wait; exit 1)");
+        scratch.refuses(&script, 1, reason);
+        scratch.ok(&format!("until grep -q '{reason}' other; do sleep 0.1; done"));
+    }
+    scratch.ok(&format!(
+        "{part} --secs 200 --nodes 2 2> log & first=$!
+        {part} --secs 200 --first-node 2 &
+        until grep -qs '^ *1  ' log; do kill -0 $first; sleep 0.1; done
+        kill $!
+        if wait $first; then exit 1; fi
+        grep 'lost the machine with nodes 2..3' log"
+    ));
+}
+
+#[test]
+fn later_runs_change_the_files_of_a_fill_and_of_each_other() {
+    let scratch = Scratch::new();
+    scratch.ok("shoal bench fill --dir D --nodes 3 --files 30000");
+    let flags = format!("--dir D --nodes 2 --rate 2000 --change-percent 10 --change-earlier {SMALL}");
+    for (earlier_runs, via) in [(1, "mount"), (2, "library")] {
+        let report = ingest(&scratch, &format!("{flags} --secs 2 --via {via}"));
+        assert_eq!(
+            (&report["check_clean"], &report["earlier_runs_searched"]),
+            (&true.into(), &earlier_runs.into())
+        );
+        assert!(report["earlier_files_changed"].as_u64() > Some(0), "{report}");
+    }
+    // A run that is cut short leaves no record of what it changed, and the fill can still be used.
+    scratch.ok(&format!(
+        "shoal bench ingest {flags} --secs 200 2> log &
+        until grep -qs '^ *2  ' log; do kill -0 $!; sleep 0.1; done
+        kill -INT $!
+        wait $! || grep interrupted log"
+    ));
+    assert!(ingest(&scratch, &format!("{flags} --secs 1"))["earlier_files_changed"].as_u64() > Some(0));
+    for command in ["fill --files 40000", "search"] {
+        scratch.refuses(&format!("shoal bench {command} --dir D --nodes 3"), 1, "has changed the fill");
+    }
+}
+
+#[test]
+fn several_machines_change_a_fill_and_notice_a_deleted_file_that_is_back() {
+    let scratch = Scratch::up("--nodes 2");
+    let list = "(cd D/mnt/0; find run-fill -type f | sort)";
+    scratch.ok(&format!("shoal bench fill --config D/shoal.toml --nodes 1 --files 1000; {list} > before"));
+    scratch.ok("tar --xattrs -C D/mnt/0/run-fill -cf copy.tar .");
+    let flags = "--secs 1 --rate 400 --change-percent 10 --delete-percent 100 --change-earlier --records";
+    let places = ["--mounts D/mnt/0 D/mnt/1", "--config D/shoal.toml --nodes 2"];
+    let report = on_machines(&scratch, 5, &format!("{flags} R"), &places);
+    let gone =
+        scratch.ok(&format!("{list} | comm -13 - before | sed s/^run-fill/./ | tee gone")).lines().count();
+    assert!(gone > 0 && report["earlier_files_changed"] == gone, "{gone} are gone after {report}");
+    on_machines(&scratch, 5, &format!("{flags} R"), &places);
+
+    let alone = format!("shoal bench ingest --json --mounts D/mnt/0 D/mnt/1 {flags}");
+    scratch.refuses(&format!("{alone} other"), 1, "same --records");
+    scratch.ok("tar --xattrs -C D/mnt/0/run-fill -xf copy.tar -T gone; sync D/mnt/0");
+    let output = scratch.run(&format!("{alone} R"));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && said.contains("had been retagged or deleted before"),
+        "{said}"
+    );
+}
+
+#[test]
+fn a_sync_is_timed_from_when_it_was_due() {
+    let scratch = Scratch::new();
+    // The worker is paused until the window is over, so the syncs of its last seconds all begin late.
+    let report = scratch.json(
+        "shoal bench ingest --mounts . --secs 6 --rate 100 --run r --json &
+        until [ -n \"$(find run-r -type f -print -quit 2> /dev/null)\" ]; do kill -0 $!; done
+        worker=$(pgrep -P $!)
+        kill -STOP $worker; sleep 7; kill -CONT $worker
+        wait $!",
+    );
+    let series = report["series"].as_array().unwrap();
+    assert!(series.iter().all(|second| second["sync_ms"].is_number()), "a sync is missing from {report}");
 }
 
 #[test]

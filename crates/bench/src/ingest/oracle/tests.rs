@@ -21,7 +21,7 @@ fn at_rest(changes: u64) -> Bounds {
 
 fn oracle(change: Option<(FileId, Change)>) -> Oracle {
     let mut oracle = Oracle::new(History::new(Workload::for_test("--nodes 2 --files-per-dir 10").job));
-    oracle.learn(&view(0, change.iter().len() as u64), |_, _| change.unwrap());
+    oracle.learn(&view(0, change.iter().len() as u64), |_, _| change);
     oracle
 }
 
@@ -133,20 +133,54 @@ fn a_right_name_in_the_wrong_directory_is_wrong() {
 }
 
 #[test]
-fn another_machines_files_are_never_required_but_must_fit() {
-    let mut job = oracle(None).history.job;
-    job.local_nodes = 0..1;
-    let (local, foreign): (Vec<_>, _) =
-        written_with(&[STATION], 1000).iter().partition(|f| job.is_local(f.writer()));
-    let seen: View = (0..WRITERS).map(|id| view(if job.is_local(id) { 1000 } else { 0 }, 0)[0]).collect();
+fn another_machines_files_are_required_like_any() {
+    let job = Job { local_nodes: 0..1, ..oracle(None).history.job };
+    let right = written_with(&[STATION], 1000);
+    let (local, foreign): (Vec<_>, Vec<_>) = right.iter().partition(|file| job.node_of(file.writer()) == 0);
     let oracle = Oracle::new(History::new(job));
-    let judge = |files: &[FileId]| {
-        oracle.judge_answer(answer(&[STATION], files, between(seen.clone(), seen.clone())))
-    };
-    assert_eq!(judge(&local), Ok(()));
-    assert_eq!(judge(&[&local[..], &foreign].concat()), Ok(()));
+    let judge = |files: &[FileId]| oracle.judge_answer(answer(&[STATION], files, at_rest(0)));
+    assert_eq!(judge(&right), Ok(()));
+    assert!(matches!(judge(&local), Err(Wrong::Missing(_))));
     assert!(matches!(judge(&foreign), Err(Wrong::Missing(_))));
-    assert!(matches!(judge(&[&local[..], &[FileId::new(1, 0)]].concat()), Err(Wrong::NeverTagged(_))));
+    assert!(matches!(judge(&[&right[..], &[FileId::new(1, 0)]].concat()), Err(Wrong::NeverTagged(_))));
+}
+
+#[test]
+fn an_earlier_runs_files_are_judged_by_its_own_changes_and_by_those_of_later_runs() {
+    let right = written_with(&[STATION], 1000);
+    // The later runs have one writer, which has written nothing.
+    let later = |changes| vec![Progress { files: 0, changes }];
+    let passes = |oracle: &Oracle, sure, possible| {
+        [0, 1, 2, 3].map(|gone| {
+            let bounds = between(later(sure), later(possible));
+            oracle.judge_answer(answer(&[STATION], &right[gone..], bounds)).is_ok()
+        })
+    };
+    let mut second = Oracle::new(oracle(Some((right[0], Change::Delete))).into_history(&view(1000, 1)));
+    second.learn(&later(2), |_, nth| (nth == 1).then_some((right[1], Change::NewStation)));
+    assert_eq!(passes(&second, 1, 1), [false, true, false, false]);
+    assert_eq!(passes(&second, 1, 2), [false, true, true, false]);
+    assert_eq!(passes(&second, 2, 2), [false, false, true, false]);
+    assert_eq!(passes(&Oracle::new(second.into_history(&later(2))), 0, 0), [false, false, true, false]);
+}
+
+#[test]
+fn a_run_that_is_cut_short_leaves_only_its_own_lane_in_doubt() {
+    let (mut history, mut recorded) = (oracle(None).into_history(&view(1000, 0)), Vec::new());
+    for lane in [0, 1] {
+        assert_eq!(
+            history.take_lane(|all| postcard::to_stdvec(all).map(|all| recorded = all)),
+            Ok(Some(lane))
+        );
+    }
+    let (going_on, cut_short) = (Oracle::new(history), Oracle::new(postcard::from_bytes(&recorded).unwrap()));
+    let right = written_with(&[Label::Survey(0)], 1000);
+    assert!([0, 1].iter().all(|&lane| right.iter().any(|&file| lane_of(file) == lane)));
+    for (i, &file) in right.iter().enumerate() {
+        let without = answer(&[Label::Survey(0)], &[&right[..i], &right[i + 1..]].concat(), at_rest(0));
+        assert!(going_on.judge_answer(without.clone()).is_err());
+        assert_eq!(cut_short.judge_answer(without).is_ok(), lane_of(file) == 1);
+    }
 }
 
 #[test]
