@@ -84,5 +84,5 @@ With a node that does nothing, 4 nodes of 2 writers made 34 to 35 million files 
 of CPU a file over three runs, in 5 MiB a process. (The audit then called all of its 2,200 answers wrong.)
 The judge holds a scan's hits, 8 bytes each, until it has checked them.
 
-A run that is spread over machines shares no memory between them. Each machine then changes only its own
-nodes' files and requires only those in an answer. Another machine's file need only be one that could have the tags.
+A run that is spread over machines shares no memory between them. At first each machine changed only its own
+nodes' files and required only those in an answer. [Entry 74](74-one-job-on-many-machines.md) made it the same job everywhere.

@@ -258,7 +258,7 @@ fn a_sync_is_timed_from_when_it_was_due() {
     let report = scratch.json(
         "shoal bench ingest --mounts . --secs 6 --rate 100 --run r --json &
         until [ -n \"$(find run-r -type f -print -quit 2> /dev/null)\" ]; do kill -0 $!; done
-        worker=$(pgrep -P $!)
+        worker=$(cat /proc/$!/task/$!/children)
         kill -STOP $worker; sleep 7; kill -CONT $worker
         wait $!",
     );
