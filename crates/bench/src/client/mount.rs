@@ -11,7 +11,6 @@ use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
 use shoal_format::limits::{MAX_TAG_VALUE, MAX_XATTR_NAMES};
-use shoal_node::Hit;
 
 use super::Client;
 
@@ -19,18 +18,13 @@ pub struct Mounted {
     path: PathBuf,
     root: OwnedFd,
     is_shoal: bool,
-    /// Where `path` is within its mount. The paths that a search gives start with this.
-    prefix: Vec<u8>,
 }
 
 impl Mounted {
     pub fn open(path: &Path) -> io::Result<Self> {
         let root = fs::open(path, OFlags::DIRECTORY, Mode::empty())?;
-        let (path, device) = (path.canonicalize()?, fs::fstat(&root)?.st_dev);
-        let within = path.ancestors().take_while(|dir| fs::stat(*dir).is_ok_and(|dir| dir.st_dev == device));
-        let below = path.iter().skip(path.iter().count() + 1 - within.count());
-        let prefix = below.flat_map(|name| [name.as_encoded_bytes(), b"/"].concat()).collect();
-        Ok(Self { is_shoal: Self::is_shoal(&path), path, root, prefix })
+        let path = path.canonicalize()?;
+        Ok(Self { is_shoal: Self::is_shoal(&path), path, root })
     }
 
     /// Even if its cluster has no leader just now.
@@ -138,14 +132,7 @@ impl Client for Mounted {
 
     fn search(&self, tags: Vec<Tag>, limit: Option<u64>, mut found: impl FnMut(Vec<u8>)) -> io::Result<()> {
         for batch in shoal_fuse::search(&self.path, &tags, true, limit)? {
-            for Hit { mut path, .. } in batch? {
-                if path.starts_with(&self.prefix) {
-                    path.drain(..self.prefix.len());
-                } else {
-                    path.insert(0, b'/');
-                }
-                found(path);
-            }
+            batch?.into_iter().for_each(|hit| found(hit.path));
         }
         Ok(())
     }

@@ -125,7 +125,7 @@ fn a_run_can_use_a_running_cluster_and_be_split_over_machines() {
     scratch.ok(&format!(
         "{part} --mounts D/mnt/0 D/mnt/1 & {part} --first-node 2 --nodes 2 --config D/shoal.toml; wait $!"
     ));
-    // Searches give paths from the mount's root, wherever in it the run is.
+    // Searches give paths from the directory that the run is in, wherever in the mount that is.
     scratch.ok("mkdir -p D/mnt/0/a/b");
     assert_eq!(ingest(&scratch, "--mounts D/mnt/0/a/b D/mnt/1/a/b --secs 1 --rate 1000")["searches"], 50);
     assert!(scratch.down_and_check()["files"].as_u64() > Some(0));
