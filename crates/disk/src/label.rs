@@ -24,7 +24,7 @@ pub async fn read_label(disk: &dyn Disk) -> Result<Result<Label, Unreadable>> {
 }
 
 /// From either copy on the disk with this `label`.
-pub(crate) async fn read_signpost(disk: &dyn Disk, label: &Label) -> Result<Option<Signpost>> {
+pub async fn read_signpost(disk: &dyn Disk, label: &Label) -> Result<Option<Signpost>> {
     for offset in SIGNPOST_OFFSETS {
         let signpost = match disk.read(offset, SECTOR as usize).await {
             Err(Error::BadSector { .. }) => continue,

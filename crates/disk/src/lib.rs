@@ -22,7 +22,7 @@ use shoal_format::{Incarnation, Term};
 pub use address::{device, devices, is_rbd};
 pub use cache::Caching;
 pub use error::{Error, Result};
-pub use label::read_label;
+pub use label::{read_label, read_signpost};
 pub use nbd::device_over;
 #[cfg(feature = "ceph")]
 #[doc(hidden)]

@@ -20,6 +20,10 @@ pub enum Mark {
     ElectionWon,
     TookLead,
     SteppedAside,
+    /// A standby has taken over from a leader that was alive, but didn't reach every disk.
+    CutOffLeaderReplaced,
+    /// A node that was needed was given more time, because the leader had been out of touch with everybody.
+    OutageExcused,
     /// A leader has outlasted the longer leases of its predecessors.
     LeaseShortened,
     JournalBatch,

@@ -51,7 +51,8 @@ settings! {
     /// How often nodes renew their leases, and servers look at one another.
     #[serde(with = "humantime_serde")]
     heartbeat: Duration = ms(250),
-    /// A standby takes over when the leader hasn't touched the disk for this long.
+    /// A standby takes over when the leader hasn't touched the first disk for this long, or another disk
+    /// for twice as long.
     #[serde(with = "humantime_serde")]
     leader_timeout: Duration = ms(1500),
     /// A silent node is fenced after this long even if nobody needs its locks.

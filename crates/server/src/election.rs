@@ -1,36 +1,123 @@
 //! Who leads. The disk is the arbiter: a server leads by raising the first disk's term, which fences
 //! its predecessor there and then, so safety never rests on the timeouts here.
+//!
+//! The leader beats on every disk. A standby takes over when one of those beats stands still *while the standby
+//! itself reaches every disk*. So a leader that is cut off from any disk is replaced, and a disk that is down for
+//! everybody replaces nobody.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join, try_join_all};
 use parking_lot::Mutex;
-use shoal_disk::{Access, Error, Lead, Result, Volume};
-use shoal_env::{Env, Signal};
+use shoal_disk::{Access, Disk, Error, Lead, Result, Volume, read_signpost};
+use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::Term;
+use shoal_format::superblock::Signpost;
 
 use crate::Server;
+
+/// How many times as long a beat may stand still on a disk other than the first. The leader is then known to be
+/// alive, and if the store has only been away, the leader may take longer to dial it again than we did.
+const OTHER_DISK_PATIENCE: u32 = 2;
+/// Likewise on a disk that a new leader has yet to take. It flushes the earlier ones first.
+const UNTAKEN_DISK_PATIENCE: u32 = 8;
+/// A standby asks for added disks once in so many looks.
+const LOOKS_PER_SEARCH: u32 = 8;
+/// And after a look that takes this long, since it may be waiting for a disk whose adding a crash has undone.
+const LONGEST_LOOK: Duration = Duration::from_secs(30);
 
 /// Waits until the lead is vacant or abandoned, and takes it on every founder.
 pub async fn win(server: &Server, volume: &Volume, address: &str) -> Result<Term> {
     let (env, settings) = (&server.env, &server.settings);
     let interval = settings.heartbeat / 2;
-    // Silence is counted in looks, not in time: after a pause of ours or of the disk, the leader
-    // has had no more chance to beat than we have had to look.
     let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
-    let (mut seen, mut looks) = (Lead::default(), 0);
+    let mut lookout = Lookout::default();
     loop {
-        let lead = volume.arbiter().lead().await?;
-        looks = if lead == seen { looks + 1 } else { 0 };
-        seen = lead;
+        let Ok(looked) = env.timeout(LONGEST_LOOK, lookout.look(volume)).await else {
+            lookout.looks_until_search = 0;
+            continue;
+        };
+        looked?;
+        let first = &lookout.beats[0];
         // Only we can be listening at our address, so a lead in our name is one of our past lives.
-        let vacant = seen.address.as_ref().is_none_or(|leader| leader == address);
-        if (vacant || looks >= enough)
-            && volume.arbiter().take_lead(seen.term.next(), address, Some(&seen)).await?
+        let vacant = first.lead.address.as_ref().is_none_or(|leader| leader == address);
+        let (term, is_silent) = (first.lead.term.next(), vacant || first.still_for >= enough);
+        if (is_silent || lookout.leader_lacks_a_disk(enough))
+            && volume.arbiter().take_lead(term, address, Some(&first.lead)).await?
         {
-            return take_other_disks(volume, seen.term.next(), address).await;
+            env.marks().add(Mark::CutOffLeaderReplaced, (!is_silent).into());
+            return take_other_disks(volume, term, address).await;
         }
         env.sleep(interval).await;
+    }
+}
+
+/// What a standby has seen on each disk.
+#[derive(Default)]
+struct Lookout {
+    /// The founders' first.
+    beats: Vec<Beat>,
+    /// Kept out of the `Volume`, which never forgets a disk: we can't know that these signposts are durable.
+    added: Vec<(Signpost, Arc<dyn Disk>)>,
+    looks_until_search: u32,
+}
+
+#[derive(Default)]
+struct Beat {
+    lead: Lead,
+    /// Counted in looks, not in time: after a pause of ours or of a disk, the leader has had no more
+    /// chance to beat than we have had to look.
+    still_for: u32,
+}
+
+impl Lookout {
+    /// Returns only once every disk has answered.
+    async fn look(&mut self, volume: &Volume) -> Result<()> {
+        // An added disk that can't be used is left out. If we come to lead, taking over says what is wrong with it.
+        if self.looks_until_search == 0 {
+            let _ = self.find_added_disks(volume).await;
+            self.looks_until_search = LOOKS_PER_SEARCH;
+        }
+        let added = async { Ok(join_all(self.added.iter().map(|(_, disk)| disk.lead())).await) };
+        let (mut leads, added) =
+            try_join(try_join_all(volume.disks().map(|disk| disk.lead())), added).await?;
+        leads.extend(added.into_iter().map_while(Result::ok));
+
+        // Each leader has its own chance on every disk.
+        if self.beats.first().is_some_and(|first| first.lead.term != leads[0].term) {
+            self.beats.clear();
+        }
+        self.beats.resize_with(leads.len(), Beat::default);
+        for (beat, lead) in self.beats.iter_mut().zip(leads) {
+            *beat = Beat { still_for: if lead == beat.lead { beat.still_for + 1 } else { 0 }, lead };
+        }
+        // A signpost's read can queue behind data, which must not hold up a takeover.
+        self.looks_until_search -= u32::from(self.beats[0].still_for == 0);
+        Ok(())
+    }
+
+    async fn find_added_disks(&mut self, volume: &Volume) -> Result<()> {
+        let (mut next, mut found) = (volume.signpost().await?, 0);
+        while let Some(signpost) = next {
+            if self.added.get(found).is_none_or(|(known, _)| *known != signpost) {
+                self.added.truncate(found);
+                let disk = volume.open_added(&signpost, Access::Observer).await?;
+                self.added.push((signpost, disk));
+            }
+            let (signpost, disk) = &self.added[found];
+            (next, found) = (read_signpost(&**disk, &signpost.label).await?, found + 1);
+        }
+        self.added.truncate(found);
+        Ok(())
+    }
+
+    fn leader_lacks_a_disk(&self, enough: u32) -> bool {
+        let term = self.beats[0].lead.term;
+        self.beats[1..].iter().any(|Beat { lead, still_for }| {
+            let patience = if lead.term == term { OTHER_DISK_PATIENCE } else { UNTAKEN_DISK_PATIENCE };
+            *still_for >= enough.saturating_mul(patience)
+        })
     }
 }
 
@@ -64,11 +151,29 @@ struct Beats {
     started: u64,
     finished: u64,
     hurry: bool,
+    /// When the other disks were asked for a beat that they haven't all answered.
+    others_asked: Option<Instant>,
 }
 
 impl Pulse {
     /// Runs until this server is deposed.
     pub async fn run(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
+        try_join(self.beat_first(env, volume, interval), self.beat_others(env, volume, interval))
+            .await
+            .map(drop)
+    }
+
+    /// Apart from the first, so that leases are renewed while one of these is away.
+    async fn beat_others(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
+        loop {
+            self.beats.lock().others_asked = Some(env.now());
+            try_join_all(volume.disks().skip(1).map(|disk| disk.confirm_lead())).await?;
+            self.beats.lock().others_asked = None;
+            env.sleep(interval).await;
+        }
+    }
+
+    async fn beat_first(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
         loop {
             let beat = {
                 let mut beats = self.beats.lock();
@@ -79,7 +184,11 @@ impl Pulse {
             volume.arbiter().confirm_lead().await?;
             self.beats.lock().finished = beat;
             self.beaten.raise();
-            let _ = env.timeout(interval, self.hurried.when(|| self.beats.lock().hurry)).await;
+            // A standby gets the lead only if no beat comes between its look and its bid, so leave it room.
+            let lacks_a_disk =
+                self.beats.lock().others_asked.is_some_and(|asked| env.now() - asked > 4 * interval);
+            let _ =
+                env.timeout(interval, self.hurried.when(|| !lacks_a_disk && self.beats.lock().hurry)).await;
         }
     }
 

@@ -119,7 +119,7 @@ impl Leader {
         let treasury = Treasury::new(&state.accounts, settings, env.now());
         let beside = || volume.open_beside(Access::Leader(term));
         let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
-        let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead, env.now()));
+        let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
         let recovering = state.accounts.open_members().next().is_some();
         let journal = Journal::new(volume.label(), state.accounts.clone(), superblock.journal, journal_end);
         let published = Arc::new(RwLock::new(Published::new(state, journal_end, env.now())));

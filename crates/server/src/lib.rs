@@ -20,6 +20,7 @@ mod members;
 mod merging;
 mod mkfs;
 mod notices;
+mod outages;
 mod pace;
 mod published;
 mod purge;

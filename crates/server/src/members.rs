@@ -1,12 +1,14 @@
 //! What becomes of a node that goes silent.
 //!
 //! It is left alone until its lease is over *and* somebody needs its locks, so a pause usually costs
-//! nothing. Then, in this order: it is closed in the journal, which ends its commits; it is fenced
+//! nothing. An outage that hits everybody doesn't count against it (`outages`).
+//!
+//! Then, in this order: it is closed in the journal, which ends its commits; it is fenced
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use shoal_disk::Result;
@@ -20,8 +22,12 @@ use tracing::warn;
 use crate::diary::{Accused, Troubles};
 use crate::leader::Leader;
 use crate::leases::with_slack;
-use crate::locks::Holder;
+use crate::locks::Awaited;
+use crate::outages::Outages;
 use crate::roster::{Roster, Seat};
+
+/// A leader that has lost most nodes steps aside after a lease, or this long if that is sooner. Every sync is waiting.
+const LONGEST_DEAFNESS: Duration = Duration::from_secs(15);
 
 enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
@@ -34,6 +40,7 @@ enum Verdict {
 pub async fn watch(leader: Arc<Leader>) -> Result<()> {
     let Leader { env, settings, journal, .. } = &*leader;
     let mut troubles = Troubles::new(&leader);
+    let mut outages = Outages::new(settings, env.now());
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
@@ -42,19 +49,15 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
         let now = env.now();
         let stepped_aside = journal.ahead(|accounts| accounts.stepped_aside).0;
         let silent = leader.with_roster(|roster| {
-            // If we or a disk stood still, that is reason enough for a node not to have been heard.
-            if now - before > settings.heartbeat + settings.lease / 4 {
-                roster.listening_since = now;
-            }
-            let is_silent =
-                |seat: &&Seat| now - seat.last_heard.max(roster.listening_since) > 2 * settings.heartbeat;
+            outages.observe(before, &roster.seats, now);
+            let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
         leader.locks.tick(silent).await;
         let awaited = leader.locks.awaited();
         let verdict = leader.with_roster(|roster| {
             assign_sweeps(&leader, roster);
-            judge(&leader, roster, &awaited, stepped_aside, now)
+            judge(&leader, roster, &outages, &awaited, stepped_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -86,7 +89,8 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
 fn judge(
     leader: &Leader,
     roster: &mut Roster,
-    awaited: &BTreeSet<Holder>,
+    outages: &Outages,
+    awaited: &Awaited,
     stepped_aside: bool,
     now: Instant,
 ) -> Verdict {
@@ -95,18 +99,17 @@ fn judge(
     for (who, _) in leader.published.read().state.accounts.open_members() {
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
     }
-    let listening_since = roster.listening_since;
-    let silence = |seat: &Seat| now - seat.last_heard.max(listening_since);
+    let silence = |seat: &Seat| outages.silence(seat.last_heard, now);
     let is_expired = |seat: &Seat| silence(seat) > with_slack(settings.lease);
 
     let unclosed = || roster.seats.iter().filter(|(_, seat)| !seat.closing);
-    let expired = unclosed().filter(|(_, seat)| is_expired(seat)).count();
+    let patience = settings.lease.min(LONGEST_DEAFNESS);
+    let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
     // An evicted node's silence is our own doing, and no sign that we are cut off.
     let open = || unclosed().filter(|(who, _)| !leader.has_evicted(**who)).map(|(_, seat)| seat);
-    let heard =
-        open().filter(|seat| seat.holder.is_some() && now - seat.last_heard <= settings.lease / 2).count();
+    let heard = open().filter(|seat| seat.holder.is_some() && now - seat.last_heard <= patience / 2).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
-    if expired == 0 {
+    if !is_anyone_missed {
         return Verdict::Close(Vec::new(), in_touch);
     }
     if most_are_silent && !stepped_aside {
@@ -115,17 +118,22 @@ fn judge(
 
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
+        let is_needed = seat
+            .holder
+            .map_or(seat.undeclared && awaited.undeclared, |holder| awaited.holders.contains(&holder));
+        let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
         } else if leader.has_evicted(*who) {
             "an operator has evicted it"
-        } else if seat.undeclared {
+        } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
-        } else if seat.holder.is_some_and(|holder| awaited.contains(&holder)) {
+        } else if is_needed && is_to_blame {
             "its lease is over and another node needs its locks"
         } else if silence(seat) > settings.absence_timeout {
             "it has been silent for too long"
         } else {
+            leader.env.marks().add(Mark::OutageExcused, is_needed.into());
             continue;
         };
         seat.closing = true;

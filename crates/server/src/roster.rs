@@ -17,8 +17,6 @@ pub struct Roster {
     pub outboxes: BTreeMap<Holder, Outbox>,
     /// Which connection was asked to take over a fenced member's orphans.
     pub sweepers: BTreeMap<Incarnation, Holder>,
-    /// Nobody's silence counts from before this, because we ourselves weren't listening.
-    pub listening_since: Instant,
 }
 
 pub struct Seat {
@@ -41,11 +39,11 @@ impl Seat {
 }
 
 impl Roster {
-    pub fn new(accounts: &Accounts, settings: &Settings, took_lead: Instant, now: Instant) -> Self {
+    pub fn new(accounts: &Accounts, settings: &Settings, took_lead: Instant) -> Self {
         let seat = |(who, _)| (who, Seat { undeclared: true, ..Seat::new(took_lead) });
         let seats: BTreeMap<_, _> = accounts.open_members().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
-        Self { seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new(), listening_since: now }
+        Self { seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new() }
     }
 
     /// The seat of `who`, if `holder` still speaks for it.

@@ -17,11 +17,14 @@ use crate::Outcome;
 const STUCK: Duration = Duration::from_secs(120);
 
 /// The paths that a batch must reach, or it has proved too little.
-const RARE: [Mark; 24] = [
+const RARE: [Mark; 27] = [
     Mark::FencedIoRefused,
     Mark::WritesResent,
     Mark::StoreSilent,
     Mark::SteppedAside,
+    Mark::LeaseShortened,
+    Mark::CutOffLeaderReplaced,
+    Mark::OutageExcused,
     Mark::Checkpoint,
     Mark::DuplicateCommit,
     Mark::LocksRedeclared,

@@ -8,6 +8,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+# By this group the firewall knows one server's packets from the others'.
+GROUP = 4242
+
 
 def sh(command):
     return subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True).stdout
@@ -54,6 +57,116 @@ def unequal_leases():
     finally:
         successor.terminate()
         successor.wait()
+
+
+def drop(*matches):
+    """Drops packets as they arrive, so that their sender learns nothing. Those from GROUP have the mark 1."""
+    rules = f"""table ip trial {{
+        chain marking {{ type filter hook output priority 0; meta skgid {GROUP} meta mark set 1; }}
+        chain cutting {{ type filter hook input priority 0; {"".join(f"{match} drop; " for match in matches)} }}
+    }}"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def both_ways(*names):
+    ports = [it["address"].rsplit(":")[-1] for name, it in processes().items() if name.startswith(names)]
+    return [f"tcp {end} {port}" for port in ports for end in ["sport", "dport"]]
+
+
+def heal():
+    sh("nft flush ruleset")
+
+
+def events(name):
+    return sh("cat D/log/server-*.log").count(f'event="{name}"')
+
+
+class Writers:
+    """One on each mount. They fill one directory, append to one file, and sync now and then."""
+
+    def __init__(self, nodes):
+        os.mkdir("D/mnt/0/shared")
+        self.written, self.stops = [0] * nodes, False
+        pool = ThreadPoolExecutor(nodes)
+        self.threads = [pool.submit(self.write, node) for node in range(nodes)]
+        self.go_on()
+
+    def write(self, node):
+        while not self.stops:
+            line = f"{node}-{self.written[node]}"
+            for name in [line, "all"]:
+                with open(f"D/mnt/{node}/shared/{name}", "ab", buffering=0) as file:
+                    file.write(f"{line}\n".encode())
+                    if self.written[node] % 4 == 3:
+                        os.fsync(file.fileno())
+            self.written[node] += 1
+            time.sleep(0.01)
+
+    def go_on(self):
+        """Waits until each has synced again."""
+        before = list(self.written)
+
+        def have_synced():
+            for thread in self.threads:
+                assert not thread.done(), f"a writer failed: {thread.exception()}"
+            return all(now > then + 4 for now, then in zip(self.written, before))
+
+        eventually("every writer syncs", have_synced)
+
+    def lost_nothing(self):
+        self.go_on()
+        self.stops = True
+        for thread in self.threads:
+            thread.result()
+        lines = sorted(f"{node}-{number}" for node, count in enumerate(self.written) for number in range(count))
+        assert sorted(open("D/mnt/0/shared/all").read().split()) == lines
+        assert sorted(os.listdir("D/mnt/0/shared")) == lines + ["all"]
+        assert all(open(f"D/mnt/0/shared/{line}").read() == f"{line}\n" for line in lines)
+        assert events("node_fenced") == 0
+
+
+def outage(seconds, *names):
+    """Nothing reaches the processes whose names begin so."""
+    sh("shoal up --dir D --nodes 12 --servers 3 --stores 2")
+    rules, writers = both_ways(*names), Writers(12)
+    drop(*rules)
+    time.sleep(seconds - 1)
+    stalled = list(writers.written)
+    time.sleep(1)
+    assert writers.written == stalled, "the outage is none"
+    heal()
+    writers.lost_nothing()
+
+
+def servers_unreachable():
+    outage(10, "server")
+
+
+def total_outage():
+    outage(30, "server", "store")
+
+
+def second_store_unreachable():
+    outage(20, "store-1")
+    # Once for the start, and once if a standby was the first to find the store again.
+    assert events("leading") <= 2
+
+
+def leader_cut_off_from_second_store():
+    sh("shoal up --dir D --nodes 4 --servers 3 --stores 2")
+    servers = [f"server-{number}" for number in range(3)]
+    for name in servers:
+        os.kill(processes()[name]["pid"], signal.SIGTERM)
+    eventually("the servers stop", lambda: not any(processes()[name]["alive"] for name in servers))
+    sh(f"setpriv --regid {GROUP} --keep-groups shoal restart --dir D server-0")
+    eventually("the first server leads", lambda: processes()["server-0"]["leader"])
+    sh("shoal restart --dir D server-1 && shoal restart --dir D server-2")
+    writers, terms = Writers(4), events("leading")
+    drop(f"meta mark 1 {both_ways('store-1')[1]}")
+    eventually("a standby leads", lambda: events("leading") > terms)
+    writers.lost_nothing()
+    assert events("leading") == terms + 1
+    heal()
 
 
 sh("ip link set lo up")

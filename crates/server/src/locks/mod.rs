@@ -69,6 +69,13 @@ struct State {
     connections: BTreeMap<Holder, Connection>,
 }
 
+/// Whom somebody is waiting for.
+pub struct Awaited {
+    pub holders: BTreeSet<Holder>,
+    /// The nodes that have yet to declare their locks, since any request may be for one of those.
+    pub undeclared: bool,
+}
+
 /// For an operator.
 pub struct Report {
     pub is_recovering: bool,
@@ -177,10 +184,12 @@ impl Locks {
         });
     }
 
-    /// The holders that somebody is waiting for.
-    pub fn awaited(&self) -> BTreeSet<Holder> {
-        let state = self.state.lock();
-        &state.table.awaited() | &state.file_locks.awaited()
+    pub fn awaited(&self) -> Awaited {
+        let State { table, file_locks, .. } = &*self.state.lock();
+        Awaited {
+            holders: &table.awaited() | &file_locks.awaited(),
+            undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
+        }
     }
 
     /// Those that may have `ino` open.

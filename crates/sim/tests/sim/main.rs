@@ -11,6 +11,7 @@ mod crowds;
 mod failover;
 mod fencing;
 mod leases;
+mod outages;
 mod searches;
 mod seeds;
 mod space;

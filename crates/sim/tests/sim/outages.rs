@@ -1,0 +1,177 @@
+//! Failures of the network that are no node's fault, and so must cost none.
+
+use futures::future::join_all;
+use shoal_env::Mark;
+use shoal_sim::model::Op;
+
+use super::*;
+
+fn shape() -> Shape {
+    let mut shape = Shape { disks: 2, servers: 3, ..small() };
+    shape.settings.absence_timeout = Settings::default().absence_timeout;
+    shape
+}
+
+fn machines(nodes: &[Client]) -> Vec<Machine> {
+    nodes.iter().map(|node| node.process.machine).collect()
+}
+
+/// Cuts `one` off from `others`, both ways, for a while.
+fn sever_for(cluster: &Cluster, one: Machine, others: &[Machine], time: Duration) {
+    for other in others {
+        cluster.world.cut(one, *other, time);
+        cluster.world.cut(*other, one, time);
+    }
+}
+
+/// Each node has a file that isn't synced when `outage` begins, and then wants all the others'.
+async fn ride_out(cluster: &Cluster, nodes: &[Client], outage: impl Future<Output = ()>) {
+    let mut files = Vec::new();
+    for (i, node) in nodes.iter().enumerate() {
+        files.push(tagged_file(node, &format!("f{i}")).await);
+    }
+    for (node, ino) in nodes.iter().zip(&files) {
+        node.write(*ino, 0, "unsynced".into()).await.unwrap();
+    }
+    outage.await;
+    let working = nodes.iter().map(async |node| {
+        for ino in &files {
+            node.write(*ino, 100, "shared".into()).await.unwrap();
+        }
+        node.sync().await.unwrap();
+    });
+    cluster.promptly("writing", join_all(working)).await;
+    assert_eq!((cluster.world.count(Mark::NodeFenced), cluster.judge.model.lock().lost_changes()), (0, 0));
+}
+
+/// The last is back two and a half seconds after the first.
+fn staggered(time: Duration, index: usize) -> Duration {
+    time + SECOND / 2 * index as u32
+}
+
+#[test]
+fn nodes_that_are_all_cut_off_from_the_servers_are_not_fenced() {
+    for (servers, seconds) in [(1, 10), (3, 3), (3, 5), (3, 10), (3, 30)] {
+        play(0..5, Shape { servers, ..shape() }, async |cluster, nodes: [Client; 6]| {
+            ride_out(cluster, &nodes, async {
+                for (i, node) in machines(&nodes).into_iter().enumerate() {
+                    sever_for(
+                        cluster,
+                        node,
+                        &Vec::from_iter(cluster.servers()),
+                        staggered(seconds * SECOND, i),
+                    );
+                }
+            })
+            .await;
+            assert!(seconds < 10 || cluster.world.count(Mark::OutageExcused) > 0);
+        });
+    }
+}
+
+#[test]
+fn nor_are_they_if_an_idle_node_was_spared() {
+    play(0..5, shape(), async |cluster, [_idle, nodes @ ..]: [Client; 7]| {
+        ride_out(cluster, &nodes, async {
+            for (i, node) in machines(&nodes).into_iter().enumerate() {
+                sever_for(cluster, node, &Vec::from_iter(cluster.servers()), staggered(15 * SECOND, i));
+            }
+        })
+        .await;
+        assert!(cluster.world.count(Mark::OutageExcused) > 0);
+    });
+}
+
+#[test]
+fn a_total_outage_costs_no_node() {
+    play(0..20, shape(), async |cluster, nodes: [Client; 6]| {
+        ride_out(cluster, &nodes, async {
+            let (stores, servers) = (Vec::from_iter(cluster.stores()), Vec::from_iter(cluster.servers()));
+            servers.iter().for_each(|server| sever_for(cluster, *server, &stores, 30 * SECOND));
+            for (i, node) in machines(&nodes).into_iter().enumerate() {
+                sever_for(cluster, node, &[&stores[..], &servers].concat(), staggered(32 * SECOND, i));
+            }
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_node_that_misses_a_failover_is_fenced_only_once_somebody_waits() {
+    play(0..5, shape(), async |cluster, [absent, other, _third]| {
+        let ino = tagged_file(&absent, "file").await;
+        absent.sync().await.unwrap();
+        absent.process.strike(Blow::Pause(LONG));
+        cluster.leader().await.strike(Blow::Kill);
+        cluster.world.sleep(20 * SECOND).await;
+        assert!(cluster.status().await.unwrap().recovering && cluster.world.count(Mark::NodeFenced) == 0);
+        other.call(Op::Stat(ino)).await.unwrap();
+        assert_eq!(cluster.status().await.unwrap().fences[0].why, "it didn't come back after a failover");
+    });
+}
+
+/// With a third store that was added, and that the standbys have to find by themselves.
+async fn add_a_store(cluster: &Arc<Cluster>) {
+    cluster.add_disk(cluster.new_store(64 * MIB)).await.unwrap();
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_any_store_is_replaced_by_a_standby_that_reaches_all() {
+    for store in (0..3).map(Machine::Store) {
+        play(0..5, shape(), async |cluster, nodes: [Client; 3]| {
+            add_a_store(cluster).await;
+            let old = cluster.leader().await.machine;
+            let mut standbys = cluster.servers().filter(|server| *server != old);
+            let (unfit, fit) = (standbys.next().unwrap(), standbys.next().unwrap());
+            ride_out(cluster, &nodes, async {
+                cluster.world.sleep(2 * SECOND).await;
+                sever(cluster, store, [old, unfit]);
+                cluster.world.sleep(20 * SECOND).await;
+            })
+            .await;
+            assert_eq!((cluster.leader().await.machine, cluster.world.count(Mark::ElectionWon)), (fit, 2));
+            assert_eq!(
+                cluster.world.count(Mark::CutOffLeaderReplaced),
+                u64::from(store != Machine::Store(0))
+            );
+            cluster.world.heal();
+        });
+    }
+}
+
+/// Each search has the leader beat at once, and a standby's bid fails if a beat comes before it.
+#[test]
+fn so_is_one_that_never_stops_beating_on_the_first() {
+    play(0..5, shape(), async |cluster, nodes: [Client; 8]| {
+        sever(cluster, Machine::Store(1), [cluster.leader().await.machine]);
+        let searching = nodes.iter().map(async |node| {
+            while cluster.world.count(Mark::CutOffLeaderReplaced) == 0 {
+                node.search(tag("a=x")).await.unwrap();
+            }
+        });
+        cluster.promptly("a takeover", join_all(searching)).await;
+        cluster.world.heal();
+    });
+}
+
+#[test]
+fn a_store_that_is_down_for_everybody_starts_no_election_and_costs_no_node() {
+    for store in (0..3).map(Machine::Store) {
+        play(0..5, shape(), async |cluster, nodes: [Client; 3]| {
+            add_a_store(cluster).await;
+            cluster.world.sleep(2 * SECOND).await;
+            let outage = async {
+                let everybody = [machines(&nodes), cluster.servers().collect()].concat();
+                sever_for(cluster, store, &everybody, 100 * SECOND);
+            };
+            futures::join!(ride_out(cluster, &nodes, outage), async {
+                cluster.world.sleep(99 * SECOND).await;
+                assert_eq!(cluster.world.count(Mark::ElectionWon), 1);
+            });
+            cluster.world.sleep(20 * SECOND).await;
+            assert!(
+                cluster.world.count(Mark::ElectionWon) <= 2 && cluster.world.count(Mark::NodeFenced) == 0
+            );
+        });
+    }
+}
