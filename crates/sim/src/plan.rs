@@ -107,7 +107,13 @@ impl Plan {
 /// In half the seeds, processes differ in every setting.
 fn other_settings(seed: u64) -> Vec<Settings> {
     let random = &mut Random::seed_from_u64(seed.rotate_left(32) ^ 1);
-    (0..one_of(random, &[0, 7])).map(|_| suited(settings(random), seed, random)).collect()
+    let count = one_of(random, &[0, 7]);
+    let draw = |_| {
+        let drawn = suited(settings(random), seed, random);
+        // A wrong lease shows only if it outlasts a failover and a fence.
+        Settings { lease: drawn.lease * one_of(random, &[1, 1, 5]), ..drawn }
+    };
+    (0..count).map(draw).collect()
 }
 
 /// With what the seeds in a special range are for.

@@ -44,9 +44,9 @@ async fn ride_out(cluster: &Cluster, nodes: &[Client], outage: impl Future<Outpu
     assert_eq!((cluster.world.count(Mark::NodeFenced), cluster.judge.model.lock().lost_changes()), (0, 0));
 }
 
-/// The last is back two and a half seconds after the first.
+/// After a long outage the sixth is back five seconds after the first, which is more than a lease.
 fn staggered(time: Duration, index: usize) -> Duration {
-    time + SECOND / 2 * index as u32
+    time + SECOND.min(time / 10) * index as u32
 }
 
 #[test]
@@ -142,14 +142,16 @@ fn a_leader_that_is_cut_off_from_any_store_is_replaced_by_a_standby_that_reaches
 /// Each search has the leader beat at once, and a standby's bid fails if a beat comes before it.
 #[test]
 fn so_is_one_that_never_stops_beating_on_the_first() {
-    play(0..5, shape(), async |cluster, nodes: [Client; 8]| {
+    play(0..20, shape(), async |cluster, nodes: [Client; 8]| {
         sever(cluster, Machine::Store(1), [cluster.leader().await.machine]);
         let searching = nodes.iter().map(async |node| {
             while cluster.world.count(Mark::CutOffLeaderReplaced) == 0 {
                 node.search(tag("a=x")).await.unwrap();
             }
         });
-        cluster.promptly("a takeover", join_all(searching)).await;
+        // Twice the leader's timeout, and time for a few bids.
+        let in_time = cluster.outside.env().timeout(4 * SECOND, join_all(searching)).await;
+        assert!(in_time.is_ok());
         cluster.world.heal();
     });
 }
