@@ -15,6 +15,10 @@ use rustix::fs::{AtFlags, CWD, MemfdFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
 
+/// Dirty pages are dropped one round trip at a time, and all must go in the last quarter of a lease that
+/// isn't renewed. The default lease has room for about six times this.
+const MAX_DIRTY: u64 = 16 << 20;
+
 /// A `fuseblk` mount that isn't in the tree yet.
 pub struct Detached {
     connection: File,
@@ -116,6 +120,14 @@ pub fn identify(at: &Path) -> io::Result<Identity> {
     let wanted = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
     let status = rustix::fs::statx(CWD, at, AtFlags::STATX_DONT_SYNC, wanted)?;
     Ok(Identity { device: (status.stx_dev_major, status.stx_dev_minor), id: status.stx_mnt_id })
+}
+
+/// Has the kernel make programs wait rather than keep more than [`MAX_DIRTY`] bytes of stores. Needs Linux 6.2.
+pub fn limit_dirty_pages(Identity { device: (major, minor), .. }: Identity) -> io::Result<()> {
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    let limit = format!("/sys/class/bdi/{major}:{minor}{suffix}/max_bytes");
+    let present: u64 = std::fs::read_to_string(&limit)?.trim().parse().map_err(io::Error::other)?;
+    if present > MAX_DIRTY { std::fs::write(limit, MAX_DIRTY.to_string()) } else { Ok(()) }
 }
 
 /// Unmounts whatever FUSE mount is at `at`: live, hung or dead, and in use or not.

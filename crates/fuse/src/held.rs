@@ -1,8 +1,9 @@
-//! Write-backs that we answer before the node has made them, because pages must go.
+//! Write-backs that we answer before the node has made them, because its lease is running out.
 //!
 //! To drop a dirty page the kernel writes it back, and waits. If that waited for the next lease, so
 //! would the drop, and the clean pages behind it would go stale. So the data is held here instead.
-//! It is a last resort: `munmap` waits only for our answer, and other nodes should see the stores by then.
+//! The file's lock stays until it is written, so no other node sees the file without it, unless this node is
+//! fenced. Then it has lost a change, and ends.
 //!
 //! Whatever the kernel asks afterwards waits for all that is held, so nothing on this node sees the file
 //! without it, and no sync or unlock overtakes it. A failure is kept for the syncs that must report it.
@@ -21,9 +22,6 @@ use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 
 use crate::warden::Lease;
-
-/// How many heartbeats a write-back may keep pages that another node has overwritten.
-const PATIENCE: u32 = 4;
 
 /// Resolves once a write-back, and all that were held before it, have been made or have failed.
 type Done = Shared<oneshot::Receiver<()>>;
@@ -50,15 +48,14 @@ impl Held {
         last.clone()
     }
 
-    /// [`Node::write_back`], except that it returns as soon as pages must go.
+    /// [`Node::write_back`], except that it returns as soon as the lease closes.
     pub async fn write_back(self: &Arc<Self>, node: &Node, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
-        let (earlier, writer) = (self.last(), node.clone());
-        let patience = if earlier.is_some() { 0 } else { PATIENCE };
+        let (accepted, earlier, writer) = (node.accept_write_back(ino)?, self.last(), node.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            writer.write_back(ino, offset, data).await
+            writer.write_back(accepted, offset, data).await
         };
-        let writing = match select(writing.boxed(), pin!(pages_must_go(node, ino, patience))).await {
+        let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {
             Either::Left((written, _)) => return written,
             Either::Right(((), writing)) => writing,
         };
@@ -92,15 +89,4 @@ impl Held {
         let mut failures = self.failures.lock();
         inos.iter().for_each(|ino| _ = failures.of_files.remove(ino));
     }
-}
-
-async fn pages_must_go(node: &Node, ino: Ino, patience: u32) {
-    let lagging = async {
-        let mut waited = 0;
-        while waited < patience || !node.may_pages_lag(ino) {
-            node.env().sleep(node.settings().heartbeat).await;
-            waited += 1;
-        }
-    };
-    select(pin!(Lease::closing(node)), pin!(lagging)).await;
 }

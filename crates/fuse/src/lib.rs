@@ -121,6 +121,9 @@ impl Mount {
         });
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
+        if let Err(error) = attach::limit_dirty_pages(identity) {
+            debug!(%error, "can't limit the mount's dirty pages");
+        }
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device));
@@ -129,6 +132,7 @@ impl Mount {
             }
             revoker.stop();
             warden.dismiss();
+            node.abandon_cache();
             let _ = ending.send(());
         })?;
         if let Ok(Err(error)) = started.recv() {

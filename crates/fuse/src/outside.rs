@@ -76,12 +76,18 @@ fn as_looker(at: &Path, look: impl FnOnce(&File) + Send) {
     });
 }
 
-/// The size that the kernel has for a file, which it doesn't ask us for. Only root can find out.
-pub fn kept_size(at: &Path, ino: Ino) -> Option<u64> {
+pub struct Kept {
+    pub size: u64,
+    pub owner: (u32, u32),
+}
+
+/// What the kernel has for a file, which it doesn't ask us for. Only root can find out.
+pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
     call(|| {
         let file = open_by_number(&File::open(at).ok()?, ino)?;
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        Some(statx(file, "", how, StatxFlags::SIZE).ok()?.stx_size)
+        let kept = statx(file, "", how, StatxFlags::SIZE | StatxFlags::UID | StatxFlags::GID).ok()?;
+        Some(Kept { size: kept.stx_size, owner: (kept.stx_uid, kept.stx_gid) })
     })?
 }
 

@@ -104,9 +104,17 @@ impl Asker {
         Ok(())
     }
 
-    pub async fn set_attr(self, node: &Node, ino: Ino, mut set: SetAttr) -> Result<Attr> {
+    pub async fn set_attr(self, node: &Node, ino: Ino, set: SetAttr) -> Result<Attr> {
+        let (is_resized, setting) = (set.size.is_some(), self.check_and_set(node, ino, set));
+        if is_resized { node.while_truncating(ino, Box::pin(setting)).await } else { setting.await }
+    }
+
+    async fn check_and_set(self, node: &Node, ino: Ino, mut set: SetAttr) -> Result<Attr> {
+        let (is_given, is_resized) = (set.uid.is_some() || set.gid.is_some(), set.size.is_some());
+        let glance =
+            async || if is_resized { node.glance_for_truncation(ino).await } else { node.glance(ino).await };
         if !self.is_root() {
-            let file @ Attr { mode, .. } = node.glance(ino).await?;
+            let file @ Attr { mode, .. } = glance().await?;
             // The kernel clears privileges on a writer's behalf, and that looks like a `chmod`.
             let only_clears = |new| new < mode && new | (mode & PRIVILEGES) == mode;
             let is_chmod = set.size.is_none() && set.mode.is_some_and(|new| !only_clears(new));
@@ -118,15 +126,11 @@ impl Asker {
             }
             set.drop_privileges |= set.size.is_some();
         }
-        let (is_given, is_resized) = (set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let attr = node.set_attr(ino, set).await?;
-        let telling = async {
-            let has_waited =
-                (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
-            // The kernel takes in the size that we give it, whatever it has heard meanwhile.
-            if has_waited { node.glance(ino).await } else { Ok(attr) }
-        };
-        if is_resized { node.after_truncating(ino, telling).await } else { telling.await }
+        let has_waited =
+            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
+        // The kernel takes in the size that we give it, whatever it has heard meanwhile.
+        if has_waited { glance().await } else { Ok(attr) }
     }
 
     /// For a change of contents that is neither a write nor a truncation.

@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
-use shoal_node::{Cached, OuterCache, Revocation};
+use shoal_node::{Attr, Cached, OuterCache, Revocation};
 
 use crate::outside;
 use crate::requests::Requests;
@@ -169,6 +169,12 @@ impl OuterCache for Revoker {
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()> {
         let (env, at) = (self.env.clone(), self.at.clone());
         async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
+    }
+
+    fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool> {
+        let (env, at) = (self.env.clone(), self.at.clone());
+        let is_same = move |kept: outside::Kept| kept.owner == (attr.uid, attr.gid) && kept.size == attr.size;
+        async move { env.blocking(move || outside::kept(&at, attr.ino).is_some_and(is_same)).await }.boxed()
     }
 }
 

@@ -62,6 +62,10 @@ pub enum Error {
     Lost,
     #[error("this node was fenced while its programs held file locks, and has lost them; mount it afresh")]
     LocksLost,
+    #[error(
+        "the kernel would not drop mapped pages whose lock had to go, so this node has ended; mount it afresh"
+    )]
+    PagesStuck,
     #[error("an operator has evicted this node, and what wasn't synced is lost")]
     Evicted,
     #[error("this node has left the cluster")]
@@ -111,6 +115,7 @@ impl Error {
             Error::Evicted
             | Error::Lost
             | Error::LocksLost
+            | Error::PagesStuck
             | Error::Left
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use shoal_env::{Instant, Mark};
+use shoal_format::Ino;
 use shoal_format::wire::News;
 
 use crate::state::State;
@@ -49,6 +50,11 @@ impl State {
 
     pub fn has_room(&self) -> bool {
         self.news.pressure < News::STOP && !self.is_open_set_over(2)
+    }
+
+    /// A lock must be able to go whatever the backlog, so the write-backs that its recall waits for go too.
+    pub fn skips_backlog(&self, pages_of: Option<Ino>) -> bool {
+        pages_of.is_some_and(|ino| self.promises.is_draining(ino)) && !self.is_open_set_over(2)
     }
 
     pub fn is_commit_due_by_size(&self) -> bool {

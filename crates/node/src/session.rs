@@ -215,6 +215,8 @@ fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
             state.end(Ending::Left);
         } else if !state.declare_file_locks().is_empty() {
             return Err(Error::LocksLost);
+        } else if !state.give_up_pages()? {
+            return Err(no_leader("this node was fenced, and its kernel has yet to drop its pages"));
         } else {
             state.note_stall();
             warn!(event = "node_rejoining", "this node was fenced with no change uncommitted; joining again");

@@ -1,7 +1,7 @@
 //! Each [`Call`] as system calls on a mount.
 //!
 //! ```text
-//! RUN/SHELF/{Data,Name,Tag,Counter,Mapped} the registers
+//! RUN/SHELF/{Data,Name,Tag,Counter,…}      the registers
 //! RUN/quiet/SHELF                          and `Time`, on a path that the kernel may cache whole
 //! RUN/SHELF/EPOCH/                         a group: its items, and `log`
 //! RUN/own/NODE                             a file to sync, and beside it the node's hoard
@@ -32,6 +32,7 @@ use crate::draw::fill;
 const ONE_READ: usize = 256 << 10;
 const LOG_ENTRY: usize = 48;
 const HOARD_BYTES: usize = 1 << 20;
+const DIRTY_FOR: Duration = Duration::from_millis(20);
 
 /// The run's directory on one mount. Held open, so that no call can stray onto the mount's successor.
 pub struct Place {
@@ -39,8 +40,7 @@ pub struct Place {
     run: String,
     node: u32,
     may_fill: bool,
-    /// By shelf.
-    mappings: Mutex<HashMap<u32, Arc<MmapRaw>>>,
+    mappings: Mutex<HashMap<Register, Arc<(File, MmapRaw)>>>,
 }
 
 impl Place {
@@ -62,7 +62,9 @@ impl Place {
         }
         for shelf in 0..job.shelves() {
             place.make_dir(&shelf.to_string())?;
-            for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Counter, Kind::Mapped] {
+            for kind in
+                [Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Counter, Kind::Mapped, Kind::Stored]
+            {
                 place.file(&path(Register { shelf, kind }), OFlags::CREATE)?;
                 place.write(Register { shelf, kind }, Value::default())?;
             }
@@ -152,7 +154,7 @@ impl Place {
                 let contents = read_whole(&self.file(&path, OFlags::RDONLY)?)?;
                 unspell(&contents, register_bytes(register))
             }
-            Kind::Mapped => unspell(&self.read_mapped(register)?, register_bytes(register)),
+            Kind::Mapped | Kind::Stored => unspell(&self.read_mapped(register)?, register_bytes(register)),
             Kind::Time => {
                 let status = fs::statat(&self.root, path, AtFlags::empty())?;
                 let life = Life { node: (status.st_mtime >> 32) as u32, born_ms: status.st_mtime as u32 };
@@ -166,19 +168,35 @@ impl Place {
         }
     }
 
+    fn mapping(&self, register: Register) -> io::Result<Arc<(File, MmapRaw)>> {
+        if let Some(known) = self.mappings.lock().get(&register) {
+            return Ok(known.clone());
+        }
+        let (is_stored, mut options) = (register.kind == Kind::Stored, MmapOptions::new());
+        let file = self.file(&path(register), if is_stored { OFlags::RDWR } else { OFlags::RDONLY })?;
+        options.len(register_bytes(register));
+        let mapping = if is_stored { options.map_raw(&file) } else { options.map_raw_read_only(&file) }?;
+        let new = Arc::new((file, mapping));
+        self.mappings.lock().insert(register, new.clone());
+        Ok(new)
+    }
+
+    /// The kernel does the storing, so that a dead mount raises no signal. The page stays dirty for a while,
+    /// for other nodes and faults to meet. Closing a descriptor then writes it back, so that any sync covers it.
+    fn store(&self, register: Register, contents: &[u8]) -> io::Result<()> {
+        let ((file, mapping), (source, mut feed)) = (&*self.mapping(register)?, io::pipe()?);
+        feed.write_all(contents)?;
+        // SAFETY: the mapping is as long as `contents`, and nothing in this process refers to its bytes.
+        if unsafe { nix::libc::read(source.as_raw_fd(), mapping.as_mut_ptr().cast(), contents.len()) } < 0 {
+            return Err(Errno::IO.into());
+        }
+        std::thread::sleep(DIRTY_FOR);
+        Ok(nix::unistd::close(file.try_clone()?)?)
+    }
+
     /// The kernel does the copying, so that it is all from one page, and a dead mount raises no signal.
     fn read_mapped(&self, register: Register) -> io::Result<Vec<u8>> {
-        let len = register_bytes(register);
-        let known = self.mappings.lock().get(&register.shelf).cloned();
-        let mapping = match known {
-            Some(mapping) => mapping,
-            None => {
-                let file = self.file(&path(register), OFlags::RDONLY)?;
-                let mapping = Arc::new(MmapOptions::new().len(len).map_raw_read_only(&file)?);
-                self.mappings.lock().insert(register.shelf, mapping.clone());
-                mapping
-            }
-        };
+        let (len, (_, mapping)) = (register_bytes(register), &*self.mapping(register)?);
         let (mut bytes, from) = (vec![0; len], RemoteIoVec { base: mapping.as_ptr().addr(), len });
         process_vm_readv(nix::unistd::getpid(), &mut [IoSliceMut::new(&mut bytes)], &[from])
             .map_err(|error| if error == nix::Error::EFAULT { nix::Error::EIO } else { error })?;
@@ -191,6 +209,11 @@ impl Place {
             Kind::Data | Kind::Counter | Kind::Mapped => {
                 self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0)
             }
+            // The first value makes the file.
+            Kind::Stored if self.file(&path, OFlags::PATH)?.metadata()?.len() == 0 => {
+                self.file(&path, OFlags::WRONLY)?.write_all_at(&contents(), 0)
+            }
+            Kind::Stored => self.store(register, &contents()),
             Kind::Name => {
                 let draft = format!("{path}.{value}");
                 self.file(&draft, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?.write_all(&contents())?;
@@ -353,6 +376,8 @@ fn register_bytes(register: Register) -> usize {
     let sizes: &[usize] = match register.kind {
         Kind::Data => &[64, 10_000, 40_000],
         Kind::Mapped => &[64, 4096],
+        // One line of the processor's cache, so that no write-back comes in the middle of a store.
+        Kind::Stored => &[64],
         _ => &[64, 10_000],
     };
     sizes[register.shelf as usize % sizes.len()]

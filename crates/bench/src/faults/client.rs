@@ -56,13 +56,17 @@ impl<'a> Client<'a> {
             47..57 => drop(self.call(Call::Write { register, value: self.fresh(), after: None })),
             57..69 => drop(self.call(Call::Read(register))),
             69..73 => self.find(shelf),
-            73..77 => self.count(shelf),
+            73..77 => self.count(Register { shelf, kind: Kind::Counter }),
             77..82 => drop(self.call(Call::Append(self.session.job.group_now(shelf), self.fresh()))),
             _ => self.look(shelf),
         }
         if self.session.job.fill && self.random.random_ratio(1, 10) {
             let is_emptying = self.session.job.group_now(shelf).epoch % 3 == 2;
             self.call(if is_emptying { Call::Release } else { Call::Hoard });
+        }
+        // A store that finds no space can't be taken back out of its page.
+        if !self.session.job.fill && self.random.random_ratio(1, 25) {
+            self.count(Register { shelf, kind: Kind::Stored });
         }
         if self.random.random_ratio(1, 20) {
             self.sync();
@@ -103,7 +107,7 @@ impl<'a> Client<'a> {
     }
 
     pub fn audit_shelf(&mut self, shelf: u32) {
-        for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Counter, Kind::Mapped] {
+        for kind in [Kind::Data, Kind::Time, Kind::Name, Kind::Counter, Kind::Mapped, Kind::Stored] {
             self.call(Call::Read(Register { shelf, kind }));
         }
         self.find(shelf);
@@ -143,8 +147,7 @@ impl<'a> Client<'a> {
         }
     }
 
-    fn count(&mut self, shelf: u32) {
-        let register = Register { shelf, kind: Kind::Counter };
+    fn count(&mut self, register: Register) {
         if self.call(Call::Lock(register)) == Answer::Done
             && let Answer::Value(found) = self.call(Call::Read(register))
         {

@@ -65,6 +65,8 @@ pub enum Kind {
     Counter,
     /// Like `Data`, but read through a mapping that lasts as long as the mount.
     Mapped,
+    /// Like `Counter`, but read and stored to through such a mapping.
+    Stored,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ impl Mounted {
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
         if outside::is_looking(asker.thread)
-            && let Some(attr) = Box::pin(self.heard_once_pages_are_gone(ino)).await
+            && let Some(attr) = self.node.last_heard(ino)
         {
             return Ok(attr);
         }

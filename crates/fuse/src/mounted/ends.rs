@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Place, Result, Written};
+use shoal_node::{Error, Place, Result, Written};
 
 use super::Mounted;
 use crate::owners::Asker;
@@ -32,17 +32,6 @@ impl Mounted {
         Err(Error::Retry)
     }
 
-    /// A write-back lets the lock go before the last page has, and a notice must not raise the size over that page.
-    /// The wait is short, since two nodes that are truncating could wait for each other.
-    pub(super) async fn heard_once_pages_are_gone(&self, ino: Ino) -> Option<Attr> {
-        let (node, env) = (&self.node, self.node.env());
-        let until = env.now() + node.settings().heartbeat;
-        while node.may_pages_lag(ino) && env.now() < until {
-            env.sleep(NAP).await;
-        }
-        node.last_heard(ino)
-    }
-
     /// The first try only finds out whether it is too large.
     async fn lower_size(&self, ino: Ino, tries: u32) {
         let (node, env) = (self.node.clone(), self.node.env());
@@ -54,7 +43,7 @@ impl Mounted {
         let (_alone, at) = (self.measuring.lock().await, self.at.clone());
         let kept = async {
             self.revoker.drop_attributes(ino);
-            env.blocking(move || outside::kept_size(&at, ino).unwrap_or(0)).await
+            env.blocking(move || outside::kept(&at, ino).map_or(0, |kept| kept.size)).await
         };
         self.node.measure_kept_size(ino, kept).await;
     }

@@ -16,6 +16,8 @@ use crate::owners::Asker;
 const SYNCS: u64 = 1 << 63;
 /// In a handle: the file was opened only for appending.
 const APPENDS: u64 = 1 << 62;
+/// In a handle: it could map the file for writing.
+const STORES: u64 = 1 << 61;
 
 #[derive(Default)]
 pub struct OpenDir {
@@ -35,6 +37,10 @@ impl Mounted {
             self.node.add_appender(ino);
             handle |= APPENDS;
         }
+        if flags & libc::O_ACCMODE == libc::O_RDWR {
+            self.node.add_writable(ino);
+            handle |= STORES;
+        }
         FileHandle(handle)
     }
 
@@ -48,6 +54,9 @@ impl Mounted {
     pub fn close(&self, ino: Ino, handle: FileHandle) {
         if handle.0 & APPENDS != 0 {
             self.node.remove_appender(ino);
+        }
+        if handle.0 & STORES != 0 {
+            self.node.remove_writable(ino);
         }
         self.node.close(ino);
     }

@@ -137,7 +137,7 @@ impl Filesystem for Requests {
         let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.node.create_unnamed(ino(dir), new).await,
-            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & libc::O_DSYNC));
+            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_RDWR)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {

@@ -8,7 +8,6 @@ use shoal_format::wire::{Call, Notice};
 use shoal_format::{Ino, Key, Kind, Timestamp};
 
 use super::File;
-use crate::locks::PageUse;
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -147,10 +146,15 @@ impl Node {
         self.core.transact(Effect::Reads, |txn| Ok(File::load(txn, ino, Intent::Pass)?.attr(txn))).await
     }
 
+    /// [`Node::glance`], as a step of [`Node::while_truncating`].
+    pub async fn glance_for_truncation(&self, ino: Ino) -> Result<Attr> {
+        let glance = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.attr(txn));
+        self.core.transact_for(Some(ino), Effect::Reads, glance).await
+    }
+
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         let effect = if set.size.is_some() { Effect::Deletes } else { Effect::Adds };
-        let _pages = set.size.map(|_| self.core.use_pages(ino, PageUse::Writing));
-        self.change_file(ino, effect, |txn, file| {
+        self.change_file_for(set.size.map(|_| ino), ino, effect, |txn, file| {
             let now = txn.wall_time();
             if let Some(size) = set.size {
                 file.resize(txn, size)?;

@@ -9,7 +9,7 @@ use shoal_format::{Ino, Key, Kind};
 
 use super::File;
 use super::contents::{WRITE_STEP, end_of};
-use crate::locks::PageUse;
+use crate::locks::{BusyPages, PageUse};
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -36,16 +36,42 @@ pub struct Written {
     pub is_tail_kept: bool,
 }
 
+/// A write-back that the kernel has sent. The file's lock stays until it is made or dropped.
+pub struct WriteBack {
+    ino: Ino,
+    _pages: BusyPages,
+}
+
+impl File {
+    fn touch_contents(&mut self, txn: &mut Txn) -> Step<()> {
+        self.check_regular()?;
+        (self.mtime, self.ctime) = (txn.wall_time(), txn.wall_time());
+        // The kernel leaves this to us, since writes pass by its cache.
+        self.put_xattr(txn, b"security.capability", None).map(drop)
+    }
+}
+
 impl Node {
     /// Runs `change` on a file and stores it, once no truncation of it is unfinished.
-    pub(super) async fn change_file<T>(
+    pub(super) fn change_file<T>(
         &self,
+        ino: Ino,
+        effect: Effect,
+        change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.change_file_for(None, ino, effect, change)
+    }
+
+    /// The same, with `pages_of` as for [`crate::state::Core::transact_for`].
+    pub(super) async fn change_file_for<T>(
+        &self,
+        pages_of: Option<Ino>,
         ino: Ino,
         effect: Effect,
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
         loop {
-            let changing = self.core.transact(effect, |txn| {
+            let changing = self.core.transact_for(pages_of, effect, |txn| {
                 let mut file = File::load(txn, ino, Intent::Write)?;
                 let size = file.size;
                 let output = if file.trimming {
@@ -74,10 +100,7 @@ impl Node {
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
         self.change_file(ino, effect, |txn, file| {
-            file.check_regular()?;
-            (file.mtime, file.ctime) = (txn.wall_time(), txn.wall_time());
-            // The kernel leaves this to us, since writes pass by its cache.
-            file.put_xattr(txn, b"security.capability", None)?;
+            file.touch_contents(txn)?;
             change(txn, file)
         })
         .await
@@ -140,14 +163,27 @@ impl Node {
         .await
     }
 
-    /// Writes back a page of a mapping. Such a write never makes a file longer: the kernel goes by
-    /// the size that it last heard, and another node may have truncated the file since.
-    pub async fn write_back(&self, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
-        let _pages = self.core.use_pages(ino, PageUse::Writing);
-        let (mut from, end) = (offset, end_of(offset, data.len() as u64)?);
+    /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock
+    /// that we hold is refused, since it could undo another node's write.
+    pub fn accept_write_back(&self, ino: Ino) -> Result<WriteBack> {
+        self.core.with(|state| {
+            state.check_alive()?;
+            if !state.promises.may_be_dirty(ino) {
+                tracing::error!(?ino, "refused to write back a mapped page whose lock has gone");
+                return Err(Error::Stale);
+            }
+            Ok(WriteBack { ino, _pages: state.use_pages(ino, PageUse::WritingBack) })
+        })
+    }
+
+    /// Writes back pages of a mapping. Such a write never makes a file longer.
+    pub async fn write_back(&self, accepted: WriteBack, offset: u64, data: Bytes) -> Result<()> {
+        let (ino, mut from, end) = (accepted.ino, offset, end_of(offset, data.len() as u64)?);
         while from < end {
-            let writing = self.change_data(ino, Effect::Adds, |txn, file| {
-                txn.afterwards(|state, ino| state.promise_pages(ino), ino);
+            let writing = self.change_file_for(Some(ino), ino, Effect::Adds, |txn, file| {
+                // Only a cache that has been abandoned lets the lock go first.
+                txn.passes_recall.ok_or(Error::Stale)?;
+                file.touch_contents(txn)?;
                 let current = txn.state.overtaken.first_current(ino, from..end.min(file.size));
                 let Some(Range { start, end }) = current else { return Ok(end) };
                 file.write(txn, start, &data.slice((start - offset) as usize..(end - offset) as usize))?;

@@ -12,13 +12,14 @@ use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use shoal_disk::Error::Mismatch;
 use shoal_env::Instant;
+use shoal_format::key::range;
 use shoal_format::limits::{SECTOR, SPAN_SECTORS};
 use shoal_format::lock::Intent;
 use shoal_format::{Extent, Ino, Ptr};
 use tracing::error;
 
 use super::File;
-use crate::locks::PageUse;
+use crate::locks::{BusyPages, PageUse};
 use crate::state::Core;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -143,6 +144,7 @@ impl Core {
         ino: Ino,
         read: &Range<u64>,
         due: Option<Instant>,
+        turn: &mut Option<BusyPages>,
         fetching: impl Future<Output = T> + Send,
     ) -> (T, bool) {
         let mut fetching = std::pin::pin!(fetching);
@@ -151,6 +153,7 @@ impl Core {
             return (fetched, self.env.now() >= due);
         }
         let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));
+        *turn = None;
         (fetching.await, true)
     }
 
@@ -187,20 +190,26 @@ impl Node {
     /// The same, in parts that haven't been copied. `is_kept` says that they are pages, which an
     /// attached cache keeps until they are revoked.
     ///
-    /// The kernel can't drop a page before we have filled it, and a recall waits only so long for that. So
+    /// The kernel can't drop a page before we have filled it, and a recall goes round one that takes long. So
     /// pages that the disk was slow to give are looked at again under the lock, or anybody could read them stale.
     pub async fn read_parts(&self, ino: Ino, offset: u64, len: usize, is_kept: bool) -> Result<Vec<Bytes>> {
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
         let (mut suspect, mut late) = (None, None);
         loop {
-            let mut due = None;
+            let (mut due, mut turn) = (None, None);
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
+                if is_kept && txn.state.promises.needs_exclusive(ino) {
+                    // One instruction may touch several pages, and must have them all in one turn.
+                    txn.passes_recall = txn.state.promises.pages.has(ino, &PageUse::Turn).then_some(ino);
+                    txn.lock(range::body(ino), Intent::Write)?;
+                }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
                 if let Some(pages) = &mut pages {
                     pages.end(txn.state);
-                    txn.state.promise_pages(ino);
+                    let has_waited = txn.has_waited_for_lock();
+                    turn = txn.state.promise_pages(ino, has_waited);
                     txn.state.overtaken.pages_read(ino, read.clone());
                     due = Some(txn.state.lease_until.min(core.env.now() + core.settings.lease / 4));
                 }
@@ -216,7 +225,7 @@ impl Node {
                 _ => {
                     let due = due.filter(|_| !plan.missing.is_empty());
                     let fetching = core.read_planned(&plan, &mut suspect);
-                    let (fetched, is_late) = core.fetch_pages(ino, &read, due, fetching).await;
+                    let (fetched, is_late) = core.fetch_pages(ino, &read, due, &mut turn, fetching).await;
                     let Some(sectors) = fetched? else { continue };
                     if is_late {
                         late = Some((plan.missing, sectors));
@@ -225,6 +234,7 @@ impl Node {
                     sectors
                 }
             };
+            turn.into_iter().for_each(BusyPages::end_soon);
             let mut cache = core.sectors.0.lock();
             for ((&place, &ptr), sector) in plan.places.iter().zip(&plan.missing).zip(sectors) {
                 if len as u64 <= CACHED_READ || place + 1 == plan.sectors.len() {

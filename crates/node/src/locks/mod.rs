@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 use self::counters::Counters;
 pub use self::growth::Growth;
 pub use self::notices::Notices;
-pub use self::promises::{Cached, OuterCache, PageUse, Promises, Revocation};
+pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
 use self::recall::Recalled;
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
@@ -78,7 +78,7 @@ impl Locks {
         self.held.range(..=key).next_back().map(|(_, lock)| lock).filter(|lock| *key < lock.end)
     }
 
-    fn is_exclusive(&self, key: &Key) -> bool {
+    pub fn is_exclusive(&self, key: &Key) -> bool {
         self.at(key).is_some_and(|lock| lock.mode == Mode::Exclusive)
     }
 
@@ -301,6 +301,7 @@ impl State {
         let now = self.env.now();
         self.promises.expire(now, &self.opens);
         self.revoke_old_acls(now);
+        self.end_if_pages_are_stuck();
         let (held, most) = (&self.locks.held, self.settings.max_locks as usize);
         let crowded_out = (held.len() > most).then(|| {
             let mut used: Vec<Instant> = held.values().map(|lock| lock.used).collect();

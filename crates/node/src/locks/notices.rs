@@ -3,13 +3,19 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::pin::pin;
+use std::time::Duration;
 
+use futures::future::{OptionFuture, select};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::inode::Inode;
 use shoal_format::wire::{Call, Notice, Ticket, ToServer};
 
 use crate::state::State;
+
+/// How long a look may take before we check whether it is waiting for pages.
+const FIRST_CHECK: Duration = Duration::from_millis(2);
 
 /// For each file that the kernel is looking at, the notices that came too late for that look, and share the next.
 #[derive(Default)]
@@ -42,6 +48,7 @@ impl State {
 
     fn heed(&mut self, ino: Ino, tickets: Vec<Ticket>) {
         let (looking, core) = (self.look_again(ino), self.core.clone());
+        let taking_in = self.taken_in_behind_pages(ino);
         let answer = move |state: &mut State| {
             tickets
                 .into_iter()
@@ -52,11 +59,36 @@ impl State {
             }
         };
         self.env.detach(Lane::Prompt, async move {
-            looking.await;
+            select(pin!(looking), pin!(taking_in)).await;
             if let Some(core) = core.upgrade() {
                 core.with(answer)
             }
         });
+    }
+
+    /// The kernel takes a new size in first, but its look then waits for the pages that are being read. Those
+    /// may wait for the notice's sender, whose dirty pages wait for its truncation, which waits for our answer.
+    ///
+    /// A look that waits for the last page will then clear it from the new end on, so we let the file grow
+    /// further under such a look only when nothing else will do.
+    fn taken_in_behind_pages(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
+        let (env, core, heard) = (self.env.clone(), self.core.clone(), self.sizes.heard(ino));
+        let last_resort = env.now() + 2 * self.heartbeat_interval();
+        async move {
+            let Some(heard) = heard else { return std::future::pending().await };
+            let ask = |state: &mut State| {
+                let end = state.promises.pages.being_read(ino).iter().map(|bytes| bytes.end).max()?;
+                let may_answer = end <= heard.size || env.now() >= last_resort;
+                may_answer.then(|| state.promises.has_taken_in(heard.clone()))?
+            };
+            for tries in 0.. {
+                env.sleep(FIRST_CHECK * 2u32.pow(tries.min(6))).await;
+                let asking = core.upgrade().and_then(|core| core.with(ask));
+                if OptionFuture::from(asking).await == Some(true) {
+                    break;
+                }
+            }
+        }
     }
 
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = ()> + use<> {

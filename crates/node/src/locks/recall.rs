@@ -74,7 +74,11 @@ impl State {
             let (keys, keep_shared) = (keys.clone(), *keep_shared);
             let revoke = if keep_shared { Self::revoke_outdated } else { Self::revoke };
             // The commit and the kernel's part go on side by side.
-            if is_pinned || is_open || !(self.commit_range(&keys) & revoke(self, &keys)) {
+            if is_pinned
+                || is_open
+                || !self.drain_pages(&keys)
+                || !(self.commit_range(&keys) & revoke(self, &keys))
+            {
                 at += 1;
                 continue;
             }

@@ -47,6 +47,10 @@ impl Sizes {
         self.heard.remove(&ino);
     }
 
+    pub(super) fn heard(&self, ino: Ino) -> Option<Attr> {
+        self.heard.get(&ino).cloned()
+    }
+
     pub(super) fn hear(&mut self, ino: Ino, inode: Option<Inode>) {
         match inode {
             Some(inode) => self.heard.insert(ino, File::new(ino, inode).unpromised_attr()),
@@ -146,7 +150,7 @@ impl Node {
 
     /// For the look that [`crate::OuterCache::refresh`] causes, and for no program: it may be out of date.
     pub fn last_heard(&self, ino: Ino) -> Option<Attr> {
-        self.core.with(|state| state.sizes.heard.get(&ino).cloned())
+        self.core.with(|state| state.sizes.heard(ino))
     }
 
     pub fn follows(&self, ino: Ino) -> bool {

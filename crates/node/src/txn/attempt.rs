@@ -16,7 +16,21 @@ impl<'a> Txn<'a> {
             state.meters.waited[cause as usize] += now - since;
         }
         let (used, writes, tags, sectors, freed, sequels) = Default::default();
-        Self { state, now, op, used, writes, tags, sectors, freed, inodes: 0, reshapes: false, sequels }
+        let passes_recall = op.pages_of.filter(|ino| state.promises.may_be_dirty(*ino));
+        Self {
+            state,
+            now,
+            op,
+            used,
+            writes,
+            tags,
+            sectors,
+            freed,
+            inodes: 0,
+            passes_recall,
+            reshapes: false,
+            sequels,
+        }
     }
 
     pub(super) fn run<T>(&mut self, effect: Effect, body: &mut impl FnMut(&mut Txn) -> Step<T>) -> Step<T> {
@@ -27,7 +41,7 @@ impl<'a> Txn<'a> {
         if !self.state.has_lease(self.now) {
             return Miss::Lease.stop();
         }
-        if effect != Effect::Reads {
+        if effect != Effect::Reads && !self.state.skips_backlog(self.op.pages_of) {
             self.state.admit(self.now)?;
         }
         let output = body(self)?;

@@ -50,6 +50,8 @@ pub struct Txn<'a> {
     sectors: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
     pub inodes: i64,
+    /// A file whose pages keep its exclusive lock here, and whose recall doesn't hold this operation back.
+    pub passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].
     pub reshapes: bool,
     sequels: SmallVec<[(Sequel, Ino); 4]>,
@@ -65,9 +67,18 @@ impl Txn<'_> {
         self.state.env.wall_time()
     }
 
+    /// Whether an earlier run of this operation stopped to wait for a lock.
+    pub fn has_waited_for_lock(&self) -> bool {
+        self.op.has_waited_for_lock()
+    }
+
     /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
     pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
-        match self.state.locks.use_now(&keys, intent, self.op.id, self.now) {
+        let held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
+        let passes = |ino: &Ino| {
+            range::covers(&range::body(*ino), &keys) && self.state.locks.is_exclusive(&keys.start)
+        };
+        match held.or_else(|| self.passes_recall.filter(passes).map(|_| Mode::Exclusive)) {
             Some(mode) => {
                 self.used.push((keys, intent));
                 Ok(mode)

@@ -2,7 +2,8 @@
 //!
 //! While it waits it *pins* locks, so that they aren't recalled before it runs again. Waiting for a
 //! lock, it pins only locks on lower inodes, which rules out deadlock. Waiting for space or the
-//! backlog, it pins none, so giving up a lock never waits for those.
+//! backlog, it pins none, so giving up a lock never waits for those. The exception is a file with dirty
+//! pages, whose write-backs need space (`locks/promises/pages.rs`).
 
 use std::collections::BTreeMap;
 
@@ -29,6 +30,8 @@ pub struct Op<'a> {
     pub core: &'a Core,
     /// Given when it first pins anything.
     pub id: Option<OpId>,
+    /// The kernel can't drop this file's dirty pages until the operation is over.
+    pub pages_of: Option<Ino>,
     pub sectors: Vec<(Ptr, Bytes)>,
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
@@ -52,6 +55,8 @@ impl Drop for Op<'_> {
 enum Wait {
     Lease,
     Grant(Answer),
+    /// Or until this file gets pages that may be dirty: the node ahead of us would then wait for us.
+    GrantOrPages(Answer, Ino),
     Fill(Box<Fill>),
     Sector(Ptr),
     Space(Shortfall),
@@ -61,10 +66,25 @@ enum Wait {
 }
 
 impl Core {
-    pub async fn transact<T>(&self, effect: Effect, mut body: impl FnMut(&mut Txn) -> Step<T>) -> Result<T> {
+    pub fn transact<T>(
+        &self,
+        effect: Effect,
+        body: impl FnMut(&mut Txn) -> Step<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.transact_for(None, effect, body)
+    }
+
+    /// If the dirty pages of the file `pages_of` wait for this operation, it passes that file's recall.
+    pub async fn transact_for<T>(
+        &self,
+        pages_of: Option<Ino>,
+        effect: Effect,
+        mut body: impl FnMut(&mut Txn) -> Step<T>,
+    ) -> Result<T> {
         let mut op = Op {
             core: self,
             id: None,
+            pages_of,
             sectors: Vec::new(),
             damaged: None,
             looked_at: None,
@@ -86,7 +106,7 @@ impl Core {
                     }
                 }
             };
-            if let (Wait::Grant(_), Some(outbox)) = (&wait, outbox) {
+            if let (Wait::Grant(_) | Wait::GrantOrPages(..), Some(outbox)) = (&wait, outbox) {
                 outbox.write_here();
             }
             // Boxed, so that the future of an operation that never waits stays small.
@@ -103,6 +123,10 @@ fn rank_of(keys: &KeyRange) -> (Ino, bool) {
 }
 
 impl Op<'_> {
+    pub fn has_waited_for_lock(&self) -> bool {
+        !self.waited.is_empty()
+    }
+
     fn prepare(&mut self, state: &mut State, miss: Miss, mut used: Pins) -> Wait {
         let id = *self.id.get_or_insert_with(|| state.locks.new_op());
         // This run may have stopped short of a lock that an earlier one waited for. If that were let
@@ -151,7 +175,12 @@ impl Op<'_> {
         };
         let keeps_locks = matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_));
         state.pin(id, if keeps_locks { used } else { Pins::new() });
-        wait
+        match (wait, self.pages_of) {
+            (Wait::Grant(answer), Some(ino)) if !state.promises.may_be_dirty(ino) => {
+                Wait::GrantOrPages(answer, ino)
+            }
+            (wait, _) => wait,
+        }
     }
 
     async fn wait(&mut self, wait: Wait, effect: Effect) -> Result<()> {
@@ -163,6 +192,11 @@ impl Op<'_> {
             Wait::Grant(answer) => match answer.await {
                 Ok(Reply::Refused(_)) => Err(Error::Stale),
                 _ => Ok(()),
+            },
+            Wait::GrantOrPages(answer, ino) => tokio::select! {
+                biased;
+                reply = answer => if let Ok(Reply::Refused(_)) = reply { Err(Error::Stale) } else { Ok(()) },
+                dirty = core.wait(|state| state.promises.may_be_dirty(ino).then_some(())) => dirty,
             },
             Wait::Fill(fill) => {
                 // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for
@@ -181,7 +215,10 @@ impl Op<'_> {
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect).await,
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
-            Wait::Room => core.wait(|state| (state.life.is_none() || state.has_room()).then_some(())).await,
+            Wait::Room => {
+                let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);
+                core.wait(|state| (state.life.is_none() || may_go(state)).then_some(())).await
+            }
             Wait::Until(time) => {
                 core.env.sleep_until(time).await;
                 Ok(())

@@ -12,6 +12,7 @@ mod failover;
 mod fencing;
 mod leases;
 mod outages;
+mod pages;
 mod searches;
 mod seeds;
 mod space;

@@ -290,10 +290,17 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
         view[0] = 1
         return view
 
+    def truncate():
+        """The kernel writes nothing back meanwhile, and this waits for the paused node to hear of it."""
+        with contextlib.suppress(OSError):
+            os.truncate(f"{A}/file", 2 * PAGE)
+
     victim, slow = pid_of("node-0"), pid_of("node-2")
-    write(f"{A}/file", bytes(PAGE)), read(f"{M[2]}/file")
-    holder = holding(dirty)
+    write(f"{A}/file", bytes(PAGE))
+    follower, holder = holding(lambda: open(f"{M[2]}/file")), holding(dirty)
     pause(slow)
+    truncator = Child(truncate)
+    eventually(lambda: b"fuse_do_setattr" in read(f"/proc/{truncator.pid}/stack"))
     writer = Child(lambda: os.write(os.open(f"{B}/file", os.O_WRONLY), b"x"))
     tasks = f"/proc/{victim}/task"
     eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
@@ -301,4 +308,4 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
     eventually(lambda: not os.path.exists(tasks) or len(os.listdir(tasks)) == 1)
     with fails("ENOTCONN"):
         os.statvfs(A)
-    holder.kill(), writer.result()
+    follower.kill(), holder.kill(), truncator.result(), writer.result()

@@ -9,7 +9,7 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults = ["caches", "locks", "pages", "paused", "sizes", "space"].contains(&module);
+    let has_faults = ["caches", "locks", "mappings", "pages", "paused", "sizes", "space"].contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -60,6 +60,15 @@ scenarios! {
         nodes_write_through_mappings_at_once: "--nodes 4",
         a_node_killed_in_the_middle_of_a_revocation_dies: "--nodes 3",
     }
+    mappings {
+        a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",
+        a_counter_under_a_lock_is_never_stale_beside_other_stores: "--nodes 3",
+        a_store_never_undoes_another_nodes_write_to_the_same_page: "--nodes 2",
+        nodes_store_to_their_own_bytes_of_the_same_pages: "--nodes 3",
+        files_with_dirty_pages_are_made_longer_from_all_nodes: "--nodes 3",
+        sqlite_in_wal_mode_keeps_every_row: "--nodes 2",
+        many_stores_outlast_six_seconds_with_no_leader: "--nodes 2",
+    }
     sizes {
         an_open_file_ends_where_other_nodes_left_it: "--nodes 2",
         a_node_that_was_fenced_follows_its_open_files_again: "--nodes 2",
@@ -108,14 +117,16 @@ scenarios! {
         a_node_that_is_cut_off_with_thousands_of_faults_keeps_its_mount: "--nodes 2 --servers 1",
         a_paused_node_with_a_few_faults_keeps_its_mount: "--nodes 2 --servers 1",
         a_node_that_is_cut_off_with_thousands_of_dirty_pages_loses_the_clean_and_keeps_its_stores: "--nodes 2 --servers 1 --set lease=6s",
+        stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount: "--nodes 2 --servers 1 --set lease=6s",
         a_mount_ends_if_its_pages_cannot_go_though_its_node_runs: "--nodes 2 --servers 1",
         stores_that_were_held_and_found_no_room_fail_the_sync: "--nodes 2 --servers 1 --size 128MiB",
-        a_write_back_that_waits_keeps_no_overwritten_page: "--nodes 2 --servers 1 --set lease=1h --set lock_idle_time=1h",
+        a_write_waits_until_another_nodes_stores_are_committed: "--nodes 2 --servers 1 --set lease=1h --set lock_idle_time=1h",
     }
     paused {
         // So that only the lease limits what the kernel may keep.
         a_paused_nodes_kernel_cache_never_answers_with_what_has_changed: "--nodes 2 --set kernel_cache_time=1h",
         a_paused_nodes_mapped_pages_and_acls_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
+        a_paused_nodes_stores_go_with_its_lock_and_its_other_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
         a_dead_nodes_mapped_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
         a_file_with_a_thousand_faults_keeps_no_other_mapped: "--nodes 1 --set lease=10s --set lock_idle_time=1h",
         a_node_that_is_stopped_leaves_no_page_mapped: "--nodes 1 --set lock_idle_time=1h",

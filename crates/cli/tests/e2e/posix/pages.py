@@ -53,6 +53,13 @@ class Pages:
         start_waiting([lambda page=page: libc.madvise(self.at(page), each * mmap.PAGESIZE, mmap.MADV_WILLNEED) for page in pages])
 
 
+def allow_dirty_bytes(mount, count):
+    """As on a mount that can't set its own limit."""
+    device = os.stat(mount).st_dev
+    name = f"{os.major(device)}:{os.minor(device)}{'-fuseblk' if os.major(device) else ''}"
+    write(f"/sys/class/bdi/{name}/max_bytes", b"%d" % count)
+
+
 def start_waiting(calls):
     threads = [threading.Thread(target=call, daemon=True) for call in calls]
     for thread in threads:
@@ -124,20 +131,35 @@ def a_paused_node_with_a_few_faults_keeps_its_mount():
 
 
 def a_node_that_is_cut_off_with_thousands_of_dirty_pages_loses_the_clean_and_keeps_its_stores():
+    """Nobody needs the file meanwhile, so it isn't fenced."""
     node, pages, clean = pid_of("node-0"), Pages(2000), range(0, 2000, 100)
     same({pages.read(page) for page in range(2000)}, {b"o"})
     with ThreadPoolExecutor(2) as pool, cut_off(node):
         pages.store(page for page in range(2000) if page not in clean)
-        pages.overwrite(clean)
-        same(pages.cached(clean), [])
+        eventually(lambda: not pages.cached(range(2000)))
         # Neither may overtake the stores, which the kernel takes for written.
         last, synced = pool.submit(pages.read, 1999), pool.submit(os.fsync, pages.ours)
     same((last.result(), synced.result()), (b"d", None))
-    same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], (b"n" + b"d" * 99) * 20)
+    same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], (b"o" + b"d" * 99) * 20)
+
+
+def stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount():
+    node, pages, clean = pid_of("node-0"), Pages(2000), range(0, 2000, 100)
+    same({pages.read(page) for page in range(2000)}, {b"o"})
+    with ThreadPoolExecutor(1) as pool, cut_off(node):
+        pages.store(page for page in range(2000) if page not in clean)
+        pages.overwrite([*clean, 1, 1999])
+        same(pages.cached(clean), [])
+        synced = pool.submit(os.fsync, pages.ours)
+    assert isinstance(synced.exception(), OSError)
+    eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
+    expected = bytes(b"on"[page in (*clean, 1, 1999)] for page in range(2000))
+    same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], expected)
 
 
 def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
     """During a truncation the kernel sends no write-backs, so the node can't answer them."""
+    allow_dirty_bytes(M[0], 128 * MiB)
     node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
     same({pages.read(page) for page in range(6000)}, {b"o"})
     with cut_off(node):
@@ -165,15 +187,20 @@ def stores_that_were_held_and_found_no_room_fail_the_sync():
             call(pages.ours)
 
 
-def a_write_back_that_waits_keeps_no_overwritten_page():
-    """It waits for the other node's commit, and the lease is too long for the warden to help."""
+def a_write_waits_until_another_nodes_stores_are_committed():
+    """They wait for the store, and the lease is too long for the warden to help."""
     store, pages = pid_of("store-0"), Pages(10)
     pages.overwrite([9])
     same([pages.read(page) for page in (0, 1, 9)], [b"o", b"o", b"n"])
     os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)
+    # The node now has space for its write-backs.
+    pages.store([0]), os.fsync(pages.ours)
+    same([pages.read(page) for page in (1, 9)], [b"o", b"n"])
     pages.store([0, 1])
-    with paused(store):
-        os.pwrite(pages.theirs, b"m" * mmap.PAGESIZE, 9 * mmap.PAGESIZE)
-        eventually(lambda: not pages.cached([9]))
+    with ThreadPoolExecutor(1) as pool, paused(store):
+        writing = pool.submit(os.pwrite, pages.theirs, b"m" * mmap.PAGESIZE, 9 * mmap.PAGESIZE)
+        eventually(lambda: not pages.cached([0, 1, 9]))
+        assert not writing.done()
+    same((writing.result(), pages.read(9)), (mmap.PAGESIZE, b"m"))
     os.fsync(pages.ours)
     same(os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"ddooooooom")

@@ -74,7 +74,6 @@ def is_resident(path):
 
 
 def a_paused_nodes_mapped_pages_and_acls_are_never_read_stale():
-    """The first pages are dirty, so dropping them waits for the node. Those behind them must go all the same."""
     here, there, pid, page = f"{M[0]}/mapped", f"{M[1]}/mapped", pid_of("node-0"), mmap.PAGESIZE
     write(here, b"o" * 300 * page)
     write(f"{M[0]}/acl"), setfacl("-m", "u:5:r", f"{M[0]}/acl"), write(f"{M[0]}/other"), setfacl("-m", "u:6:r", f"{M[0]}/other")
@@ -84,6 +83,7 @@ def a_paused_nodes_mapped_pages_and_acls_are_never_read_stale():
     os.fsync(file)
     same((mapping[:], os.getxattr(with_acl, ACL)), (b"o" * 300 * page, old))
     mapping[0] = mapping[40 * page] = ord("d")
+    mapping.flush()
     address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
 
     def byte_at(offset):
@@ -98,6 +98,29 @@ def a_paused_nodes_mapped_pages_and_acls_are_never_read_stale():
     same(ask_then_resume(pid, calls, b"fuse|filemap_fault"), {"page": b"n", "last": b"n", "acl": new})
     mapping.flush()
     same(read(there)[:: 20 * page], b"dodoo" + b"n" * 10)
+
+
+def a_paused_nodes_stores_go_with_its_lock_and_its_other_pages_are_never_read_stale():
+    """The first pages are dirty, so dropping them waits for the node. Those behind them must go all the same."""
+    here, there, pid, page = f"{M[0]}/mapped", f"{M[1]}/mapped", pid_of("node-0"), mmap.PAGESIZE
+    write(here, b"o" * 300 * page)
+    mapping = mmap.mmap(file := os.open(here, os.O_RDWR), 0)
+    os.fsync(file)
+    same(mapping[:], b"o" * 300 * page)
+    mapping[0] = mapping[40 * page] = ord("d")
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+
+    def touch(offset):
+        """The kernel does it, and gives an error where we would get a signal."""
+        return checked(libc.write(os.pipe()[1], ctypes.c_void_p(address + offset), 1))
+
+    pause(pid)
+    theirs = os.open(there, os.O_WRONLY)
+    os.pwrite(theirs, b"n" * 200 * page, 100 * page), os.pwrite(theirs, b"n", 1), os.fsync(theirs)
+    calls = {"page": lambda: touch(100 * page), "last": lambda: touch(299 * page), "sync": lambda: os.fsync(file)}
+    same(ask_then_resume(pid, calls, b"fuse|filemap_fault"), dict.fromkeys(calls, "failed"))
+    found = read(there)
+    same((found[:2], found[:: 20 * page]), (b"on", b"ooooo" + b"n" * 10))
 
 
 def a_dead_nodes_mapped_pages_are_never_read_stale():

@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use shoal_format::Ino;
 
 use super::Revocation;
+use crate::Attr;
 
 /// A cache outside the node: the kernel's. No call may block.
 pub trait OuterCache: Send {
@@ -17,6 +18,9 @@ pub trait OuterCache: Send {
 
     /// Resolves once it has the present attributes of those of these inodes that it has at all.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()>;
+
+    /// Whether it has this owner and size for the file. It must not ask the node.
+    fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool>;
 }
 
 /// Something in the kernel's cache.

@@ -16,8 +16,10 @@ use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 pub use self::cache::{Cached, OuterCache};
-pub use self::pages::PageUse;
+use self::pages::Pages;
+pub use self::pages::{BusyPages, PageUse};
 pub use self::revoking::Revocation;
+use crate::Attr;
 use crate::state::State;
 
 /// The kernel starts its clock when the caller next runs, which on a busy machine is well after we
@@ -34,9 +36,11 @@ struct Promise {
     until: Option<Instant>,
     revoking: Option<u64>,
     outdated: Outdated,
+    /// The kernel has let these pages go, but we have yet to make some of their write-backs.
+    is_dropped: bool,
 }
 
-/// Whether the kernel may yet have to take in a change of our own.
+/// Whether the kernel may yet have to take in a change of our own, or may have stores that we lack.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outdated {
     No,
@@ -47,7 +51,7 @@ enum Outdated {
 
 impl Promise {
     fn new(until: Option<Instant>) -> Self {
-        Self { until, revoking: None, outdated: Outdated::No }
+        Self { until, revoking: None, outdated: Outdated::No, is_dropped: false }
     }
 }
 
@@ -60,9 +64,7 @@ pub struct Promises {
     lookups: HashMap<Ino, u64, FixedState>,
     /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
     acls: VecDeque<(Instant, Ino)>,
-    busy_pages: Vec<(Ino, PageUse)>,
-    /// Revocations of pages that nobody waits for any more, and that aren't done.
-    unfinished: BTreeMap<Ino, u64>,
+    pub pages: Pages,
     last_serial: u64,
     awaited: bool,
 }
@@ -89,6 +91,10 @@ impl Promises {
 
     pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, ()>> {
         self.cache.as_ref().map(|cache| cache.refresh(inos))
+    }
+
+    pub(super) fn has_taken_in(&self, attr: Attr) -> Option<BoxFuture<'static, bool>> {
+        self.cache.as_ref().map(|cache| cache.has_taken_in(attr))
     }
 
     /// Whether we have held `key` ever since the kernel was last told of it.
@@ -181,12 +187,6 @@ impl State {
             self.answer_recalls();
         }
         true
-    }
-
-    /// Notes that the kernel is caching pages of a file that is locked.
-    pub fn promise_pages(&mut self, ino: Ino) {
-        let promise = self.promises.made.entry(Key::first(ino, Kind::Span)).or_insert(Promise::new(None));
-        (promise.until, promise.revoking) = (None, None);
     }
 
     /// Notes that the kernel is caching an ACL, or the lack of one, of a file that is locked.

@@ -1,70 +1,247 @@
-//! The mapped pages that the kernel keeps locked while it waits for us, and so can't drop.
+//! The pages that the kernel keeps for mappings, and the one rule that keeps them right.
+//!
+//! **The kernel holds a page only under the lock for the most that it could do with it, and the lock stays
+//! until the page is gone.** FUSE doesn't say when a page is first stored to. So while a file is open for
+//! reading and writing, its pages are read under the exclusive lock, and any of them may be dirty.
+//!
+//! Invariants:
+//! - A file with pages in the kernel, or with a write-back that isn't made yet, has a promise of pages. That
+//!   never runs out. If the pages may be dirty it is *outdated*, so that a reader's recall revokes it too.
+//! - A write-back is made under the very lock that its page was read under. A node that is fenced with one
+//!   still to make has lost a change, and ends.
+//! - What a recall waits for never waits for that recall. So write-backs pass it, and so do truncations,
+//!   during which the kernel writes nothing back.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
-use shoal_format::{Ino, Key, Kind};
+use shoal_env::Lane;
+use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use crate::Node;
-use crate::state::{Core, State};
+use super::{Outdated, Promise, Promises};
+use crate::state::{Core, Ending, State};
+use crate::{Error, Node, Result};
 
-/// Why the kernel keeps some of a file's pages locked until we answer.
+/// How long a program gets to use the page that it waited for. Without this, nodes that want the same
+/// file could take it from one another for ever, and none would get its store in.
+const TURN: Duration = Duration::from_millis(2);
+/// For how many leases the kernel may be dropping a file's pages without asking anything of us.
+const PATIENCE: u32 = 4;
+
+/// Something that bears on when a file's pages can go.
 #[derive(Clone, PartialEq, Eq)]
 pub enum PageUse {
+    /// The kernel keeps these pages locked and empty until we answer, so a revocation goes round them.
     Reading(Range<u64>),
-    /// Or truncating, during which it writes none back. Pages that it must write can't be dropped
-    /// until we have the lock again, so a recall doesn't wait for the file's pages at all.
-    Writing,
+    WritingBack,
+    Truncating,
+    /// A fault has just got the exclusive lock, and recalls leave it a [`TURN`].
+    Turn,
 }
 
-/// Counts as a use of pages until it is dropped.
-pub struct BusyPages<'a>(&'a Core, Option<(Ino, PageUse)>);
+#[derive(Default)]
+pub struct Pages {
+    /// How many of each file's handles could map it for writing.
+    writable: BTreeMap<Ino, u32>,
+    uses: BTreeMap<Ino, Vec<PageUse>>,
+    /// For each file whose pages are being dropped, the heartbeats since that last waited for us.
+    silences: BTreeMap<Ino, u32>,
+    is_fenced: bool,
+}
 
-impl BusyPages<'_> {
-    /// The pages' contents have been decided, and a revocation must cover them from now on.
-    pub fn end(&mut self, state: &mut State) {
-        let (ours, all) = (self.1.take(), &mut state.promises.busy_pages);
-        all.iter().position(|busy| Some(busy) == ours.as_ref()).map(|at| all.swap_remove(at));
+impl Pages {
+    pub fn has(&self, ino: Ino, how: &PageUse) -> bool {
+        self.uses.get(&ino).is_some_and(|uses| uses.contains(how))
+    }
+
+    /// In order.
+    pub fn being_read(&self, ino: Ino) -> Vec<Range<u64>> {
+        let reading =
+            |how: &PageUse| if let PageUse::Reading(bytes) = how { Some(bytes.clone()) } else { None };
+        let mut ranges: Vec<_> = self.uses.get(&ino).into_iter().flatten().filter_map(reading).collect();
+        ranges.sort_by_key(|bytes| bytes.start);
+        ranges
     }
 }
 
-impl Drop for BusyPages<'_> {
+fn key_of(ino: Ino) -> Key {
+    Key::first(ino, Kind::Span)
+}
+
+impl Promises {
+    /// If so, we hold the file exclusively, and go on doing so until the pages have gone.
+    pub fn may_be_dirty(&self, ino: Ino) -> bool {
+        self.made.get(&key_of(ino)).is_some_and(|promise| promise.outdated != Outdated::No)
+    }
+
+    /// Whether somebody is waiting for pages that may be dirty to go.
+    pub fn is_draining(&self, ino: Ino) -> bool {
+        self.may_be_dirty(ino) && self.made[&key_of(ino)].revoking.is_some()
+    }
+
+    /// Whether a page of this file must be read under the exclusive lock. The kernel drops the pages that
+    /// were read earlier when the file is opened for writing, and again when it is mapped.
+    pub fn needs_exclusive(&self, ino: Ino) -> bool {
+        self.pages.writable.contains_key(&ino) || self.may_be_dirty(ino)
+    }
+}
+
+/// Counts as a use of pages until it is dropped.
+pub struct BusyPages(Arc<Core>, Option<(Ino, PageUse)>);
+
+impl BusyPages {
+    /// For a caller that holds the node's mutex.
+    pub fn end(&mut self, state: &mut State) {
+        let Some((ino, how)) = self.1.take() else { return };
+        let Promises { pages, made, .. } = &mut state.promises;
+        let uses = pages.uses.get_mut(&ino).expect("a use is listed until it ends");
+        uses.swap_remove(uses.iter().position(|other| *other == how).expect("a use is listed until it ends"));
+        let is_last = !uses.contains(&how);
+        if uses.is_empty() {
+            pages.uses.remove(&ino);
+        }
+        match how {
+            PageUse::WritingBack
+                if is_last && made.get(&key_of(ino)).is_some_and(|pages| pages.is_dropped) =>
+            {
+                made.remove(&key_of(ino));
+                state.answer_recalls();
+            }
+            PageUse::Turn => state.answer_recalls(),
+            _ => {}
+        }
+    }
+
+    /// For a [`PageUse::Turn`], once the kernel can have its pages.
+    pub fn end_soon(self) {
+        let env = self.0.env.clone();
+        let turn = env.sleep(TURN);
+        env.detach(Lane::Prompt, async move {
+            turn.await;
+            drop(self)
+        });
+    }
+}
+
+impl Drop for BusyPages {
     fn drop(&mut self) {
-        self.0.with(|state| self.end(state));
+        if self.1.is_some() {
+            self.0.clone().with(|state| self.end(state));
+        }
+    }
+}
+
+impl State {
+    /// The result must not be dropped under the node's mutex.
+    pub fn use_pages(&mut self, ino: Ino, how: PageUse) -> BusyPages {
+        let Promises { pages, made, .. } = &mut self.promises;
+        pages.uses.entry(ino).or_default().push(how.clone());
+        if !matches!(how, PageUse::Reading(_)) {
+            pages.silences.remove(&ino);
+        } else if made.get_mut(&key_of(ino)).is_some_and(|it| !it.is_dropped && it.revoking.take().is_some())
+        {
+            // The revocation that is under way may be stuck behind these, so another is started.
+            self.answer_recalls();
+        }
+        BusyPages(self.core.upgrade().expect("its state is in use"), Some((ino, how)))
+    }
+
+    /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
+    /// has had to wait for that, it is owed a turn.
+    pub fn promise_pages(&mut self, ino: Ino, has_waited: bool) -> Option<BusyPages> {
+        let (was_dirty, is_exclusive) = (self.promises.may_be_dirty(ino), self.promises.needs_exclusive(ino));
+        let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
+        self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new(None) });
+        self.promises.pages.silences.remove(&ino);
+        if !is_exclusive {
+            return None;
+        }
+        debug_assert!(self.locks.is_exclusive(&Key::inode(ino)));
+        if !was_dirty && self.promises.pages.has(ino, &PageUse::Truncating) {
+            // It may be queueing for the lock, behind a node whose recall will now wait for it.
+            self.signals.progress.raise();
+        }
+        let is_owed = (has_waited || !was_dirty) && !self.promises.pages.has(ino, &PageUse::Turn);
+        is_owed.then(|| self.use_pages(ino, PageUse::Turn))
+    }
+
+    /// Revokes the pages within `keys` that may be dirty. True if there are none. Writing them back makes
+    /// more changes, so a recall waits for this before it asks for a commit.
+    pub fn drain_pages(&mut self, keys: &KeyRange) -> bool {
+        let dirty = self.promises.outdated_within(keys).filter(|key| key.kind == Kind::Span);
+        Vec::from_iter(dirty).into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
+    }
+
+    /// For a node that has been fenced. True once the kernel has nothing left from under the old locks,
+    /// and an error if it had stored to any of it.
+    pub fn give_up_pages(&mut self) -> Result<bool> {
+        if self.promises.pages.uses.values().any(|uses| uses.contains(&PageUse::WritingBack)) {
+            return Err(Error::Lost);
+        }
+        self.lease_until = Default::default();
+        let is_done = self.revoke_unending();
+        self.promises.pages.is_fenced = !is_done;
+        Ok(is_done)
+    }
+
+    /// For each heartbeat. A lock can't go while its pages stay, so if the kernel keeps them the node ends.
+    /// Its warden then ends the mount, which frees them, and the lock goes when the lease does.
+    pub fn end_if_pages_are_stuck(&mut self) {
+        let has_lease = self.has_lease(self.env.now());
+        let Promises { pages, made, .. } = &mut self.promises;
+        let will_answer = !pages.is_fenced && !self.leaving;
+        let waits_for_us =
+            |ino| !has_lease || pages.has(ino, &PageUse::WritingBack) || pages.has(ino, &PageUse::Truncating);
+        let going = made.iter().filter(|(key, promise)| key.kind == Kind::Span && promise.revoking.is_some());
+        let silent = going.map(|(key, _)| key.ino).filter(|ino| !(will_answer && waits_for_us(*ino)));
+        pages.silences =
+            silent.map(|ino| (ino, pages.silences.get(&ino).map_or(1, |beats| beats + 1))).collect();
+        let longest = pages.silences.values().max().copied().unwrap_or(0);
+        if self.heartbeat_interval() * longest > self.lease() * PATIENCE {
+            self.end(Ending::Failed(Error::PagesStuck));
+        }
     }
 }
 
 impl Core {
-    pub fn use_pages(&self, ino: Ino, how: PageUse) -> BusyPages<'_> {
-        self.with(|state| {
-            state.promises.busy_pages.push((ino, how.clone()));
-            // A revocation that is under way may be stuck behind these, so another is started.
-            let promise = state.promises.made.get_mut(&Key::first(ino, Kind::Span));
-            if promise.is_some_and(|promise| promise.revoking.take().is_some()) {
-                state.answer_recalls();
-            }
-            if how != PageUse::Writing {
-                state.revoke_again_if_unfinished(ino);
-            }
-        });
-        BusyPages(self, Some((ino, how)))
+    pub fn use_pages(&self, ino: Ino, how: PageUse) -> BusyPages {
+        self.with(|state| state.use_pages(ino, how))
     }
 }
 
 impl Node {
+    /// One of the handles that `ino` is open with could map it for writing.
+    pub fn add_writable(&self, ino: Ino) {
+        self.core.with(|state| *state.promises.pages.writable.entry(ino).or_default() += 1);
+    }
+
+    /// Comes before that handle's [`Node::close`].
+    pub fn remove_writable(&self, ino: Ino) {
+        self.core.with(|state| match state.promises.pages.writable.get_mut(&ino) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(state.promises.pages.writable.remove(&ino)),
+        });
+    }
+
     /// For a wait that comes before these pages are read. Revocations go round them meanwhile.
     pub async fn before_reading_pages(&self, ino: Ino, bytes: Range<u64>, wait: impl Future) {
         let _pages = self.core.use_pages(ino, PageUse::Reading(bytes));
         wait.await;
     }
 
-    /// For a wait that comes before a truncation is answered. The kernel writes nothing back until then.
-    pub async fn after_truncating<T>(&self, ino: Ino, wait: impl Future<Output = T>) -> T {
-        let _pages = self.core.use_pages(ino, PageUse::Writing);
-        wait.await
+    /// For all that comes before the kernel's truncation is answered. It writes nothing back until then.
+    pub async fn while_truncating<T>(&self, ino: Ino, call: impl Future<Output = T>) -> T {
+        let _pages = self.core.use_pages(ino, PageUse::Truncating);
+        call.await
     }
 
-    /// Whether we have given up this file's lock, and the attached cache has yet to drop its pages.
-    pub fn may_pages_lag(&self, ino: Ino) -> bool {
-        self.core.with(|state| state.promises.unfinished.contains_key(&ino))
+    /// The attached cache has been cut off, and nothing more can be dropped from it.
+    pub fn abandon_cache(&self) {
+        self.core.with(|state| {
+            let until = state.env.now();
+            state.promises.made.values_mut().for_each(|promise| _ = promise.until.get_or_insert(until));
+        });
     }
 }

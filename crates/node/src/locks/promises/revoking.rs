@@ -4,7 +4,7 @@
 //! read, and that call may be waiting for the very node that waits for us. So a recall goes on when the
 //! kernel is done *or* the promise has run out, whichever is first.
 //!
-//! ACLs and mapped pages never run out in the kernel, so for those the recall must really wait. It
+//! ACLs and mapped pages never run out in the kernel, so for those the recall must really wait (`pages`). It
 //! asks only for what can be done: the pages that the kernel has locked while it waits for us are
 //! left out, since they will be filled after the other node's change.
 
@@ -28,7 +28,7 @@ pub struct Revocation {
     being_read: Vec<Range<u64>>,
     /// The name may stay, once the call that changed it has ended.
     only_waits: bool,
-    /// After this it has run out anyway.
+    /// After this there is no point in trying again.
     pub deadline: Instant,
     core: Weak<Core>,
 }
@@ -48,15 +48,16 @@ impl Revocation {
     pub fn done(self) {
         let Some(core) = self.core.upgrade() else { return };
         core.with(|state| {
-            if state.promises.unfinished.get(&self.key.ino) == Some(&self.serial) {
-                state.promises.unfinished.remove(&self.key.ino);
-            }
+            let is_written_back = state.promises.pages.has(self.key.ino, &PageUse::WritingBack);
             match state.promises.made.get_mut(&self.key) {
                 Some(promise) if promise.outdated == Outdated::Until(self.serial) => {
                     promise.outdated = Outdated::No
                 }
                 Some(promise) if promise.revoking == Some(self.serial) => {
-                    _ = state.promises.made.remove(&self.key)
+                    if is_written_back && self.key.kind == Kind::Span {
+                        return promise.is_dropped = true;
+                    }
+                    state.promises.made.remove(&self.key);
                 }
                 _ if self.key.kind == Kind::Entry => {}
                 _ => return,
@@ -81,17 +82,6 @@ impl Promises {
     }
 }
 
-/// In order.
-fn being_read<'a>(uses: impl Iterator<Item = &'a (Ino, PageUse)>) -> Vec<Range<u64>> {
-    let reading = |(_, how): &(_, PageUse)| match how {
-        PageUse::Reading(bytes) => Some(bytes.clone()),
-        PageUse::Writing => None,
-    };
-    let mut ranges: Vec<_> = uses.filter_map(reading).collect();
-    ranges.sort_by_key(|bytes| bytes.start);
-    ranges
-}
-
 impl State {
     pub fn revoke_old_acls(&mut self, now: Instant) {
         let time = self.settings.lease;
@@ -102,20 +92,24 @@ impl State {
 
     /// Revokes the promises within `keys`. True if none of them need be waited for.
     pub fn revoke(&mut self, keys: &KeyRange) -> bool {
-        let (now, promises) = (self.env.now(), &mut self.promises);
+        let now = self.env.now();
+        let (has_lease, promises) = (self.has_lease(now), &mut self.promises);
         let Some(cache) = &promises.cache else { return true };
         let mut waiting = false;
         for (key, promise) in promises.made.range_mut(&keys.start..&keys.end) {
-            let deadline = *promise.until.get_or_insert(now + self.settings.lease) + SLACK;
-            let busy =
-                promises.busy_pages.iter().filter(|(ino, _)| key.kind == Kind::Span && *ino == key.ino);
+            let deadline = promise.until.unwrap_or(now + self.settings.lease) + SLACK;
+            let are_pages = key.kind == Kind::Span;
+            waiting |= now < deadline;
+            if are_pages && has_lease && promises.pages.has(key.ino, &PageUse::Turn) {
+                continue;
+            }
             if promise.revoking.is_none() {
                 promises.last_serial += 1;
                 promise.revoking = Some(promises.last_serial);
                 cache.revoke(Revocation {
                     key: key.clone(),
                     serial: promises.last_serial,
-                    being_read: being_read(busy.clone()),
+                    being_read: if are_pages { promises.pages.being_read(key.ino) } else { Vec::new() },
                     only_waits: false,
                     deadline,
                     core: self.core.clone(),
@@ -126,34 +120,19 @@ impl State {
                 if key.kind == Kind::Entry && now < deadline {
                     promises.restless.insert(key.ino, now);
                 }
+                if are_pages && promise.outdated != Outdated::No {
+                    // Write-backs that the backlog holds up may go now.
+                    self.signals.progress.raise();
+                }
             }
-            waiting |= now < deadline && busy.clone().all(|(_, how)| *how != PageUse::Writing);
         }
         if waiting {
             promises.awaited = true;
             self.signals.alarm.raise();
         } else {
-            let left = promises.made.extract_if(&keys.start..&keys.end, |_, _| true);
-            let pages = left.filter(|(key, _)| key.kind == Kind::Span);
-            promises.unfinished.extend(pages.filter_map(|(key, promise)| Some((key.ino, promise.revoking?))));
+            promises.made.extract_if(&keys.start..&keys.end, |_, _| true).for_each(drop);
         }
         !waiting
-    }
-
-    /// The lock has gone, so the pages that an unfinished revocation has yet to reach may be stale.
-    pub(super) fn revoke_again_if_unfinished(&mut self, ino: Ino) {
-        let Promises { cache, unfinished, busy_pages, last_serial, .. } = &mut self.promises;
-        let (Some(cache), Some(serial)) = (cache, unfinished.get_mut(&ino)) else { return };
-        *last_serial += 1;
-        *serial = *last_serial;
-        cache.revoke(Revocation {
-            key: Key::first(ino, Kind::Span),
-            serial: *serial,
-            being_read: being_read(busy_pages.iter().filter(|(busy, _)| *busy == ino)),
-            only_waits: false,
-            deadline: self.env.now(),
-            core: self.core.clone(),
-        });
     }
 
     /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.
@@ -194,12 +173,11 @@ impl State {
         false
     }
 
-    /// For when the lease is over, as all other promises are by then.
-    pub fn revoke_unending(&mut self) {
+    /// For when the lease is over, as all other promises are by then. True if there are none.
+    pub fn revoke_unending(&mut self) -> bool {
         let unending = self.promises.made.iter().filter(|(_, promise)| promise.until.is_none());
-        for key in Vec::from_iter(unending.map(|(key, _)| key.clone())) {
-            self.revoke(&key.only());
-        }
+        let keys = Vec::from_iter(unending.map(|(key, _)| key.clone()));
+        keys.into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
     }
 
     /// For when we hold nothing any more. True if there is nothing left to wait for.

@@ -1,0 +1,89 @@
+//! A lock stays until the kernel's pages have gone. Here the scenario itself plays the kernel.
+
+use std::pin::pin;
+use std::sync::Mutex;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use shoal_node::{Attr, Cached, OuterCache, Revocation};
+use shoal_server::Work;
+
+use super::*;
+
+/// Keeps pages until the scenario lets them go.
+#[derive(Clone, Default)]
+struct Kernel(Arc<Mutex<Vec<Revocation>>>);
+
+impl OuterCache for Kernel {
+    fn revoke(&self, revocation: Revocation) {
+        if matches!(revocation.what(), Cached::Pages { .. }) {
+            self.0.lock().unwrap().push(revocation);
+        }
+    }
+
+    fn prune(&self, _: Vec<Ino>) {}
+
+    fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, ()> {
+        ready(()).boxed()
+    }
+
+    fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {
+        ready(false).boxed()
+    }
+}
+
+impl Kernel {
+    /// Has `node` map a new file for writing, and read its page.
+    async fn with_page(node: &Client) -> (Self, Ino) {
+        let (kernel, ino) = (Self::default(), tagged_file(node, "mapped").await);
+        node.sync().await.unwrap();
+        node.node.attach_cache(kernel.clone());
+        node.node.add_writable(ino);
+        node.node.read_parts(ino, 0, 4096, true).await.unwrap();
+        (kernel, ino)
+    }
+
+    fn drop_pages(&self) {
+        let asked = std::mem::take(&mut *self.0.lock().unwrap());
+        assert!(!asked.is_empty());
+        asked.into_iter().for_each(Revocation::done);
+    }
+}
+
+#[test]
+fn a_node_whose_kernel_keeps_its_pages_ends_before_their_lock_goes() {
+    play(0..3, small(), async |cluster, [mapper, writer]| {
+        let (_kernel, ino) = Kernel::with_page(&mapper).await;
+        cluster.promptly("the write", writer.write(ino, 0, "new".into())).await.unwrap();
+        assert_eq!(mapper.node.failed().now_or_never(), Some(Error::PagesStuck));
+    });
+}
+
+#[test]
+fn a_write_back_that_a_recall_waits_for_passes_the_backlog_and_a_late_one_is_refused() {
+    let mut shape = small();
+    shape.settings.backlog_runs = 4;
+    play(0..3, shape, async |cluster, [mapper, reader]| {
+        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        cluster.hold(Work::Merging, true);
+        while cluster.status().await.unwrap().backlog.pressure < 1.0 {
+            tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
+            reader.sync().await.unwrap();
+        }
+        cluster.world.sleep(SECOND).await;
+        // The same bytes, since the model knows nothing of mappings.
+        let accepted = mapper.node.accept_write_back(ino).unwrap();
+        let mut writing = pin!(mapper.node.write_back(accepted, 0, "mapped".into()));
+        assert!(clock.timeout(5 * SECOND, &mut writing).await.is_err());
+
+        // The kernel is done as soon as it has an answer, which a mount may give early.
+        let mut reading = pin!(reader.node.read(ino, 0, 6));
+        assert!(clock.timeout(SECOND, &mut reading).await.is_err());
+        kernel.drop_pages();
+        assert!(clock.timeout(60 * SECOND, &mut reading).await.is_err());
+        cluster.promptly("the write-back", writing).await.unwrap();
+        cluster.promptly("the read", reading).await.unwrap();
+        assert_eq!(mapper.node.accept_write_back(ino).err(), Some(Error::Stale));
+        cluster.hold(Work::Merging, false);
+    });
+}
