@@ -321,15 +321,10 @@ impl Place {
         let tag =
             |(key, value): &(&str, String)| Tag::parse(format!("{}.{key}={value}", self.run).as_bytes());
         let tags: Vec<Tag> = tags.iter().map(tag).collect::<Result<_, _>>().map_err(io::Error::other)?;
-        let (root, prefix) = (format!("/proc/self/fd/{}", self.root.as_raw_fd()), format!("{}/", self.run));
+        let root = format!("/proc/self/fd/{}", self.root.as_raw_fd());
         let mut paths = Vec::new();
         for batch in shoal_fuse::search(Path::new(&root), &tags, true, None)? {
-            for hit in batch? {
-                let path = String::from_utf8_lossy(&hit.path);
-                paths.push(
-                    path.strip_prefix(&prefix).ok_or_else(|| garbled(format!("it found {path}")))?.into(),
-                );
-            }
+            paths.extend(batch?.iter().map(|hit| String::from_utf8_lossy(&hit.path).into_owned()));
         }
         Ok(paths)
     }
