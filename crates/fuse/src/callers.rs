@@ -32,3 +32,9 @@ pub fn appends(thread: u32) -> Option<bool> {
     let flags = u64::from_str_radix(flags.strip_prefix("0x")?, 16).ok()? as i32;
     (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
 }
+
+/// The first argument of a call that takes a descriptor.
+pub fn descriptor(thread: u32) -> Option<u32> {
+    // The kernel ignores the upper half.
+    Some(u64::from_str_radix(call_of(thread)?.split(' ').nth(1)?.strip_prefix("0x")?, 16).ok()? as u32)
+}

@@ -6,7 +6,7 @@
 use fuser::Request;
 use rustix::thread::CapabilitySet as Capabilities;
 use shoal_format::Ino;
-use shoal_node::{Attr, Caller, Error, Node, Result, SetAttr, SetTime};
+use shoal_node::{Attr, Caller, Covered, Error, Node, Result, SetAttr, SetTime};
 
 use crate::credentials::Thread;
 
@@ -39,7 +39,7 @@ impl Asker {
 
     fn without_capabilities(self) -> Option<Caller> {
         let groups = Thread(self.thread).groups()?.into_iter().chain(self.gid).collect();
-        Some(Caller { uid: self.uid, groups, reads_everything: false })
+        Some(Caller { uid: self.uid, groups, reads_everything: false, covered: Covered::new() })
     }
 
     /// Whether it has all of `wanted` for the whole mount.
@@ -48,6 +48,11 @@ impl Asker {
         // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
         thread.capabilities().is_some_and(|capabilities| capabilities.contains(wanted))
             || self.uid == 0 && thread.file_user() != Some(0)
+    }
+
+    /// If so, no mount hides anything from it.
+    pub fn may_unmount(self) -> bool {
+        self.has(Capabilities::SYS_ADMIN)
     }
 
     pub fn may_see_trusted_attributes(self) -> bool {

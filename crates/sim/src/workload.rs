@@ -271,7 +271,7 @@ impl Worker {
         };
         let limit = self.one_of(&[None, None, None, Some(1), Some(7)]);
         let uid = self.one_of(&[0, 0, 1000]);
-        let caller = Caller { uid, groups: Vec::new(), reads_everything: uid == 0 };
+        let caller = Caller { uid, reads_everything: uid == 0, ..Caller::ROOT };
         // Half the directories are searched from, and the others are searched under.
         let (top, under) = match under {
             Some(dir) if dir.0 % 2 == 0 => (dir, None),

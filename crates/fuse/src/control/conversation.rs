@@ -7,10 +7,10 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Lane, Task, TimedOut, frame_onto};
 use shoal_format::{Ino, codec};
-use shoal_node::{Error, Node, Query, Search};
+use shoal_node::{Caller, Error, Node, Query, Search};
 
 use super::seats::{Seat, Seats};
-use super::{Ask, MAX_ASK, PACKET, SEND, Told, contents, wrap};
+use super::{Ask, MAX_ASK, PACKET, SEND, Told, contents, covers, wrap};
 use crate::owners::Asker;
 
 /// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
@@ -50,6 +50,14 @@ fn frame(told: Result<Told, Error>, is_complete: bool) -> (Bytes, bool) {
         (bytes, _) if is_complete => (frame_onto(&Told::Complete, bytes).into(), true),
         (bytes, _) => (bytes.into(), false),
     }
+}
+
+async fn caller(node: &Node, asker: Asker, top: Ino) -> Result<Caller, Error> {
+    let caller = asker.caller()?;
+    if asker.may_unmount() {
+        return Ok(caller);
+    }
+    Ok(Caller { covered: covers::find(node, asker.thread, top).await?, ..caller })
 }
 
 impl Conversation {
@@ -109,11 +117,12 @@ impl Conversation {
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?))), true).0,
             Ask::Search { filter, under, paths, limit, after } => {
-                let query = Query { filter, top, under, paths, limit, caller: asker.caller()? };
+                let query =
+                    Query { filter, top, under, paths, limit, caller: caller(node, asker, top).await? };
                 self.search = Some(node.search_after(query, after))
             }
             Ask::Counts { key } => {
-                let counts = node.counts(key.as_deref(), top, asker.caller()?);
+                let counts = node.counts(key.as_deref(), top, caller(node, asker, top).await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });

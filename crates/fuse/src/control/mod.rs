@@ -7,6 +7,7 @@
 
 mod client;
 mod conversation;
+mod covers;
 mod seats;
 
 use bytes::Bytes;

@@ -4,6 +4,8 @@
 //! class (`u16`), permissions (`u16`) and id (`u32`), all little-endian. Three of its entries mirror
 //! the mode's three triplets, and the two are changed together.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use shoal_format::Ino;
 use shoal_format::inode::Inode;
 use shoal_format::lock::Intent;
@@ -120,14 +122,23 @@ pub struct Caller {
     pub groups: Vec<u32>,
     /// Whether a capability lets it read any file and search any directory. User 0 has no such right by itself.
     pub reads_everything: bool,
+    pub covered: Covered,
 }
+
+/// The names on which something else is mounted, where a caller lives, by their directories.
+pub type Covered = BTreeMap<Ino, BTreeSet<Vec<u8>>>;
 
 impl Caller {
     /// Sees everything.
-    pub const ROOT: Caller = Caller { uid: 0, groups: Vec::new(), reads_everything: true };
+    pub const ROOT: Caller =
+        Caller { uid: 0, groups: Vec::new(), reads_everything: true, covered: Covered::new() };
     pub(crate) const READ: u16 = 4;
     const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
+
+    pub(crate) fn is_covered(&self, dir: Ino, name: &[u8]) -> bool {
+        self.covered.get(&dir).is_some_and(|names| names.contains(name))
+    }
 
     /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities.
     pub(crate) fn may(&self, wanted: u16, inode: &Inode, acl: Option<&[u8]>) -> bool {

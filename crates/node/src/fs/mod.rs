@@ -18,7 +18,7 @@ mod rename;
 mod seek;
 mod xattrs;
 
-pub use self::access::{ACCESS_ACL, Caller};
+pub use self::access::{ACCESS_ACL, Caller, Covered};
 pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SetAttr, SetTime, Usage};
 pub use self::data::{Place, WriteBack, Written};

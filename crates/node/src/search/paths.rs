@@ -130,7 +130,7 @@ impl<'a> Batch<'a> {
 
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
-        let Sifter { top, under, paths, trial, .. } = *self.sifter;
+        let Sifter { caller, top, under, paths, trial } = *self.sifter;
         // Most paths start alike. Asking for the last batch's top directories along with the hits
         // saves a level's round trips for each of them.
         let mut level = self.core.with(|state| state.top_directories.clone());
@@ -139,7 +139,7 @@ impl<'a> Batch<'a> {
         level.extend(inos);
         level.sort_unstable();
         level.dedup();
-        if !self.sifter.caller.reads_everything {
+        if !caller.reads_everything {
             let mut laid_over: Vec<Ino> = self.inodes.keys().copied().collect();
             laid_over.sort_unstable();
             self.judge_by_spilled_acls(&laid_over, &dirs, trial.is_some()).await?;
@@ -169,6 +169,7 @@ impl<'a> Batch<'a> {
             let (parent, mut name, has_other_names) = (file.parent, file.name.clone(), file.has_other_names);
             let before = self.size();
             let mut way = match self.ways.get(&parent) {
+                _ if caller.is_covered(parent, &name) => None,
                 Some(way) => *way,
                 None => self.climb(parent).await?,
             };
@@ -240,7 +241,7 @@ impl<'a> Batch<'a> {
 
     /// Goes up from `dir` to the top, or to a directory whose way is known, and notes the ways of those between.
     async fn climb(&mut self, dir: Ino) -> Result<Option<Way>> {
-        let Sifter { top, under, paths, .. } = *self.sifter;
+        let Sifter { caller, top, under, paths, .. } = *self.sifter;
         // Only the lowest directories are kept. The rest are counted.
         let (mut lowest, mut unkept, mut is_under_unkept) = (Vec::new(), 0, false);
         let (mut at, mut landmark) = (dir, dir);
@@ -256,7 +257,8 @@ impl<'a> Batch<'a> {
                 }
             };
             let known = known.ok_or(Error::Stale)?;
-            let is_open = known.rights().read && known.rights().search;
+            let is_open =
+                known.rights().read && known.rights().search && !caller.is_covered(known.parent, &known.name);
             if !is_open || at == top || at == Ino::ROOT {
                 let way = Way { path: PathId::EMPTY, depth: 0, is_under: under.is_none_or(|it| it == top) };
                 break *self.ways.entry(at).or_insert((is_open && at == top).then_some(way));
@@ -299,6 +301,9 @@ impl<'a> Batch<'a> {
             let (covered, links) = layers.scan(&self.core.volume, &keys, &keys.end, 256).await?;
             for (link, _) in links {
                 let (parent, name) = link.as_link()?;
+                if self.sifter.caller.is_covered(parent, name) {
+                    continue;
+                }
                 if let Some(way) = self.climb(parent).await?.filter(|way| way.is_under) {
                     return Ok(Some((way, Name::from_slice(name))));
                 }

@@ -36,7 +36,11 @@ pub struct Sifter<'a> {
 impl Sifter<'_> {
     /// Whether every file that the index gives is a hit.
     pub fn passes_all(&self) -> bool {
-        self.caller.reads_everything && self.top == Ino::ROOT && self.under.is_none() && self.trial.is_none()
+        self.caller.reads_everything
+            && self.caller.covered.is_empty()
+            && self.top == Ino::ROOT
+            && self.under.is_none()
+            && self.trial.is_none()
     }
 
     /// The hits among the first of `inos`, and how many were dealt with: all, unless the tree is very deep.

@@ -111,12 +111,12 @@ def a_container_finds_only_what_it_could_and_its_capabilities_count_only_there()
 
     def jailed(directory, wrapper, command):
         script = f"cd jail; mount --rbind /usr usr; mount --bind {A}/{directory} data; {wrapper} {command}"
-        return subprocess.check_output(["unshare", "-m", "sh", "-ec", script], text=True).split()
+        return subprocess.check_output(["unshare", "-m", "sh", "-ec", script], text=True).splitlines()
 
     def finds(directory, wrapper):
         found = sorted(jailed(directory, wrapper, "/shoal search /data 'has k'"))
         same(jailed(directory, wrapper, "/shoal search /data 'has k' --count"), [str(len(found))])
-        same(len(jailed(directory, wrapper, "/shoal tags /data k")), 2 * len(found))
+        same(len(jailed(directory, wrapper, "/shoal tags /data k")), len(found))
         return found
 
     everything, some = ["open/file", "shut/inner/file"], ["open/file"]
@@ -131,6 +131,19 @@ def a_container_finds_only_what_it_could_and_its_capabilities_count_only_there()
     same(finds("ours", f"{as_ann} unshare -Ur chroot ."), some)
     # What is above the directory doesn't matter to one who has been put in it.
     same(finds("ours/shut/inner", f"chroot . {as_ann}"), ["file"])
+
+    # What other mounts cover is hidden, as it is from `find`, but for a directory that is bound onto itself.
+    os.mkdir(f"{A}/theirs/a b"), write(f"{A}/theirs/a b/file"), os.setxattr(f"{A}/theirs/a b/file", "user.tag.k", b"v")
+    os.link(f"{A}/theirs/file", f"{A}/theirs/a b/link")
+    container, mask, onto_itself = "chroot . setpriv --bounding-set -sys_admin", "mount -t tmpfs none", "mount --bind data/ours data/ours"
+    same(finds("ours", f"{mask} data/shut/inner; {container}"), some)
+    same(finds("ours", f"mount --bind shoal data/open/file; {container}"), ["shut/inner/file"])
+    same(finds("theirs", f"{mask} 'data/a b'; chroot . {as_ann}"), ["file"])
+    same(finds("theirs", f"mount --bind shoal data/file; chroot . {as_ann}"), ["a b/file", "a b/link"])
+    same(finds(".", f"{onto_itself}; {mask} data/ours/shut; {mask} data/theirs; {container}"), ["ours/open/file"])
+    # A descriptor from before a change of namespace would have no covers in the table.
+    sneak = f"{mask} data/shut; exec 3< data; ! {as_ann} unshare -Um ./shoal search /proc/self/fd/3 'has k' 2>&1"
+    assert "outside this process's root" in jailed("ours", sneak, "")[0]
 
     listing = "getfattr --absolute-names -m - /data/open/file"
     for wrapper, is_shown in ("chroot .", True), (without_capabilities, False), ("unshare -Ur chroot .", False):
