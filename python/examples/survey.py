@@ -15,6 +15,8 @@ import matplotlib.pyplot as plt
 import shoal
 
 QUERY = "survey=NR-* and depth_m>=200 and not qc=bad"
+#: The volume may hold other surveys, whose files have other tags and contents.
+OURS = "source=example"
 
 
 def casts() -> Iterator[tuple[str, bytes, shoal.Tags]]:
@@ -29,7 +31,7 @@ def casts() -> Iterator[tuple[str, bytes, shoal.Tags]]:
         time = datetime(2000 + int(survey[-2:]), 7, 1) + timedelta(hours=number)
         qc = "bad" if dice.random() < 0.1 else "good"
         tags: shoal.Tags = dict(survey=survey, time=time, lat=round(lat, 3), lon=round(lon, 3), depth_m=depth, qc=qc)
-        yield f"{survey}/cast-{number:04}.csv", "\n".join(rows).encode(), tags
+        yield f"{survey}/cast-{number:04}.csv", "\n".join(rows).encode(), {**tags, "source": "example"}
 
 
 def main(volume: str, picture: str) -> None:
@@ -37,10 +39,10 @@ def main(volume: str, picture: str) -> None:
     with shoal.Node(volume) if volume.endswith(".toml") else shoal.Mount(volume) as archive:
         print("ingested", archive.ingest(casts(), skip_existing=True), "casts")
 
-        for query, colour in ("has survey", "lightgrey"), (QUERY, "C0"):
+        for query, colour in (OURS, "lightgrey"), (f"{OURS} and {QUERY}", "C0"):
             found = [archive.tags(path) for path in archive.search(query)]
             chart.scatter([float(t["lon"]) for t in found], [float(t["lat"]) for t in found], s=12, c=colour)
-        for path in archive.search(QUERY):
+        for path in archive.search(f"{OURS} and {QUERY}"):
             depths, temperatures = zip(*(map(float, row.split(b",")) for row in archive.read(path).split()))
             profiles.plot(temperatures, depths, c="C0", alpha=0.3, linewidth=0.7)
         print("found", len(found), "with", QUERY)

@@ -25,6 +25,8 @@ def test_the_hints_fit_the_compiled_module_the_package_and_the_example():
 
 
 def test_the_example_plots_what_a_walk_finds():
+    with shoal.Mount(OTHER) as volume:
+        volume.write("cast-0042.nc", b"as in the README", {"survey": "NR-26", "depth_m": 212})
     said = [python(EXAMPLE, volume, f"{n}.png") for n, volume in enumerate([CONFIG, MOUNT])]
     tags = map(shoal.Mount(OTHER).tags, OTHER.absolute().glob("NR-*/*"))
     deep = sum(int(it["depth_m"]) >= 200 and it["qc"] != "bad" for it in tags)

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use shoal_cluster::say;
 
 use crate::{ingest, interrupt};
 
@@ -35,7 +36,7 @@ impl Demo {
         if shoal_cluster::Cluster::open(scratch.path())
             .is_ok_and(|cluster| cluster.ps().iter().any(|p| p.alive))
         {
-            eprintln!("Left {} behind, as parts of its cluster still run.", scratch.keep().display());
+            say(format_args!("Left {} behind, as parts of its cluster still run.", scratch.keep().display()));
         }
         outcome
     }
@@ -51,12 +52,12 @@ impl Demo {
         let flags = format!(
             "--nodes {nodes} --secs {secs} --via {via} --rate {MAX_FILES_PER_S} --kill-leader-at {half_way}"
         );
-        eprintln!(
+        say(format_args!(
             "Starting a store, three servers and {nodes} {kind}, each a process of its own.\n\
              The nodes will write tagged files and search for them, and every answer will be checked.\n\
              This is: shoal bench ingest --dir {} {flags}\n",
             dir.display()
-        );
+        ));
         let words = ["ingest".into(), "--dir".into(), dir.into()].into_iter();
         Ok(ingest::Args::try_parse_from(words.chain(flags.split(' ').map(OsString::from)))?)
     }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures::executor::block_on;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use shoal_cluster::{Cluster, Config, Plan, Process};
+use shoal_cluster::{Cluster, Config, Plan, Process, say};
 use shoal_disk::{Access, Device, Traffic};
 use shoal_env::{Env, Threads};
 use shoal_format::status::Status;
@@ -201,7 +201,7 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         if let Some(Err(error)) = self.own.take().map(|cluster| cluster.down()) {
-            eprintln!("shoal: can't stop the cluster: {error:#}");
+            say(format_args!("shoal: can't stop the cluster: {error:#}"));
         }
     }
 }

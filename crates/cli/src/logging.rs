@@ -5,6 +5,7 @@
 use std::io::{self, IsTerminal};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use shoal_cluster::say;
 use tracing_subscriber::EnvFilter;
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);
@@ -31,6 +32,6 @@ pub fn last_words(why: &str) {
     if IS_JSON.load(Relaxed) && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!(event = "exit", "{why}");
     } else {
-        eprintln!("shoal: {why}");
+        say(format_args!("shoal: {why}"));
     }
 }

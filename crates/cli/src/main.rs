@@ -33,6 +33,7 @@ use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use shoal_cluster::say;
 
 /// Built without transparent huge pages, which would multiply the memory of an idle node.
 #[global_allocator]
@@ -181,7 +182,7 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     if error.is::<query::Picture>() {
-        eprintln!("shoal: {error}");
+        say(format_args!("shoal: {error}"));
         return Exit::USAGE.into();
     }
     let message = format!("{error:#}");

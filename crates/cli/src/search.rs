@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 use clap::Args;
 use serde_json::json;
-use shoal_cluster::Bar;
+use shoal_cluster::{Bar, say};
 use shoal_format::Ino;
 use shoal_node::Hit;
 
@@ -81,7 +81,7 @@ impl Search {
             (false, _) => {}
         }
         if count == 0 && io::stderr().is_terminal() {
-            doubts.iter().for_each(|doubt| eprintln!("shoal: {doubt}"));
+            doubts.iter().for_each(|doubt| say(format_args!("shoal: {doubt}")));
         }
         Ok(out.flush()?)
     }

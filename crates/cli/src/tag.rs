@@ -3,8 +3,8 @@
 //! These are plain calls on extended attributes, so the kernel checks permissions, and files can be
 //! tagged on another file system before they are copied in. A file that fails doesn't stop the rest.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufWriter, IsTerminal, Write};
@@ -17,7 +17,7 @@ use clap::{Args, Subcommand};
 use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 use serde_json::json;
-use shoal_cluster::Bar;
+use shoal_cluster::{Bar, say};
 use shoal_format::Tag;
 use shoal_format::limits::MAX_XATTR_VALUE;
 use shoal_format::tag::XATTR_PREFIX;
@@ -90,17 +90,29 @@ impl Tagging {
                 change.input.enter()?;
                 let (tags, files) = tags_and_files(words, files)?;
                 let xattrs: Vec<_> = tags.iter().map(|tag| (xattr(tag.key()), tag.value())).collect();
-                change.make(files, |file| {
+                let (mut devices, mut outside) = (BTreeSet::new(), None);
+                let outcome = change.make(files, |file, device| {
                     xattrs
                         .iter()
-                        .try_for_each(|(name, value)| setxattr(file, name, value, XattrFlags::empty()))
-                })
+                        .try_for_each(|(name, value)| setxattr(file, name, value, XattrFlags::empty()))?;
+                    if devices.insert(device) && shoal_fuse::is_outside_shoal(file).unwrap_or(false) {
+                        outside.get_or_insert_with(|| printable(file.as_os_str().as_bytes()));
+                    }
+                    Ok(())
+                });
+                if let Some(file) = outside {
+                    let advice = "no search finds it until it is copied into one, with `cp -a` or `rsync -X`";
+                    say(format_args!(
+                        "shoal: warning: {file} is tagged, but is not on a Shoal mount; {advice}"
+                    ));
+                }
+                outcome
             }
             Tagging::Rm { keys, files, change } => {
                 change.input.enter()?;
                 let name = |key| Tag::new(key, b"").map(|_| xattr(key)).map_err(|why| usage(&keys, why));
                 let names: Vec<_> = keys.as_bytes().split(|&b| b == b',').map(name).collect::<Result<_>>()?;
-                change.make(files, |file| {
+                change.make(files, |file, _| {
                     names.iter().try_for_each(|name| match removexattr(file, name) {
                         Err(Errno::NODATA) => Ok(()),
                         removed => removed,
@@ -169,7 +181,7 @@ impl Input {
             let error = visit(&file)?.err();
             are_from_elsewhere &= file.is_relative() && error.as_ref().is_some_and(is_not_found);
             if let Some(error) = error {
-                let complain = || drop(writeln!(io::stderr(), "shoal: {}: {error}", printable(name)));
+                let complain = || say(format_args!("shoal: {}: {error}", printable(name)));
                 bar.as_ref().map_or_else(complain, |bar| bar.above(complain));
                 failed += 1;
             }
@@ -191,7 +203,12 @@ fn is_not_found(error: &io::Error) -> bool {
 }
 
 impl Change {
-    fn make(&self, files: Vec<PathBuf>, change: impl Fn(&Path) -> Result<(), Errno>) -> Result<()> {
+    /// `change` is given each file and its device.
+    fn make(
+        &self,
+        files: Vec<PathBuf>,
+        mut change: impl FnMut(&Path, u64) -> Result<(), Errno>,
+    ) -> Result<()> {
         // A file of each file system, opened before the first change to it. If a mount dies with our
         // changes and another takes its place, it is the dead one that we sync, and that fails.
         let mut handles = BTreeMap::new();
@@ -203,7 +220,7 @@ impl Change {
             if let (Entry::Vacant(place), false) = (handles.entry(found.dev()), self.no_sync) {
                 place.insert(File::open(file).or_else(|_| File::options().write(true).open(file))?);
             }
-            Ok(change(file)?)
+            Ok(change(file, found.dev())?)
         };
         let outcome = self.input.each(files, Some("Changing tags"), |file| Ok(change(file)));
         let _syncing = Bar::spinner("Syncing");

@@ -88,3 +88,8 @@ impl Bar {
         self.0.suspend(print);
     }
 }
+
+/// A line on standard error. Unlike `eprintln!`, it doesn't panic if that is a closed pipe.
+pub fn say(line: impl std::fmt::Display) {
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{line}\n").as_bytes());
+}

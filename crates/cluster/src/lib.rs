@@ -38,7 +38,7 @@ use serde::Serialize;
 use shoal_env::Threads;
 use shoal_format::status::Status;
 
-pub use bar::Bar;
+pub use bar::{Bar, say};
 pub use check::{check, check_with};
 pub use config::{Config, status};
 use manifest::{Manifest, Name};

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
-use shoal_cluster::Process;
+use shoal_cluster::{Process, say};
 
 /// Packets are dropped as they arrive, so that their sender learns nothing.
 const RULES: &str = "table ip shoal {
@@ -92,7 +92,7 @@ impl Drop for Cut<'_> {
         let healed =
             self.0.change(|cuts| drop(cuts.iter().position(|cut| *cut == self.1).map(|at| cuts.remove(at))));
         if let Err(error) = healed {
-            eprintln!("shoal: can't heal a partition: {error:#}");
+            say(format_args!("shoal: can't heal a partition: {error:#}"));
         }
     }
 }

@@ -74,7 +74,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     let firewall = match Firewall::probe(stays) {
         Ok(()) => Some(Firewall::new(stays)?),
         Err(error) => {
-            eprintln!("shoal: there will be no partitions: {error:#}");
+            shoal_cluster::say(format_args!("shoal: there will be no partitions: {error:#}"));
             None
         }
     };

@@ -89,7 +89,7 @@ impl Judge {
                     if *like_it <= EXAMPLES_OF_A_KIND && verdicts.wrong_answer_examples.len() < EXAMPLES {
                         // At once, in case the run never gets to its report.
                         let example = format!("on node {node}, {wrong}");
-                        eprintln!("Wrong answer: {example}");
+                        shoal_cluster::say(format_args!("Wrong answer: {example}"));
                         verdicts.wrong_answer_examples.push(example);
                     }
                 }

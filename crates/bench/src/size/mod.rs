@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use serde::Serialize;
 use shoal_check::Report;
-use shoal_cluster::{Bar, Cluster, Plan};
+use shoal_cluster::{Bar, Cluster, Plan, say};
 use shoal_env::Threads;
 use shoal_node::Node;
 
@@ -128,7 +128,7 @@ impl<'a> Rig<'a> {
 impl Drop for Rig<'_> {
     fn drop(&mut self) {
         if let Err(error) = self.cluster.down() {
-            eprintln!("shoal: can't stop the cluster: {error:#}");
+            say(format_args!("shoal: can't stop the cluster: {error:#}"));
         }
     }
 }

@@ -131,3 +131,16 @@ fn a_newer_a_missing_and_a_damaged_disk() {
     assert_eq!((check.status.code(), report["problems"].as_array().unwrap().len()), (Some(1), 1), "{report}");
     assert_eq!(cluster.ok(FINGERPRINT), before);
 }
+
+#[test]
+fn the_exit_code_is_the_same_if_standard_error_is_a_closed_pipe() {
+    for (arguments, code) in [(&["search"][..], 2), (&["search", ".", "k>x"], 2), (&["tags", "/absent"], 1)] {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut shoal = std::process::Command::new(env!("CARGO_BIN_EXE_shoal"));
+        assert_eq!(
+            shoal.args(arguments).stderr(closed).status().unwrap().code(),
+            Some(code),
+            "{arguments:?}"
+        );
+    }
+}

@@ -98,3 +98,11 @@ fn progress_is_shown_on_a_terminal_only() {
     let on_terminal = format!(r#"TERM=xterm python3 -c 'import pty; pty.spawn(["sh", "-c", "{tagging}"])'"#);
     assert!(cluster.ok(&on_terminal).contains(" of 20 files"));
 }
+
+#[test]
+fn tagging_outside_a_mount_works_and_warns_once() {
+    let scratch = Scratch::on_disk();
+    let said = scratch.ok("touch a b; shoal tag set k=v a b 2>&1");
+    assert!(said.lines().count() == 1 && said.contains("not on a Shoal mount"), "{said}");
+    assert_eq!(scratch.ok("shoal tag ls a b; shoal tag rm k a b 2>&1"), "a\tk=v\nb\tk=v\n");
+}
