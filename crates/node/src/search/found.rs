@@ -38,6 +38,15 @@ impl Found {
         Self { hits: inos.iter().map(|&ino| (ino, PathId::EMPTY)).collect(), ..Self::default() }
     }
 
+    /// Makes room for so many hits, with names of a usual length.
+    pub fn reserve(&mut self, hits: usize, has_paths: bool) {
+        self.hits.reserve(hits);
+        if has_paths {
+            self.names.reserve(hits + hits / 8);
+            self.bytes.reserve(32 * hits);
+        }
+    }
+
     pub fn join(&mut self, above: PathId, name: &[u8]) -> PathId {
         assert!(above == PathId::EMPTY || (above.0 as usize) < self.names.len());
         self.bytes.extend_from_slice(name);
@@ -61,25 +70,43 @@ impl Found {
         self.bytes.len() + size_of_val(&self.names[..])
     }
 
-    /// Takes the first hit, and spells its path.
-    pub fn pop(&mut self) -> Option<Hit> {
-        let (ino, last) = self.hits.pop_front()?;
-        let len = self.upwards(last).map(|name| name.len() + 1).sum::<usize>().saturating_sub(1);
-        let (mut path, mut end) = (vec![b'/'; len], len);
-        for name in self.upwards(last) {
-            path[end - name.len()..end].copy_from_slice(name);
-            end = end.saturating_sub(name.len() + 1);
+    /// Moves the first hits to `spelled`, until their paths have used up `room`.
+    pub fn spell(&mut self, spelled: &mut Vec<Hit>, room: &mut usize) {
+        if self.names.is_empty() {
+            let hits = Vec::from(std::mem::take(&mut self.hits));
+            return spelled.extend(hits.into_iter().map(|(ino, _)| Hit { ino, path: Vec::new() }));
         }
-        Some(Hit { ino, path })
+        // Most hits are in the same directory as the one before.
+        let (mut dir, mut dir_path) = (PathId::EMPTY, Vec::new());
+        while *room > 0
+            && let Some((ino, last)) = self.hits.pop_front()
+        {
+            let (above, name) = self.name(last).expect("either all hits have paths or none has");
+            if above != dir {
+                dir = above;
+                self.spell_directory(dir, &mut dir_path);
+            }
+            *room = room.saturating_sub(dir_path.len() + name.len());
+            spelled.push(Hit { ino, path: [&dir_path, name].concat() });
+        }
     }
 
-    /// The names of a path, from the last to the first.
-    fn upwards(&self, mut at: PathId) -> impl Iterator<Item = &[u8]> {
-        std::iter::from_fn(move || {
-            let name = self.names.get(at.0 as usize)?;
-            let start = at.0.checked_sub(1).map_or(0, |before| self.names[before as usize].end);
-            at = name.above;
-            Some(&self.bytes[start as usize..name.end as usize])
-        })
+    /// With a slash after each name.
+    fn spell_directory(&self, dir: PathId, path: &mut Vec<u8>) {
+        let upwards = || std::iter::successors(self.name(dir), |(above, _)| self.name(*above));
+        let mut end = upwards().map(|(_, name)| name.len() + 1).sum();
+        path.clear();
+        path.resize(end, b'/');
+        for (_, name) in upwards() {
+            end -= name.len() + 1;
+            path[end..][..name.len()].copy_from_slice(name);
+        }
+    }
+
+    /// The last name of a path, and the path above it.
+    fn name(&self, PathId(at): PathId) -> Option<(PathId, &[u8])> {
+        let name = self.names.get(at as usize)?;
+        let start = at.checked_sub(1).map_or(0, |before| self.names[before as usize].end);
+        Some((name.above, &self.bytes[start as usize..name.end as usize]))
     }
 }

@@ -190,14 +190,9 @@ impl Progress {
             self.find_more().await?;
         }
         let mut hits = Vec::with_capacity(self.unspelled.iter().map(|found| found.hits.len()).sum());
-        let mut bytes = 0;
+        let mut room = PATH_BYTES;
         while let Some(found) = self.unspelled.front_mut() {
-            while bytes < PATH_BYTES
-                && let Some(hit) = found.pop()
-            {
-                bytes += hit.path.len();
-                hits.push(hit);
-            }
+            found.spell(&mut hits, &mut room);
             if self.unspelled.pop_front_if(|found| found.hits.is_empty()).is_none() {
                 break;
             }

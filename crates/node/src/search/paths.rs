@@ -152,7 +152,7 @@ impl<'a> Batch<'a> {
             None => None,
         };
         let (mut unresolved, mut directory_bytes) = (None, 0);
-        self.found.hits.reserve(inos.len());
+        self.found.reserve(inos.len(), paths);
         for &ino in passed.as_deref().unwrap_or(inos) {
             if directory_bytes >= MAX_DIRECTORY_BYTES {
                 unresolved = Some(ino);
@@ -166,7 +166,8 @@ impl<'a> Batch<'a> {
                 }
                 continue;
             }
-            let (parent, mut name, has_other_names) = (file.parent, file.name.clone(), file.has_other_names);
+            let (parent, has_other_names) = (file.parent, file.has_other_names);
+            let mut name = Name::from_slice(&file.name);
             let before = self.size();
             let mut way = match self.ways.get(&parent) {
                 _ if caller.is_covered(parent, &name) => None,
