@@ -57,4 +57,4 @@ Whoever tags every file gets the first by asking for it.
 `shoal search MOUNT key=value` was promised for values of any bytes, and `survey=NR-* and depth_m>=200` is such a tag. No spelling can serve both. A flag
 for queries would have kept the promise to the letter, and made the usual query silently find nothing when it is forgotten. So an argument that
 reads both ways is the tag if some file has it. Every file is still found by its plain tag. But `k=a*`, where no file has that, now finds `k=ab` instead of nothing;
-`--exact` keeps the old meaning.
+`--exact` keeps the old meaning. ([Entry 70](70-what-a-search-means-and-shows.md) reverses this: the data no longer decides.)
