@@ -43,7 +43,7 @@ fn was_meant_for_a_query(text: &[u8]) -> bool {
     let is_joint = |word: &&[u8]| word.eq_ignore_ascii_case(b"and") || word.eq_ignore_ascii_case(b"or");
     let Some(joint) = words.iter().position(is_joint) else { return false };
     let (before, after) = (&words[..joint], &words[joint + 1..]);
-    after.first().is_none_or(|next| is_joint(next) || next.starts_with(b"("))
+    after.first().is_none_or(|next| is_joint(next) || has_sign(&next[..1], b"()"))
         || after.iter().any(|word| has_sign(word, b"=<>"))
         || Filter::parse(before.join(&b' ')).is_ok_and(|filter| !filter.is_exact())
 }

@@ -160,8 +160,16 @@ fn an_argument_is_a_query_if_it_reads_as_one_and_otherwise_a_plain_tag() {
     ] {
         assert_eq!(read(tag), Ok(Filter::tags([Tag::parse(tag.as_bytes()).unwrap()])), "{tag}");
     }
-    for mistake in ["k=a and", "k=a and j>deep", "k=a* and depth", "k=a or (has j", "(k=a", "k>=x", "has a b"]
-    {
+    for mistake in [
+        "k=a and",
+        "k=a and ) b",
+        "k=a and j>deep",
+        "k=a* and depth",
+        "k=a or (has j",
+        "(k=a",
+        "k>=x",
+        "has a b",
+    ] {
         assert!(matches!(read(mistake), Err(BadArgument::Query(_))), "{mistake}");
     }
     for neither in ["k", "=v", ""] {
