@@ -36,6 +36,9 @@ pub enum Mark {
     LockRecalled,
     /// A step of the work that was too much for the request that caused it.
     LockWorkDeferred,
+    /// A node has looked whether it can answer a recall, or give up a lock unasked.
+    RecallExamined,
+    IdleLockExamined,
     Look,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.

@@ -70,6 +70,13 @@ pub struct Need {
     pub wish: KeyRange,
 }
 
+impl Need {
+    /// Whether it waits for a file to be closed everywhere, which can take days.
+    pub fn awaits_close(&self) -> bool {
+        self.range.start.kind == Kind::Open && self.intent == Intent::Write
+    }
+}
+
 /// One range, granted.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Granted {

@@ -22,6 +22,9 @@ use crate::{Error, Result};
 pub struct Link {
     outbox: Option<Outbox>,
     pending: BTreeMap<u64, Pending>,
+    /// Requests that wait for a file to be closed everywhere. They are kept apart because there may be
+    /// any number of them, for days.
+    awaiting_close: BTreeMap<u64, Pending>,
     last_id: u64,
     /// The serial of the last grant on this connection.
     seen: u64,
@@ -61,7 +64,7 @@ impl Link {
             !matches!(pending.message, ToServer::Call { call: Call::Heartbeat { .. }, .. })
                 || !pending.answer.is_canceled()
         });
-        for pending in self.pending.values_mut() {
+        for pending in self.pending.values_mut().chain(self.awaiting_close.values_mut()) {
             if let ToServer::Call { call: Call::Announce(_, notice), .. } = &mut pending.message {
                 notice.make_timeless();
             }
@@ -98,6 +101,7 @@ impl Link {
     }
 
     pub fn abandon_calls(&mut self) {
+        self.awaiting_close.clear();
         // The change may have been committed, and the next incarnation can tell of it just as well.
         self.pending
             .retain(|_, pending| matches!(pending.message, ToServer::Call { call: Call::Announce(..), .. }));
@@ -132,6 +136,10 @@ impl Link {
         })
     }
 
+    fn take(&mut self, id: u64) -> Option<Pending> {
+        self.pending.remove(&id).or_else(|| self.awaiting_close.remove(&id))
+    }
+
     fn request(&mut self, message: impl FnOnce(u64) -> ToServer, op: Option<OpId>, sent: Instant) -> Answer {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
@@ -139,7 +147,10 @@ impl Link {
             (Some(outbox), Some(_)) => outbox.queue(&message),
             _ => self.send(&message),
         }
-        self.pending.insert(
+        let awaits_close =
+            matches!(&message, ToServer::Acquire { needs, .. } if needs.iter().any(Need::awaits_close));
+        let requests = if awaits_close { &mut self.awaiting_close } else { &mut self.pending };
+        requests.insert(
             self.last_id,
             Pending { message, sent, op, awaited: Awaited::default(), withdrawn: false, answer },
         );
@@ -184,7 +195,7 @@ impl State {
     }
 
     fn receive_reply(&mut self, id: u64, reply: Reply) {
-        let Some(Pending { message, sent, awaited, answer, .. }) = self.link.pending.remove(&id) else {
+        let Some(Pending { message, sent, awaited, answer, .. }) = self.link.take(id) else {
             return;
         };
         if let Reply::Found(found) = reply {
@@ -226,7 +237,7 @@ impl State {
     fn receive_grant(&mut self, grant: Grant) {
         self.link.seen = grant.serial;
         self.adopt(&grant.main);
-        let mut pending = self.link.pending.remove(&grant.id);
+        let mut pending = self.link.take(grant.id);
         let (op, needs, looked_at) = match &mut pending {
             Some(Pending { op, message: ToServer::Acquire { needs, .. }, .. }) => {
                 (*op, std::mem::take(needs), None)

@@ -2,6 +2,7 @@
 
 use shoal_env::Instant;
 use shoal_format::inode::FileType;
+use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::wire::{Call, Notice};
@@ -215,7 +216,7 @@ impl Node {
                 state.tails.closed(ino);
                 state.orphans.closed(ino);
                 state.look_at_orphan(ino);
-                state.answer_recalls();
+                state.answer_recalls_of([&range::whole(ino)]);
             }
         });
     }

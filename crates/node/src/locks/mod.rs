@@ -6,13 +6,14 @@
 mod counters;
 mod growth;
 mod notices;
+mod pending;
 mod promises;
 mod recall;
 mod sizes;
 mod tails;
 mod wishes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shoal_env::{Instant, Mark};
@@ -24,8 +25,8 @@ use smallvec::SmallVec;
 use self::counters::Counters;
 pub use self::growth::Growth;
 pub use self::notices::Notices;
+use self::pending::PendingRecalls;
 pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
-use self::recall::Recalled;
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
 use self::wishes::Wishes;
@@ -64,13 +65,19 @@ pub struct Whereabouts {
 pub struct Locks {
     /// By first key.
     held: BTreeMap<Key, Lock>,
+    /// The operations that have had to wait and aren't over. Any number may be waiting for files to be closed.
+    ops: BTreeSet<OpId>,
+    /// Of those that pin anything.
     pins: BTreeMap<OpId, Pins>,
     last_op: u64,
-    recalls: Vec<Recalled>,
+    recalls: PendingRecalls,
     wishes: Wishes,
     counters: Counters,
     /// Inodes whose idle locks we gave up lately, and when.
     shed: BTreeMap<Ino, Instant>,
+    /// Where the search for idle locks goes on, and how many locks were held when it last stopped.
+    shed_from: Option<Key>,
+    held_before: usize,
 }
 
 impl Locks {
@@ -100,7 +107,7 @@ impl Locks {
                 pins.iter().any(|(pinned, to)| range::covers(pinned, keys) && to.with(intent) == *to)
             })
         };
-        if self.recalls.iter().any(|recalled| recalled.forbids(keys, intent)) && !has_pinned() {
+        if self.recalls.forbid(keys, intent) && !has_pinned() {
             return None;
         }
         let (mut from, mut weakest) = (keys.start.clone(), Mode::Exclusive);
@@ -151,6 +158,7 @@ impl Locks {
 
     pub fn new_op(&mut self) -> OpId {
         self.last_op += 1;
+        self.ops.insert(OpId(self.last_op));
         OpId(self.last_op)
     }
 
@@ -187,7 +195,7 @@ impl Locks {
 
     pub fn forget_all(&mut self) {
         self.held.clear();
-        self.pins.values_mut().for_each(Pins::clear);
+        self.pins.clear();
         self.forget_recalls();
     }
 
@@ -275,21 +283,23 @@ impl State {
                 self.locks.held.insert(from, new);
             }
         }
-        if let Some(pins) = op.and_then(|op| self.locks.pins.get_mut(&op)) {
+        if let Some(op) = op.filter(|op| !needs.is_empty() && self.locks.ops.contains(op)) {
+            let pins = self.locks.pins.entry(op).or_default();
             pins.extend(needs.iter().map(|need| (need.range.clone(), need.intent)));
         }
     }
 
     /// Replaces what `op` pins.
     pub fn pin(&mut self, op: OpId, pins: Pins) {
-        self.locks.pins.insert(op, pins);
-        self.answer_recalls();
+        let before =
+            if pins.is_empty() { self.locks.pins.remove(&op) } else { self.locks.pins.insert(op, pins) };
+        self.answer_recalls_of(before.iter().flatten().map(|(keys, _)| keys));
     }
 
     /// `op` is over.
     pub fn unpin(&mut self, op: OpId) {
-        self.locks.pins.remove(&op);
-        self.answer_recalls();
+        self.locks.ops.remove(&op);
+        self.pin(op, Pins::new());
         self.bound_cache();
     }
 
@@ -302,9 +312,17 @@ impl State {
         self.promises.expire(now, &self.opens);
         self.revoke_old_acls(now);
         self.end_if_pages_are_stuck();
-        let (held, most) = (&self.locks.held, self.settings.max_locks as usize);
+        // Whatever holds up a recall has it looked at when it ends. This is only in case one doesn't.
+        self.answer_recalls();
+        // Each open file keeps a lock, so there may be far more than `most`. Then they take turns.
+        let most = self.settings.max_locks as usize;
+        let gained = self.locks.held.len().saturating_sub(self.locks.held_before);
+        let mut rest = self.locks.held.range(self.locks.shed_from.take().unwrap_or(Key::inode(Ino(0)))..);
+        let held = Vec::from_iter(rest.by_ref().take(most.saturating_mul(2).saturating_add(gained)));
+        self.locks.shed_from = rest.next().map(|(start, _)| start.clone());
+        self.env.marks().add(Mark::IdleLockExamined, held.len() as u64);
         let crowded_out = (held.len() > most).then(|| {
-            let mut used: Vec<Instant> = held.values().map(|lock| lock.used).collect();
+            let mut used: Vec<Instant> = held.iter().map(|(_, lock)| lock.used).collect();
             *used.select_nth_unstable(held.len() - 1 - most * 7 / 8).1
         });
         let long = self.settings.lock_idle_time;
@@ -313,7 +331,7 @@ impl State {
                 || crowded_out.is_some_and(|time| lock.used <= time)
         };
         let idle = held
-            .iter()
+            .into_iter()
             .filter(|(_, lock)| is_idle(lock))
             .map(|(start, lock)| start.clone()..lock.end.clone());
         for keys in idle.collect::<Vec<_>>() {
@@ -322,6 +340,7 @@ impl State {
                 self.release(keys, false);
             }
         }
+        self.locks.held_before = self.locks.held.len();
         self.locks.wishes.forget_older_than(long, now);
         self.locks.shed.retain(|_, since| now - *since < long);
     }

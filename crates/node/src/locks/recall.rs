@@ -10,25 +10,14 @@
 
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode, Recall};
+use shoal_format::lock::{Mode, Recall};
 use shoal_format::{Key, KeyRange, Kind};
 
 use tracing::debug;
 
 use super::Locks;
+use super::pending::{RecallId, forbids};
 use crate::state::State;
-
-pub struct Recalled {
-    recall: Recall,
-    since: Instant,
-}
-
-impl Recalled {
-    pub fn forbids(&self, keys: &KeyRange, intent: Intent) -> bool {
-        let only_reads = matches!(intent, Intent::Pass | Intent::Read);
-        range::overlap(&self.recall.range, keys) && !(self.recall.keep_shared && only_reads)
-    }
-}
 
 impl Locks {
     /// A new connection's server recalls again whatever it still needs.
@@ -36,14 +25,13 @@ impl Locks {
         self.recalls.clear();
     }
 
+    /// Of those that aren't waiting for a file to be closed.
     pub fn oldest_recall(&self) -> Option<Instant> {
-        self.recalls.first().map(|recalled| recalled.since)
+        self.recalls.pressing_since()
     }
 
     pub fn is_recalled(&self, key: &Key) -> bool {
-        self.recalls
-            .iter()
-            .any(|recalled| !recalled.recall.keep_shared && recalled.recall.range.contains(key))
+        self.recalls.take_away(key)
     }
 }
 
@@ -58,41 +46,47 @@ impl State {
         if self.items.has_changes_in(&recall.range) {
             self.env.mark(Mark::CommitForRecall);
         }
-        self.locks.recalls.push(Recalled { recall, since: self.env.now() });
-        self.answer_recalls();
+        let id = self.locks.recalls.add(recall, self.env.now());
+        self.answer_recall(id);
     }
 
     /// Answers the recalls that nothing holds up any more, and hurries what holds up the others.
     pub fn answer_recalls(&mut self) {
         self.promises.set_awaited(false);
-        let mut at = 0;
-        while let Some(recalled) = self.locks.recalls.get(at) {
-            let Recall { range: keys, keep_shared, .. } = &recalled.recall;
-            let is_pinned =
-                self.locks.pins.values().flatten().any(|(pinned, intent)| recalled.forbids(pinned, *intent));
-            let is_open = !keep_shared && self.open_keys(keys).next().is_some();
-            let (keys, keep_shared) = (keys.clone(), *keep_shared);
-            let revoke = if keep_shared { Self::revoke_outdated } else { Self::revoke };
-            // The commit and the kernel's part go on side by side.
-            if is_pinned
-                || is_open
-                || !self.drain_pages(&keys)
-                || !(self.commit_range(&keys) & revoke(self, &keys))
-            {
-                at += 1;
-                continue;
-            }
-            let Recalled { recall: Recall { wish, .. }, since } = self.locks.recalls.remove(at);
-            let took = self.env.now() - since;
-            if took > self.settings.heartbeat / 4 {
-                debug!(?keys, keep_shared, ?took, "a recall was slow");
-            }
-            let spared = self.spare(&keys, wish, keep_shared);
-            if self.locks.at(&spared.end).is_some() && self.locks.at(&spared.start).is_some() {
-                self.env.mark(Mark::LockSplit);
-            }
-            self.release(spared, keep_shared);
+        self.locks.recalls.pressing().into_iter().for_each(|id| self.answer_recall(id));
+    }
+
+    /// The same, for when only these keys can have become free.
+    pub fn answer_recalls_of<'a>(&mut self, ranges: impl IntoIterator<Item = &'a KeyRange>) {
+        let mut ids = Vec::from_iter(ranges.into_iter().flat_map(|keys| self.locks.recalls.within(keys)));
+        ids.sort_unstable();
+        ids.dedup();
+        ids.into_iter().for_each(|id| self.answer_recall(id));
+    }
+
+    fn answer_recall(&mut self, id: RecallId) {
+        let Some(recall) = self.locks.recalls.get(id) else { return };
+        self.env.mark(Mark::RecallExamined);
+        let (keys, keep_shared) = (recall.range.clone(), recall.keep_shared);
+        let is_open = !keep_shared && self.open_keys(&keys).next().is_some();
+        let is_held_up = is_open
+            || self.locks.pins.values().flatten().any(|(pinned, intent)| forbids(recall, pinned, *intent));
+        self.locks.recalls.set_parked(id, is_open, self.env.now());
+        let revoke = if keep_shared { Self::revoke_outdated } else { Self::revoke };
+        // The commit and the kernel's part go on side by side.
+        if is_held_up || !self.drain_pages(&keys) || !(self.commit_range(&keys) & revoke(self, &keys)) {
+            return;
         }
+        let Some((Recall { wish, .. }, since)) = self.locks.recalls.remove(id) else { return };
+        let took = self.env.now() - since;
+        if took > self.settings.heartbeat / 4 {
+            debug!(?keys, keep_shared, ?took, "a recall was slow");
+        }
+        let spared = self.spare(&keys, wish, keep_shared);
+        if self.locks.at(&spared.end).is_some() && self.locks.at(&spared.start).is_some() {
+            self.env.mark(Mark::LockSplit);
+        }
+        self.release(spared, keep_shared);
     }
 
     /// True if nothing in `keys` is uncommitted. If something is, it soon won't be.

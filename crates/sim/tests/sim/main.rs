@@ -11,6 +11,7 @@ mod crowds;
 mod failover;
 mod fencing;
 mod leases;
+mod locks;
 mod outages;
 mod pages;
 mod searches;

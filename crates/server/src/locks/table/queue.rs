@@ -53,9 +53,8 @@ impl Request {
         self.needs.iter().all(|need| need.range.start.kind == Kind::Open && need.intent == Intent::Read)
     }
 
-    /// Whether it waits for a file to be closed everywhere, which can take days.
     pub fn awaits_close(&self) -> bool {
-        self.needs[0].range.start.kind == Kind::Open && self.needs[0].intent == Intent::Write
+        self.needs[0].awaits_close()
     }
 }
 
