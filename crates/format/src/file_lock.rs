@@ -1,6 +1,6 @@
 //! The advisory locks of `flock` and `fcntl`, which programs take. They guard no keys.
 //!
-//! The server keeps everybody's in a [`LockSet`], and each node its own in another, for the next
+//! The server keeps each node's in a [`LockSet`], and the node keeps another, for the next
 //! server. A change is either a [`LockCall::Take`], which only adds, or a [`LockCall::Lower`], which
 //! only removes and can't fail. So a node whose connection breaks knows what it may still claim: no
 //! take that wasn't answered, and nothing that it has asked to lower.
@@ -62,10 +62,10 @@ impl LockCall {
     }
 }
 
-/// The locks that are held, by nodes that are told apart by `N`.
-#[derive(Debug)]
-pub struct LockSet<N> {
-    files: BTreeMap<Ino, BTreeMap<(N, LockOwner), Held>>,
+/// The locks that one node holds.
+#[derive(Debug, Default)]
+pub struct LockSet {
+    owners: BTreeMap<LockOwner, Held>,
     ranges: usize,
 }
 
@@ -94,46 +94,26 @@ impl Held {
     }
 }
 
-impl<N> Default for LockSet<N> {
-    fn default() -> Self {
-        Self { files: BTreeMap::new(), ranges: 0 }
-    }
-}
-
-impl<N: Ord + Copy> LockSet<N> {
+impl LockSet {
     pub fn ranges(&self) -> usize {
         self.ranges
     }
 
     pub fn all(&self) -> impl Iterator<Item = FileLock> {
-        self.files.values().flatten().flat_map(|((_, owner), held)| held.locks(*owner, 0..u64::MAX))
+        self.owners.iter().flat_map(|(owner, held)| held.locks(*owner, 0..u64::MAX))
     }
 
     /// An owner's own locks that overlap `bytes`.
-    pub fn of(&self, node: N, owner: LockOwner, bytes: Range<u64>) -> impl Iterator<Item = FileLock> {
-        let held = self.files.get(&owner.ino).and_then(|owners| owners.get(&(node, owner)));
-        held.into_iter().flat_map(move |held| held.locks(owner, bytes.clone()))
-    }
-
-    /// For each other owner that keeps `node` from taking `lock`, the first of its locks that does.
-    pub fn in_the_way(&self, node: N, lock: &FileLock) -> impl Iterator<Item = (N, FileLock)> {
-        let owners = self.files.get(&lock.owner.ino).into_iter().flatten();
-        let rivals =
-            owners.filter(move |(who, _)| **who != (node, lock.owner) && who.1.family == lock.owner.family);
-        rivals.filter_map(|((node, owner), held)| {
-            Some((
-                *node,
-                held.locks(*owner, lock.bytes.clone()).find(|held| held.exclusive || lock.exclusive)?,
-            ))
-        })
+    pub fn of(&self, owner: LockOwner, bytes: Range<u64>) -> impl Iterator<Item = FileLock> {
+        self.owners.get(&owner).into_iter().flat_map(move |held| held.locks(owner, bytes.clone()))
     }
 
     /// Carries out a call that nothing is in the way of.
-    pub fn apply(&mut self, node: N, call: &LockCall) {
+    pub fn apply(&mut self, call: &LockCall) {
         match call {
-            LockCall::Take { lock, .. } => self.take(node, lock),
+            LockCall::Take { lock, .. } => self.take(lock),
             LockCall::Test(_) => {}
-            LockCall::Lower { owner, bytes, keep_shared } => self.change(node, *owner, |held| {
+            LockCall::Lower { owner, bytes, keep_shared } => self.change(*owner, |held| {
                 if *keep_shared {
                     held.ranges.extend(held.exclusive(bytes).into_iter().map(|part| (part, false)));
                 } else {
@@ -143,8 +123,8 @@ impl<N: Ord + Copy> LockSet<N> {
         }
     }
 
-    pub fn take(&mut self, node: N, lock: &FileLock) {
-        self.change(node, lock.owner, |held| {
+    pub fn take(&mut self, lock: &FileLock) {
+        self.change(lock.owner, |held| {
             let stronger = held.exclusive(&lock.bytes);
             held.ranges.insert(lock.bytes.clone(), lock.exclusive);
             held.ranges.extend(stronger.into_iter().map(|part| (part, true)));
@@ -152,25 +132,13 @@ impl<N: Ord + Copy> LockSet<N> {
         });
     }
 
-    pub fn remove_nodes(&mut self, nodes: &[N]) {
-        self.files.retain(|_, owners| {
-            let gone = owners.extract_if(.., |(node, _), _| nodes.contains(node));
-            self.ranges -= gone.map(|(_, held)| held.ranges.len()).sum::<usize>();
-            !owners.is_empty()
-        });
-    }
-
-    fn change(&mut self, node: N, owner: LockOwner, change: impl FnOnce(&mut Held)) {
-        let owners = self.files.entry(owner.ino).or_default();
-        let held = owners.entry((node, owner)).or_default();
+    fn change(&mut self, owner: LockOwner, change: impl FnOnce(&mut Held)) {
+        let held = self.owners.entry(owner).or_default();
         self.ranges -= held.ranges.len();
         change(held);
         self.ranges += held.ranges.len();
         if held.ranges.is_empty() {
-            owners.remove(&(node, owner));
-        }
-        if owners.is_empty() {
-            self.files.remove(&owner.ino);
+            self.owners.remove(&owner);
         }
     }
 }

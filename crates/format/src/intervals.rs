@@ -1,4 +1,4 @@
-//! An index of key ranges that may overlap, for finding those that touch a given range.
+//! An index of ranges that may overlap, for finding those that touch a given range.
 //!
 //! It is a treap: a binary search tree that stays shallow because each node has a random priority and
 //! no child's is higher than its parent's. Each node also notes two things about its subtree, so that
@@ -6,39 +6,40 @@
 
 use std::cell::Cell;
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Key, KeyRange};
+use crate::Key;
 
 /// Entries are sorted by their start and then their value. No two may be alike in both.
-pub struct Intervals<T> {
-    root: Tree<T>,
+pub struct Intervals<T, K = Key> {
+    root: Tree<T, K>,
     len: usize,
     /// Priorities are hashes of this count, so that a simulated run can be repeated.
     inserted: u64,
     steps: Cell<u64>,
 }
 
-type Tree<T> = Option<Box<Node<T>>>;
+type Tree<T, K> = Option<Box<Node<T, K>>>;
 
-struct Node<T> {
-    children: [Tree<T>; 2],
-    keys: KeyRange,
+struct Node<T, K> {
+    children: [Tree<T, K>; 2],
+    keys: Range<K>,
     value: T,
     priority: u32,
-    furthest: Key,
+    furthest: K,
     least: T,
 }
 
-impl<T> Default for Intervals<T> {
+impl<T, K> Default for Intervals<T, K> {
     fn default() -> Self {
         Self { root: None, len: 0, inserted: 0, steps: Cell::new(0) }
     }
 }
 
-impl<T: Ord + Copy> Intervals<T> {
+impl<T: Ord + Copy, K: Ord + Clone> Intervals<T, K> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -52,7 +53,7 @@ impl<T: Ord + Copy> Intervals<T> {
         self.steps.get()
     }
 
-    pub fn insert(&mut self, keys: KeyRange, value: T) {
+    pub fn insert(&mut self, keys: Range<K>, value: T) {
         assert!(!keys.is_empty());
         (self.len, self.inserted) = (self.len + 1, self.inserted + 1);
         let (priority, furthest) = (xxh3_64(&self.inserted.to_le_bytes()) as u32, keys.end.clone());
@@ -61,36 +62,36 @@ impl<T: Ord + Copy> Intervals<T> {
     }
 
     /// The entry must be there.
-    pub fn remove(&mut self, start: &Key, value: T) {
+    pub fn remove(&mut self, start: &K, value: T) {
         self.len -= 1;
         remove(&mut self.root, start, value, self.steps.get_mut());
     }
 
     /// The entries that overlap `keys`, in order.
-    pub fn overlapping<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = (&'a KeyRange, T)> {
+    pub fn overlapping<'a>(&'a self, keys: &'a Range<K>) -> impl Iterator<Item = (&'a Range<K>, T)> {
         self.search(keys, 0, None)
     }
 
     /// The same in reverse order, and only those whose value is less than `below`, if that is given.
     pub fn overlapping_backwards<'a>(
         &'a self,
-        keys: &'a KeyRange,
+        keys: &'a Range<K>,
         below: Option<T>,
-    ) -> impl Iterator<Item = (&'a KeyRange, T)> {
+    ) -> impl Iterator<Item = (&'a Range<K>, T)> {
         self.search(keys, 1, below)
     }
 
-    pub fn overlaps(&self, keys: &KeyRange) -> bool {
+    pub fn overlaps(&self, keys: &Range<K>) -> bool {
         self.overlapping(keys).next().is_some()
     }
 
     /// Visits about `most` of the entries that overlap `keys`. Gives the part of `keys` that is left.
     pub fn visit_some(
         &self,
-        keys: &KeyRange,
+        keys: &Range<K>,
         most: usize,
-        mut visit: impl FnMut(&KeyRange, T),
-    ) -> Option<KeyRange> {
+        mut visit: impl FnMut(&Range<K>, T),
+    ) -> Option<Range<K>> {
         for (seen, (found, value)) in self.overlapping(keys).enumerate() {
             if seen >= most && found.start > keys.start {
                 return Some(found.start.clone()..keys.end.clone());
@@ -103,13 +104,12 @@ impl<T: Ord + Copy> Intervals<T> {
     /// `first` is the child that is visited before its parent.
     fn search<'a>(
         &'a self,
-        keys: &'a KeyRange,
+        keys: &'a Range<K>,
         first: usize,
         below: Option<T>,
-    ) -> impl Iterator<Item = (&'a KeyRange, T)> {
-        let is_wanted =
-            move |end: &Key, value: T| *end > keys.start && below.is_none_or(|below| value < below);
-        let (mut path, mut next) = (SmallVec::<[&Node<T>; 32]>::new(), self.root.as_deref());
+    ) -> impl Iterator<Item = (&'a Range<K>, T)> {
+        let is_wanted = move |end: &K, value: T| *end > keys.start && below.is_none_or(|below| value < below);
+        let (mut path, mut next) = (SmallVec::<[&Node<T, K>; 32]>::new(), self.root.as_deref());
         std::iter::from_fn(move || {
             loop {
                 while let Some(node) = next.filter(|node| is_wanted(&node.furthest, node.least)) {
@@ -130,9 +130,9 @@ impl<T: Ord + Copy> Intervals<T> {
     }
 }
 
-impl<T: Ord + Copy> Node<T> {
+impl<T: Ord + Copy, K: Ord + Clone> Node<T, K> {
     /// The child under which this entry belongs, or `None` if it is this node's own.
-    fn side_of(&self, start: &Key, value: T) -> Option<usize> {
+    fn side_of(&self, start: &K, value: T) -> Option<usize> {
         match start.cmp(&self.keys.start).then(value.cmp(&self.value)) {
             Ordering::Less => Some(0),
             Ordering::Equal => None,
@@ -151,7 +151,7 @@ impl<T: Ord + Copy> Node<T> {
     }
 }
 
-fn insert<T: Ord + Copy>(tree: &mut Tree<T>, new: Box<Node<T>>, steps: &mut u64) {
+fn insert<T: Ord + Copy, K: Ord + Clone>(tree: &mut Tree<T, K>, new: Box<Node<T, K>>, steps: &mut u64) {
     *steps += 1;
     let Some(node) = tree else { return *tree = Some(new) };
     let (side, priority) = (node.side_of(&new.keys.start, new.value).expect("entries differ"), new.priority);
@@ -171,7 +171,12 @@ fn insert<T: Ord + Copy>(tree: &mut Tree<T>, new: Box<Node<T>>, steps: &mut u64)
     }
 }
 
-fn remove<T: Ord + Copy>(tree: &mut Tree<T>, start: &Key, value: T, steps: &mut u64) -> Box<Node<T>> {
+fn remove<T: Ord + Copy, K: Ord + Clone>(
+    tree: &mut Tree<T, K>,
+    start: &K,
+    value: T,
+    steps: &mut u64,
+) -> Box<Node<T, K>> {
     *steps += 1;
     let node = tree.as_mut().expect("the entry is there");
     let Some(side) = node.side_of(start, value) else {
@@ -186,7 +191,7 @@ fn remove<T: Ord + Copy>(tree: &mut Tree<T>, start: &Key, value: T, steps: &mut 
 }
 
 /// All of `low` sorts before all of `high`.
-fn join<T: Ord + Copy>(low: Tree<T>, high: Tree<T>, steps: &mut u64) -> Tree<T> {
+fn join<T: Ord + Copy, K: Ord + Clone>(low: Tree<T, K>, high: Tree<T, K>, steps: &mut u64) -> Tree<T, K> {
     *steps += 1;
     let mut top = match (low, high) {
         (None, only) | (only, None) => return only,

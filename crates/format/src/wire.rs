@@ -123,7 +123,6 @@ pub enum ToServer {
     Release(Release),
     /// Has the [`Call::FileLock`] with this id answered now: by [`Reply::Busy`], if it still waits.
     Withdraw {
-        ino: Ino,
         id: u64,
     },
     /// All that was unlocked before the doubt arrived has been reported.

@@ -21,7 +21,7 @@ use crate::{Error, Node, Result};
 
 #[derive(Default)]
 pub struct FileLocks {
-    pub held: LockSet<()>,
+    pub held: LockSet,
     catch_up: Option<Box<dyn Fn() -> BoxFuture<'static, ()> + Send>>,
 }
 
@@ -31,7 +31,7 @@ impl State {
     pub fn declare_file_locks(&mut self) -> Vec<FileLock> {
         for call in self.link.unanswered() {
             if let Call::FileLock(lower @ LockCall::Lower { .. }) = call {
-                self.file_locks.held.apply((), lower);
+                self.file_locks.held.apply(lower);
             }
         }
         self.file_locks.held.all().collect()
@@ -54,7 +54,7 @@ impl Core {
         call: LockCall,
         interrupt: impl Future<Output = ()>,
     ) -> Result<Option<FileLock>> {
-        let (owner, bytes) = call.subject();
+        let (_, bytes) = call.subject();
         if bytes.is_empty() {
             return Err(Error::Invalid("a lock covers no bytes"));
         }
@@ -73,7 +73,7 @@ impl Core {
                 // We were fenced, holding nothing.
                 Either::Left((Err(Canceled), _)) => {}
                 Either::Right(((), answer)) => {
-                    self.with(|state| state.link.withdraw(owner.ino, id));
+                    self.with(|state| state.link.withdraw(id));
                     break answer.await.unwrap_or(Reply::Busy);
                 }
             }
@@ -107,7 +107,7 @@ impl Node {
         let FileLock { owner, bytes, exclusive, .. } = lock.clone();
         let holds = |exclusive| {
             self.core.with(|state| {
-                state.file_locks.held.of((), owner, bytes.clone()).any(|it| it.exclusive == exclusive)
+                state.file_locks.held.of(owner, bytes.clone()).any(|it| it.exclusive == exclusive)
             })
         };
         if self.core.with(|state| state.file_locks.held.ranges() >= MAX_FILE_LOCKS) {
@@ -128,7 +128,7 @@ impl Node {
 
     /// Returns once any node could take the bytes. It costs nothing if the owner holds none of them.
     pub async fn unlock(&self, owner: LockOwner, bytes: Range<u64>) -> Result<()> {
-        if self.core.with(|state| state.file_locks.held.of((), owner, bytes.clone()).next().is_some()) {
+        if self.core.with(|state| state.file_locks.held.of(owner, bytes.clone()).next().is_some()) {
             self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: false }, pending()).await?;
         }
         Ok(())

@@ -91,12 +91,12 @@ impl Link {
 
     /// Has a call for a file lock answered or cancelled soon. A lock that is granted on a connection
     /// which breaks goes with the next hello.
-    pub fn withdraw(&mut self, ino: Ino, id: u64) {
+    pub fn withdraw(&mut self, id: u64) {
         if !self.is_connected() {
             self.pending.remove(&id);
         } else if let Some(pending) = self.pending.get_mut(&id) {
             pending.withdrawn = true;
-            self.send(&ToServer::Withdraw { ino, id });
+            self.send(&ToServer::Withdraw { id });
         }
     }
 
@@ -227,7 +227,7 @@ impl State {
                 self.size_announced(ino, &reply)
             }
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
-                self.file_locks.held.apply((), &call)
+                self.file_locks.held.apply(&call)
             }
             _ => {}
         }

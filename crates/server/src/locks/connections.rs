@@ -87,10 +87,11 @@ impl Declaration<'_> {
         let (holder, now) = (self.holder, self.locks.env.now());
         self.locks.with(|State { table, file_locks, connections, .. }| {
             let node_of = |holder| connections.get(&holder).map(|connection| connection.who);
-            let is_same_node = |other| node_of(other) == node_of(holder);
+            // A holder with no node has departed, and its locks are being cleared away.
+            let is_rival = |other| node_of(other).is_some_and(|node| Some(node) != node_of(holder));
             Some(Declared {
-                locks: table.declare(holder, declared.locks, is_same_node, now)?,
-                file_locks: file_locks.declare(holder, declared.file_locks, is_same_node)?,
+                locks: table.declare(holder, declared.locks, is_rival, now)?,
+                file_locks: file_locks.declare(holder, declared.file_locks, is_rival)?,
             })
         })
     }

@@ -41,6 +41,8 @@ use crate::published::Published;
 
 /// Where the leader's own tasks run if they use the locks. The first thread is the pulse's.
 pub const LANE: Lane = Lane::PromptOn(1);
+/// The work that one call may do, counted in entries visited.
+const STEPS: u64 = 16 << 10;
 /// The leaves that a grant names: enough for a directory of a few thousand files.
 const LEAVES: usize = 4;
 /// Some tens of microseconds.
@@ -114,7 +116,10 @@ impl Locks {
             self.fell_behind.when(|| self.state.lock().is_behind()).await;
             self.env.sleep(PAUSE).await;
             self.env.mark(Mark::LockWorkDeferred);
-            self.with(|state| state.table.catch_up());
+            self.with(|state| {
+                state.table.catch_up();
+                state.file_locks.catch_up();
+            });
         }
     }
 
@@ -149,11 +154,11 @@ impl Locks {
     }
 
     pub fn call_file_lock(&self, holder: Holder, id: u64, call: LockCall) -> Result<(), Disconnected> {
-        self.with_holder(holder, |state| state.file_locks.call(holder, id, call))
+        self.with_holder(holder, |state| state.file_locks.call(holder, id, call, self.env.now()))
     }
 
-    pub fn withdraw_file_lock(&self, holder: Holder, ino: Ino, id: u64) -> Result<(), Disconnected> {
-        self.with_holder(holder, |state| state.file_locks.withdraw(holder, ino, id))
+    pub fn withdraw_file_lock(&self, holder: Holder, id: u64) -> Result<(), Disconnected> {
+        self.with_holder(holder, |state| state.file_locks.withdraw(holder, id))
     }
 
     pub fn caught_up(&self, holder: Holder, doubt: Ticket) -> Result<(), Disconnected> {
@@ -180,14 +185,13 @@ impl Locks {
             state.table.stamped(&stamped, now);
             state.table.work_round(silent, now);
             state.table.tick(now);
-            state.file_locks.tick(now);
         });
     }
 
     pub fn awaited(&self) -> Awaited {
         let State { table, file_locks, .. } = &*self.state.lock();
         Awaited {
-            holders: &table.awaited() | &file_locks.awaited(),
+            holders: &table.awaited() | &file_locks.awaited(table.silent()),
             undeclared: table.is_recovering() && table.counts().1 + file_locks.waiter_count() > 0,
         }
     }
@@ -288,6 +292,6 @@ impl Locks {
 
 impl State {
     fn is_behind(&self) -> bool {
-        self.table.is_behind()
+        self.table.is_behind() || self.file_locks.is_behind()
     }
 }

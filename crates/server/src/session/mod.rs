@@ -173,7 +173,7 @@ impl Session<'_> {
                     self.with_roster(|roster| Posted::new(self.leader, roster, self.who, ino, notice))?;
                 return Ok(Some((id, Errand::Notice(posted.into()))));
             }
-            ToServer::Withdraw { ino, id } => locks.withdraw_file_lock(holder, ino, id)?,
+            ToServer::Withdraw { id } => locks.withdraw_file_lock(holder, id)?,
             ToServer::CaughtUp(doubt) => locks.caught_up(holder, doubt)?,
             ToServer::Noted { ticket, is_heeded } => self.leader.notices.note(ticket, self.who, is_heeded),
             // When a partition heals, a connection that the node has given up delivers what it still held.

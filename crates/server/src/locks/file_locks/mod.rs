@@ -6,27 +6,49 @@
 //! - The server believes that a node has at least what the node would declare.
 //! - A call is refused only for a lock that was held after the call was made. The kernel tells a
 //!   mount of a last `close` only after that has returned, so the holder is first asked to catch up.
+//!   Chores are done in order, so an unlocking takes effect before any word that came after it.
+//! - A call that waits has one owner as its *blocker*, and is judged again when that one lets anything go.
+//! - A call takes about [`STEPS`] at most, besides going through its own owner's locks on those bytes.
+//!   What is left over is for [`FileLocks::catch_up`].
 //!
 //! As on Linux, only a lock that is held stands in anybody's way, and not one that is waited for.
 
+mod held;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use shoal_env::Instant;
 use shoal_format::Ino;
-use shoal_format::file_lock::{Family, FileLock, LockCall, LockSet};
+use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner};
 use shoal_format::status::Wanted;
 use shoal_format::wire::{Reply, Ticket, ToNode};
 
-use super::{Holder, Waiting};
+use self::held::{Held, Owner};
+use super::{Holder, STEPS, Waiting};
+
+/// The locks in a call's way that are looked at, where one isn't enough.
+const BLOCKERS: usize = 256;
 
 #[derive(Default)]
 pub struct FileLocks {
-    held: LockSet<Holder>,
-    /// Calls that are not answered yet, in the order of their arrival.
-    queues: BTreeMap<Ino, Vec<Request>>,
+    held: Held,
+    /// Calls that are not answered yet, by their tickets, which are in the order of arrival.
+    requests: BTreeMap<u64, Request>,
+    /// Their tickets by caller and id; by caller and owner's id, for those that wait under `fcntl`; and by blocker.
+    by_id: BTreeSet<(Holder, u64, u64)>,
+    by_process: BTreeSet<(Holder, u64, u64)>,
+    by_blocker: BTreeSet<(Owner, u64)>,
+    /// How many calls each holder is the blocker of.
+    blocked: BTreeMap<Holder, usize>,
+    /// The connections that have made a call, and aren't broken.
+    callers: BTreeSet<Holder>,
+    chores: VecDeque<Chore>,
+    /// The calls that came during recovery, in order.
+    held_back: VecDeque<Chore>,
+    chores_done: u64,
     /// Some node has yet to say what it holds. Even unlocking waits, since that node may be hearing
     /// from our predecessor that the lock is still held.
     recovering: bool,
@@ -34,29 +56,40 @@ pub struct FileLocks {
     messages: Vec<(Holder, ToNode)>,
 }
 
+enum Chore {
+    Judge(u64),
+    CaughtUp(u64, Holder),
+    /// Judge the calls with these tickets that this owner is the blocker of.
+    Wake(Owner, Range<u64>),
+    DropCalls(Holder),
+    DropLocks(Holder),
+}
+
 struct Request {
     from: Holder,
     id: u64,
     call: LockCall,
-    ticket: u64,
-    /// The first tick that found it unanswered.
-    since: Option<Instant>,
-    /// It has been looked at before.
-    is_queued: bool,
+    since: Instant,
+    /// `None` until it has been judged.
+    blocker: Option<Owner>,
     /// The nodes that were asked to catch up for its sake, and whether each has.
     doubted: BTreeMap<Holder, bool>,
 }
 
-impl Request {
-    fn wanted(&self) -> Option<&FileLock> {
-        match &self.call {
-            LockCall::Take { lock, .. } | LockCall::Test(lock) => Some(lock),
-            LockCall::Lower { .. } => None,
-        }
-    }
+enum Verdict {
+    Answer(Reply),
+    Wait(Owner),
+}
 
+impl Request {
     fn waits(&self) -> bool {
         matches!(self.call, LockCall::Take { wait: true, .. })
+    }
+
+    /// As on Linux, `flock` has no part in deadlocks, since any process that shares the file may release its locks.
+    fn process(&self) -> Option<(Holder, u64)> {
+        let (owner, _) = self.call.subject();
+        (self.waits() && owner.family == Family::Fcntl).then_some((self.from, owner.id))
     }
 }
 
@@ -71,184 +104,259 @@ impl FileLocks {
     }
 
     /// Notes that `holder` has the first few of `locks`, and gives the rest. `None` if one of them is
-    /// another's. `is_same_node` picks the node's connections, this one included.
+    /// in the way of a holder that `is_rival` picks.
     pub fn declare<'a>(
         &mut self,
         holder: Holder,
-        locks: &'a [FileLock],
-        is_same_node: impl Fn(Holder) -> bool,
+        mut locks: &'a [FileLock],
+        is_rival: impl Fn(Holder) -> bool,
     ) -> Option<&'a [FileLock]> {
-        let (some, rest) = locks.split_at(locks.len().min(256));
-        for lock in some {
+        let limit = self.steps() + STEPS;
+        while self.steps() < limit
+            && let Some(lock) = locks.split_off_first()
+        {
             if lock.bytes.is_empty()
-                || !self.held.in_the_way(holder, lock).all(|(other, _)| is_same_node(other))
+                || self.held.in_the_way(holder, lock, BLOCKERS).into_iter().any(|(other, _)| is_rival(other))
             {
                 return None;
             }
-            self.held.take(holder, lock);
+            self.held.apply(holder, &LockCall::Take { lock: lock.clone(), wait: false });
         }
-        Some(rest)
+        Some(locks)
     }
 
     /// These hold and await nothing any more.
     pub fn depart(&mut self, gone: &[Holder]) {
-        if !gone.is_empty() {
-            self.held.remove_nodes(gone);
-            gone.iter().for_each(|holder| self.hang_up(*holder));
-            self.advance_all();
+        for holder in gone {
+            self.callers.remove(holder);
+            self.chores.extend([Chore::DropCalls(*holder), Chore::DropLocks(*holder)]);
         }
+        self.catch_up();
     }
 
     /// A connection has broken. It keeps its locks, but gets no more: its node may be dead.
     pub fn hang_up(&mut self, holder: Holder) {
-        self.queues.retain(|_, queue| {
-            queue.retain(|request| request.from != holder);
-            !queue.is_empty()
-        });
+        if self.callers.remove(&holder) {
+            self.begin(Chore::DropCalls(holder));
+        }
     }
 
     pub fn end_recovery(&mut self) {
         self.recovering = false;
-        self.advance_all();
+        self.chores.append(&mut self.held_back);
+        self.catch_up();
     }
 
-    pub fn call(&mut self, from: Holder, id: u64, call: LockCall) {
-        let ino = call.subject().0.ino;
+    pub fn call(&mut self, from: Holder, id: u64, call: LockCall, now: Instant) {
         self.last_ticket += 1;
         // A node's own closes reach it in order with its calls.
         let doubted = [(from, true)].into();
-        let ticket = self.last_ticket;
-        let request = Request { from, id, call, ticket, since: None, is_queued: false, doubted };
-        self.queues.entry(ino).or_default().push(request);
-        self.advance(ino);
+        self.requests
+            .insert(self.last_ticket, Request { from, id, call, since: now, blocker: None, doubted });
+        self.by_id.insert((from, id, self.last_ticket));
+        self.callers.insert(from);
+        self.begin(Chore::Judge(self.last_ticket));
     }
 
     /// Ends a call, unless it has been answered.
-    pub fn withdraw(&mut self, from: Holder, ino: Ino, id: u64) {
-        let Some(queue) = self.queues.get_mut(&ino) else { return };
-        if queue.extract_if(.., |request| (request.from, request.id) == (from, id)).count() > 0 {
+    pub fn withdraw(&mut self, from: Holder, id: u64) {
+        if let Some(&(.., ticket)) = self.by_id.range((from, id, 0)..=(from, id, u64::MAX)).next() {
+            self.remove(ticket);
             self.messages.push((from, ToNode::Reply { id, reply: Reply::Busy }));
         }
-        self.advance(ino);
     }
 
     /// `holder` has told us of every close that came before `doubt`.
     pub fn caught_up(&mut self, holder: Holder, doubt: Ticket) {
-        let queue = self.queues.get_mut(&doubt.ino).into_iter().flatten();
-        for request in queue.filter(|request| request.ticket == doubt.number) {
-            request.doubted.insert(holder, true);
+        self.begin(Chore::CaughtUp(doubt.number, holder));
+    }
+
+    /// The blockers. Where one is `silent`, the others in the same call's way are added, so that
+    /// many dead nodes are fenced together and not in turn.
+    pub fn awaited(&self, silent: &BTreeSet<Holder>) -> BTreeSet<Holder> {
+        let (mut awaited, limit) = (BTreeSet::from_iter(self.blocked.keys().copied()), self.steps() + STEPS);
+        for holder in silent.iter().filter(|holder| self.blocked.contains_key(holder)) {
+            let first = LockOwner { ino: Ino(0), family: Family::Flock, id: 0 };
+            let calls =
+                self.by_blocker.range(((*holder, first), 0)..).take_while(|((of, _), _)| of == holder);
+            for (_, ticket) in calls.take_while(|_| self.steps() < limit) {
+                awaited.extend(
+                    self.in_the_way(&self.requests[ticket], BLOCKERS).iter().map(|(holder, _)| holder),
+                );
+            }
         }
-        self.advance(doubt.ino);
-    }
-
-    /// The holders that somebody is waiting for.
-    pub fn awaited(&self) -> BTreeSet<Holder> {
-        let requests = self.queues.values().flatten();
-        requests.flat_map(|request| self.in_the_way(request)).map(|(holder, _)| holder).collect()
-    }
-
-    pub fn tick(&mut self, now: Instant) {
-        self.queues.values_mut().flatten().for_each(|request| _ = request.since.get_or_insert(now));
+        awaited
     }
 
     pub fn waiter_count(&self) -> usize {
-        self.queues.values().map(Vec::len).sum()
+        self.requests.len()
     }
 
-    /// Of those that a tick has seen.
     pub fn longest_waits(&self, most: usize) -> Vec<Waiting> {
-        let requests = self.queues.values().flatten();
-        let mut all: Vec<_> = requests.filter_map(|request| Some((request.since?, request))).collect();
-        all.sort_by_key(|(since, _)| *since);
-        let describe = |(since, request): (Instant, &Request)| Waiting {
+        let describe = |request: &Request| Waiting {
             waiter: request.from,
             wants: Wanted::FileLock,
             ino: request.call.subject().0.ino,
-            holders: self.in_the_way(request).map(|(holder, _)| holder).collect(),
-            since,
+            holders: self.in_the_way(request, BLOCKERS).into_iter().map(|(holder, _)| holder).collect(),
+            since: request.since,
         };
-        all.into_iter().take(most).map(describe).collect()
+        self.requests.values().take(most).map(describe).collect()
     }
 
-    fn in_the_way(&self, request: &Request) -> impl Iterator<Item = (Holder, FileLock)> {
-        request.wanted().into_iter().flat_map(|lock| self.held.in_the_way(request.from, lock))
+    pub fn is_behind(&self) -> bool {
+        !self.chores.is_empty()
     }
 
-    fn advance_all(&mut self) {
-        for ino in self.queues.keys().copied().collect::<Vec<_>>() {
-            self.advance(ino);
+    /// Does some of the chores.
+    pub fn catch_up(&mut self) {
+        let limit = self.steps() + STEPS;
+        while self.steps() < limit
+            && let Some(chore) = self.chores.pop_front()
+        {
+            self.chores_done += 1;
+            self.run(chore);
         }
     }
 
-    /// Answers whichever calls about `ino` can be answered.
-    fn advance(&mut self, ino: Ino) {
-        let mut at = 0;
-        while !self.recovering && self.queues.get(&ino).is_some_and(|queue| at < queue.len()) {
-            let verdict = self.judge(&self.queues[&ino][at]);
-            let queue = self.queues.get_mut(&ino).expect("it was there a moment ago");
-            queue[at].is_queued = true;
-            match verdict {
-                Verdict::Answer(reply) => {
-                    let Request { from, id, call, .. } = queue.remove(at);
-                    if matches!(reply, Reply::Done) {
-                        self.held.apply(from, &call);
-                    }
-                    self.messages.push((from, ToNode::Reply { id, reply }));
-                    // Those before it may be free to go now.
-                    at = if matches!(call, LockCall::Lower { .. }) { 0 } else { at };
+    /// All the work done so far. A chore counts for the few lookups that it takes.
+    fn steps(&self) -> u64 {
+        self.held.steps() + 16 * self.chores_done
+    }
+
+    fn begin(&mut self, chore: Chore) {
+        let must_wait = self.recovering && !matches!(chore, Chore::DropCalls(_));
+        if must_wait { &mut self.held_back } else { &mut self.chores }.push_back(chore);
+        self.catch_up();
+    }
+
+    fn run(&mut self, chore: Chore) {
+        match chore {
+            Chore::Judge(ticket) => self.judge(ticket),
+            Chore::CaughtUp(ticket, holder) => {
+                self.requests.entry(ticket).and_modify(|request| _ = request.doubted.insert(holder, true));
+                self.judge(ticket);
+            }
+            Chore::Wake(owner, Range { start, end }) => {
+                if let Some(&(_, ticket)) = self.by_blocker.range((owner, start)..(owner, end)).next() {
+                    self.judge(ticket);
+                    self.chores.push_back(Chore::Wake(owner, ticket + 1..end));
                 }
-                Verdict::Doubt(holder) => {
-                    queue[at].doubted.insert(holder, false);
-                    self.messages.push((holder, ToNode::Doubt(Ticket { ino, number: queue[at].ticket })));
-                    at += 1;
+            }
+            Chore::DropCalls(holder) => {
+                if let Some(&(.., ticket)) =
+                    self.by_id.range((holder, 0, 0)..).next().filter(|it| it.0 == holder)
+                {
+                    self.remove(ticket);
+                    self.chores.push_back(chore);
                 }
-                Verdict::Wait => at += 1,
+            }
+            Chore::DropLocks(holder) => {
+                if let Some(emptied) = self.held.remove_one(holder) {
+                    emptied.into_iter().for_each(|owner| self.wake((holder, owner)));
+                    self.chores.push_back(chore);
+                }
             }
         }
-        if self.queues.get(&ino).is_some_and(Vec::is_empty) {
-            self.queues.remove(&ino);
+    }
+
+    fn wake(&mut self, owner: Owner) {
+        self.chores.push_back(Chore::Wake(owner, 0..self.last_ticket + 1));
+    }
+
+    /// Answers a call, or notes what it waits for.
+    fn judge(&mut self, ticket: u64) {
+        let Some(request) = self.requests.get(&ticket).filter(|it| self.callers.contains(&it.from)) else {
+            return;
+        };
+        match self.verdict(request) {
+            Verdict::Answer(reply) => {
+                let Request { from, id, call, .. } = self.remove(ticket);
+                if matches!(reply, Reply::Done) {
+                    self.held.apply(from, &call);
+                }
+                if let LockCall::Lower { owner, .. } = call {
+                    self.wake((from, owner));
+                }
+                self.messages.push((from, ToNode::Reply { id, reply }));
+            }
+            Verdict::Wait(blocker @ (holder, owner)) => {
+                let request = self.requests.get_mut(&ticket).expect("it was there a moment ago");
+                if !request.waits() && !request.doubted.contains_key(&holder) {
+                    request.doubted.insert(holder, false);
+                    self.messages.push((holder, ToNode::Doubt(Ticket { ino: owner.ino, number: ticket })));
+                }
+                self.by_process.extend(request.process().map(|(holder, process)| (holder, process, ticket)));
+                let earlier = request.blocker.replace(blocker);
+                self.unblock(ticket, earlier);
+                self.by_blocker.insert((blocker, ticket));
+                *self.blocked.entry(holder).or_default() += 1;
+            }
         }
     }
 
-    fn judge(&self, request: &Request) -> Verdict {
-        let Some((first, _)) = self.in_the_way(request).next() else { return Verdict::Answer(Reply::Done) };
-        if request.waits() {
-            let is_doomed = !request.is_queued && self.closes_a_circle(request);
-            return if is_doomed { Verdict::Answer(Reply::Deadlock) } else { Verdict::Wait };
+    fn remove(&mut self, ticket: u64) -> Request {
+        let request = self.requests.remove(&ticket).expect("the call is unanswered");
+        self.by_id.remove(&(request.from, request.id, ticket));
+        request.process().map(|(holder, process)| self.by_process.remove(&(holder, process, ticket)));
+        self.unblock(ticket, request.blocker);
+        request
+    }
+
+    fn unblock(&mut self, ticket: u64, blocker: Option<Owner>) {
+        let Some(blocker @ (holder, _)) = blocker else { return };
+        self.by_blocker.remove(&(blocker, ticket));
+        let count = self.blocked.get_mut(&holder).expect("each call is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.blocked.remove(&holder);
         }
-        match self.in_the_way(request).find(|(holder, _)| request.doubted.get(holder) == Some(&true)) {
+    }
+
+    fn in_the_way(&self, request: &Request, most: usize) -> Vec<(Holder, FileLock)> {
+        match &request.call {
+            LockCall::Take { lock, .. } | LockCall::Test(lock) => {
+                self.held.in_the_way(request.from, lock, most)
+            }
+            LockCall::Lower { .. } => Vec::new(),
+        }
+    }
+
+    fn verdict(&self, request: &Request) -> Verdict {
+        let in_the_way = self.in_the_way(request, if request.waits() { 1 } else { BLOCKERS });
+        let Some(first) = in_the_way.first().map(|(holder, lock)| (*holder, lock.owner)) else {
+            return Verdict::Answer(Reply::Done);
+        };
+        if request.waits() {
+            let is_doomed = request.blocker.is_none() && self.closes_a_circle(request);
+            return if is_doomed { Verdict::Answer(Reply::Deadlock) } else { Verdict::Wait(first) };
+        }
+        match in_the_way.into_iter().find(|(holder, _)| request.doubted.get(holder) == Some(&true)) {
             Some((holder, lock)) => {
                 // Another machine's process number would name some stranger here.
                 let pid = if holder == request.from { lock.pid } else { 0 };
                 Verdict::Answer(Reply::InTheWay(FileLock { pid, ..lock }))
             }
-            None if request.doubted.contains_key(&first) => Verdict::Wait,
-            None => Verdict::Doubt(first),
+            None => Verdict::Wait(first),
         }
     }
 
     /// Whether those that `request` would wait for are, in the end, waiting for its owner. As on
-    /// Linux, this is not asked of `flock`, whose locks any process that shares the file may release.
+    /// Linux, the search is limited, so a circle among very many can be missed.
     fn closes_a_circle(&self, request: &Request) -> bool {
-        let who = |request: &Request| (request.from, request.call.subject().0.id);
-        let is_fcntl = |request: &Request| request.call.subject().0.family == Family::Fcntl;
-        let (mut seen, mut next) = (BTreeSet::new(), Vec::from_iter(is_fcntl(request).then_some(request)));
-        while let Some(waiter) = next.pop() {
-            for blocker in self.in_the_way(waiter).map(|(holder, lock)| (holder, lock.owner.id)) {
-                if blocker == who(request) {
+        let Some(asker) = request.process() else { return false };
+        let (mut seen, mut next, limit) = (BTreeSet::new(), vec![request], self.steps() + STEPS / 2);
+        while let Some(waiter) = next.pop().filter(|_| self.steps() < limit) {
+            for (holder, lock) in self.in_the_way(waiter, BLOCKERS) {
+                let process = lock.owner.id;
+                if (holder, process) == asker {
                     return true;
-                } else if seen.insert(blocker) {
-                    let waiting = self.queues.values().flatten().filter(|it| it.waits() && it.is_queued);
-                    next.extend(waiting.filter(|it| is_fcntl(it) && who(it) == blocker));
+                } else if self.callers.contains(&holder) && seen.insert((holder, process)) {
+                    let waiting = self.by_process.range((holder, process, 0)..=(holder, process, u64::MAX));
+                    let room = BLOCKERS.saturating_sub(next.len());
+                    next.extend(waiting.take(room).map(|(.., ticket)| &self.requests[ticket]));
                 }
             }
         }
         false
     }
-}
-
-enum Verdict {
-    Answer(Reply),
-    Doubt(Holder),
-    Wait,
 }

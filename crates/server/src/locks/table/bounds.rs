@@ -120,7 +120,7 @@ fn a_node_with_very_many_open_files_declares_them_goes_silent_and_is_fenced() {
     let open = Vec::from_iter((0..FILES as u64).map(|n| (Key::open(Ino(100 + n)).only(), Mode::Shared)));
     let mut left = &open[..];
     while !left.is_empty() {
-        left = locks.call(|table| table.declare(opener, left, |_| false, START)).unwrap();
+        left = locks.call(|table| table.declare(opener, left, |_| true, START)).unwrap();
     }
     open.iter().for_each(|(keys, _)| locks.acquire(deleter, keys.clone(), Intent::Write));
     locks.call(|table| table.work_round([opener].into(), START));
@@ -140,7 +140,7 @@ fn many_directories_go_quiet_a_few_at_a_time() {
     let (mut locks, nodes) = Watched::new(1);
     for dir in 0..50_000 {
         let joint = [(range::body(Ino(dir)), Mode::Joint)];
-        locks.call(|table| table.declare(nodes[0], &joint, |_| false, START)).unwrap();
+        locks.call(|table| table.declare(nodes[0], &joint, |_| true, START)).unwrap();
     }
     locks.call(|table| table.tick(START + Duration::from_secs(2)));
     assert_eq!(locks.settle(), (0, 50_000));

@@ -37,9 +37,8 @@ pub use self::holds::Holder;
 use self::holds::Holds;
 use self::queue::{Asked, Place, Queue, Request};
 pub use self::waits::Waiting;
+use super::STEPS;
 
-/// The work that one call may do, counted in entries visited. It takes about half a millisecond.
-const STEPS: u64 = 16 << 10;
 /// The ranges that one chore deals with.
 const BATCH: usize = 64;
 
@@ -100,6 +99,10 @@ impl Table {
         std::mem::take(&mut self.actions)
     }
 
+    pub fn silent(&self) -> &BTreeSet<Holder> {
+        &self.silent
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.recovering
     }
@@ -135,19 +138,19 @@ impl Table {
     }
 
     /// Notes that `holder` has the first few of `locks`, and gives the rest. `None` if one of them is
-    /// another's. `is_same_node` picks the node's other connections, whose locks these replace.
+    /// in the way of a holder that `is_rival` picks.
     pub fn declare<'a>(
         &mut self,
         holder: Holder,
         mut locks: &'a [(KeyRange, Mode)],
-        is_same_node: impl Fn(Holder) -> bool,
+        is_rival: impl Fn(Holder) -> bool,
         now: Instant,
     ) -> Option<&'a [(KeyRange, Mode)]> {
         let limit = self.steps() + self.allowance;
         while self.steps() < limit
             && let Some((keys, mode)) = locks.split_off_first()
         {
-            let is_rival = |(other, _): (Holder, Mode)| other != holder && !is_same_node(other);
+            let is_rival = |(other, _): (Holder, Mode)| other != holder && is_rival(other);
             if keys.is_empty() || self.holds.blockers(holder, keys, *mode).into_iter().any(is_rival) {
                 return None;
             }

@@ -15,7 +15,7 @@ fn table<const N: usize>() -> (Table, [Holder; N]) {
 /// A new node's connection. `None` if it is refused.
 fn enter(locks: &mut Table, held: &[(KeyRange, Mode)]) -> Option<Holder> {
     let holder = locks.enter();
-    locks.declare(holder, held, |_| false, START).map(|_| holder)
+    locks.declare(holder, held, |_| true, START).map(|_| holder)
 }
 
 fn name(name: &str, intent: Intent) -> Vec<Need> {
