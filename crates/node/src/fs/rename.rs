@@ -56,7 +56,19 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        self.core.transact(Effect::Deletes, |txn| rename(txn, (dir, name), (new_dir, new_name), how)).await
+        let (from, to) = ((dir, name), (new_dir, new_name));
+        // A new name can take more room than the old one did. So only a rename that deletes what it
+        // replaces may use the space that is kept for deleting.
+        let replace = |txn: &mut Txn| match entry(txn, new_dir, new_name, Intent::Write)? {
+            (_, Some(_)) => rename(txn, from, to, how),
+            (_, None) => Err(Error::NoSpace.into()),
+        };
+        match self.core.transact(Effect::Adds, |txn| rename(txn, from, to, how)).await {
+            Err(Error::NoSpace) if how == Rename::Replace => {
+                self.core.transact(Effect::Deletes, replace).await
+            }
+            done => done,
+        }
     }
 }
 

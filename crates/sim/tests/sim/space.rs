@@ -94,6 +94,37 @@ fn a_deletion_in_many_steps_is_finished_by_another_node() {
 
 /// Deleting needs room too, since it is a commit like any other.
 #[test]
+fn renaming_to_long_names_leaves_the_room_that_deleting_needs() {
+    play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [node, other]| {
+        const FILES: usize = 20_000;
+        for n in 0..FILES {
+            node.create(Ino::ROOT, &n.to_string(), FileType::Regular).await.unwrap();
+        }
+        fill(&node, "ballast", &Blob::noise(&mut cluster.world.random(), 1 << 18)).await;
+        let rename = |from: usize, to: String| {
+            let (from, to) = ((Ino::ROOT, from.to_string()), (Ino::ROOT, to));
+            node.call(Op::Rename { from, to, how: shoal_node::Rename::Replace })
+        };
+
+        cluster.judge.model.lock().may_be_full = true;
+        let (env, mut renamed) = (cluster.outside.env(), 0);
+        let long_name = || (0..250).map(|_| char::from(b'0' + (env.random() % 75) as u8)).collect();
+        while renamed < FILES - 3 && rename(renamed, long_name()).await.is_ok() {
+            renamed += 1;
+        }
+        assert!(renamed < FILES - 3);
+        cluster.judge.model.lock().may_be_full = false;
+        cluster.world.sleep(10 * SECOND).await;
+
+        other.call(Op::Unlink((Ino::ROOT, (FILES - 3).to_string()))).await.unwrap();
+        rename(FILES - 2, (FILES - 1).to_string()).await.unwrap();
+        for node in [&node, &other] {
+            node.sync().await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_volume_that_is_full_of_tiny_files_can_be_emptied() {
     play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [node, other]| {
         let mut random = cluster.world.random();
