@@ -25,8 +25,9 @@ fn files_that_are_open_here_and_unlinked_elsewhere_cost_nothing_until_they_are_c
         let all_wait = |status: &Status| status.lock_waiters == FILES && !status.recovering;
         cluster.until("every deletion waits for a close", all_wait).await;
 
-        // The next leader has more to do at once than fits one step.
+        // The opener declares last, so all the deletions are queued when recovery ends. That is more than one step.
         first.strike(Blow::Kill);
+        opener.process.strike(Blow::Pause(3 * SECOND));
         cluster.world.sleep(10 * SECOND).await;
         cluster.until("every deletion waits again", all_wait).await;
         assert!(cluster.leader().await.count(Mark::LockWorkDeferred) > 0);
