@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
+use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Keys, Threads};
 use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
@@ -179,9 +180,11 @@ impl Cluster {
             self.manifest.formatted = true;
             self.manifest.save(&self.dir)?;
         }
-        // So that a foreign or newer disk is reported here, and not in the servers' logs.
-        let (_env, devices) = self.access.connect(Threads::NODE)?;
-        block_on(Volume::open(&devices, Access::Observer, 0))?;
+        // So that a foreign, newer or old disk is reported here, and not in the servers' logs.
+        let (env, devices) = self.access.connect(Threads::NODE)?;
+        let volume = block_on(Volume::open(&devices, Access::Observer, 0))?;
+        // If the store of an added disk isn't running yet, the servers wait for it.
+        block_on(env.timeout(Settings::default().lease, refuse_old_disks(&volume))).unwrap_or(Ok(()))?;
 
         self.start_all(Role::Server, None)?;
         self.await_leader()?;

@@ -7,6 +7,7 @@ mod cache;
 mod error;
 mod label;
 mod nbd;
+pub mod notes;
 #[cfg_attr(not(feature = "ceph"), path = "rbd/absent.rs")]
 mod rbd;
 pub mod recover;
@@ -28,7 +29,7 @@ pub use nbd::device_over;
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
 pub use rbd::accept_rollback as accept_rbd_rollback;
-pub use shoal_format::reservation::{Access, Lead, Traffic};
+pub use shoal_format::reservation::{Access, Lead, Progress, Traffic};
 pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Space, Writes};
 
@@ -58,6 +59,9 @@ pub trait Device: Send + Sync {
 /// in flight, in no order. A call that is dropped may still take effect, until the next flush returns.
 #[async_trait]
 pub trait Disk: Send + Sync {
+    /// Its address, for messages.
+    fn name(&self) -> &str;
+
     fn size(&self) -> u64;
 
     /// Why every call fails from now on, if that is known.
@@ -84,6 +88,19 @@ pub trait Disk: Send + Sync {
     /// Gives whole sectors back to whatever is behind the disk. They then hold anything. Once it
     /// has returned it is never repeated.
     async fn discard(&self, offset: u64, len: u64) -> Result<()>;
+
+    /// The furthest that this process, through any handle, has known the disk to be. A copy of the disk that
+    /// [has reached](Disk::has_reached) it has all that this process flushed or fenced before the last
+    /// [`Disk::count_flushes`].
+    fn progress(&self) -> Progress;
+
+    /// For the leader: makes the progress reflect what anybody has flushed. A store counts flushes by itself.
+    async fn count_flushes(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
+    async fn has_reached(&self, progress: Progress) -> Result<bool>;
 
     /// `None` if the disk keeps no count.
     async fn traffic(&self) -> Result<Option<Traffic>> {

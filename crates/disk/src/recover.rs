@@ -1,7 +1,8 @@
 //! Reads a volume's state: the superblock, the checkpoint that it names, and the journal since.
 //!
 //! All three are kept twice, and either copy will do. Nothing is written here, so the checker reads
-//! a volume just as a new leader would, except that it doesn't trust the journal's horizon.
+//! a volume just as a new leader would, except that it doesn't trust the journal's horizon. A disk
+//! that is older than the others is refused: see [`crate::notes`].
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -14,7 +15,8 @@ use shoal_format::superblock::{
 };
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
 
-use crate::{Caching, Error, Result, Volume};
+use crate::notes::{self, Notes};
+use crate::{Access, Caching, Error, Result, Volume};
 
 /// How much of the journal one request reads, and how many are in flight for each copy.
 const READ_BYTES: u64 = 1 << 20;
@@ -30,6 +32,7 @@ pub struct Recovered {
     pub bad_copies: Vec<String>,
     /// The writes that would make the copies of the labels, signposts, superblock and journal alike again.
     pub repairs: Vec<(DiskAddr, Bytes)>,
+    pub notes: Notes,
 }
 
 /// Opens all the volume's disks on the way. Reads the whole ring, and so holds the horizon to its word.
@@ -50,6 +53,24 @@ pub async fn recover_to_horizon(volume: &Volume) -> Result<Recovered> {
     }
 }
 
+/// Fails if a disk is old, as recovery would, but reads little, and may run beside a leader. It is for a server
+/// that has yet to take the lead, which changes the disks' records of who leads.
+pub async fn refuse_old_disks(observer: &Volume) -> Result<()> {
+    let volume = &observer.reopen(Access::Observer, 0).await?;
+    let mut pos = Notes::verified(volume).await?.journal();
+    if volume.disks().count() == 1 {
+        return Ok(());
+    }
+    let to_horizon = read_horizon(volume).await?.map_or(u64::MAX, |horizon| horizon.0.saturating_sub(pos.0));
+    let copies = JournalCopy::read_both(volume, pos, to_horizon).await?;
+    let mut progress = Vec::new();
+    while let Some(batch) = copies.iter().find_map(|copy| copy.batch_at(pos)) {
+        progress = batch.progress()?;
+        pos.0 += batch.len;
+    }
+    notes::require(volume, progress.into_iter().enumerate()).await
+}
+
 async fn read_horizon(volume: &Volume) -> Result<Option<JournalPos>> {
     let copies = HORIZON_OFFSETS.map(|offset| volume.read_raw(DiskAddr(offset), SECTOR as usize));
     let copies = try_join_all(copies).await?;
@@ -63,6 +84,8 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     while let Some(signpost) = volume.signpost().await? {
         volume.reach(signpost.label.index).await?;
     }
+    // First, since an old disk may lack the checkpoint, or name one that is gone.
+    let notes = Notes::verified(volume).await?;
     for label in volume.labels() {
         for addr in LABEL_OFFSETS.map(|offset| DiskAddr::new(label.index, offset)) {
             if superblock::unseal(&volume.read_raw(addr, SECTOR as usize).await?) != Ok(*label) {
@@ -78,21 +101,24 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     let ring_bytes = volume.label().journal_bytes;
     let to_horizon = horizon.map(|horizon| horizon.0.saturating_sub(superblock.journal.0) / SECTOR * SECTOR);
     let len = to_horizon.unwrap_or(ring_bytes).min(ring_bytes);
-    let read = |copy| JournalCopy::read(volume, copy, superblock.journal, len);
-    let copies: [_; 2] = futures::try_join!(read(0), read(1))?.into();
-    let (mut pos, mut half_written) = (superblock.journal, None);
+    let copies = JournalCopy::read_both(volume, superblock.journal, len).await?;
+    let (mut pos, mut half_written, mut progress) = (superblock.journal, None, Vec::new());
     loop {
-        let (first, second) = (copies[0].batch_at(pos), copies[1].batch_at(pos));
-        let missing = [&first, &second].iter().position(|batch| batch.is_none());
-        let Some(batch) = first.or(second) else { break };
+        // The first disk may be a copy that lacks nothing but the last batch, which no progress would show.
+        let sources =
+            [copies[0].from(pos), copies[1].from(pos), notes.spare_at(volume, pos).unwrap_or_default()];
+        let found = sources.map(|bytes| Some((Batch::open(volume.id(), pos, bytes)?, bytes)));
+        let Some((batch, bytes)) = found.iter().flatten().next() else { break };
         // Only the last batch can have been cut short by a crash.
-        bad_copies
-            .extend(half_written.map(|JournalPos(pos)| format!("one copy of the journal batch at {pos}")));
-        half_written = missing.map(|_| pos);
-        if let Some(copy) = missing {
-            let good = Bytes::copy_from_slice(&copies[1 - copy].from(pos)[..batch.len as usize]);
+        bad_copies.extend(
+            half_written.take().map(|JournalPos(pos)| format!("one copy of the journal batch at {pos}")),
+        );
+        for copy in (0..2).filter(|copy| found[*copy].is_none()) {
+            half_written = Some(pos);
+            let good = Bytes::copy_from_slice(&bytes[..batch.len as usize]);
             repairs.extend(volume.label().place(copy as u64, pos, good));
         }
+        progress = batch.progress()?;
         for record in &batch.records()? {
             state
                 .apply(record)
@@ -104,19 +130,22 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     if len < ring_bytes && copies.iter().any(|copy| copy.place_at(pos).end().0 > len) {
         return Ok(None);
     }
+    notes::require(volume, progress.into_iter().enumerate()).await?;
     // A crash tears a batch, but leaves it readable. Where neither copy is, one may have been acknowledged.
     if copies.iter().all(|copy| copy.unreadable.overlaps(copy.place_at(pos))) {
         return Err(damaged(format!("neither copy of the journal can be read at {}", pos.0)));
     }
-    // A batch is written only after the one before it is flushed. So if a later one is there, the
-    // one that we couldn't read was acknowledged, and carrying on would silently lose it.
+    // A batch is written only after the one before it is flushed. So if a later one is there, or a note of a
+    // later place, the one that we couldn't read was acknowledged, and carrying on would silently lose it.
     let mut later = (pos.0..superblock.journal.0 + len).step_by(SECTOR as usize);
-    if later.any(|pos| copies.iter().any(|copy| copy.batch_at(JournalPos(pos)).is_some())) {
+    if notes.journal() > pos
+        || later.any(|pos| copies.iter().any(|copy| copy.batch_at(JournalPos(pos)).is_some()))
+    {
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
-    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs }))
+    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs, notes }))
 }
 
 fn damaged(what: String) -> Error {
@@ -209,6 +238,12 @@ struct JournalCopy {
 }
 
 impl JournalCopy {
+    async fn read_both(volume: &Volume, start: JournalPos, most: u64) -> Result<[Self; 2]> {
+        let read =
+            |copy| Self::read(volume, copy, start, most.min(volume.label().journal_bytes) / SECTOR * SECTOR);
+        Ok(futures::try_join!(read(0), read(1))?.into())
+    }
+
     async fn read(volume: &Volume, copy: u64, start: JournalPos, len: u64) -> Result<Self> {
         let (ring, ring_bytes) = (volume.label().journal(copy), volume.label().journal_bytes);
         let offset = start.0 % ring_bytes;
@@ -229,7 +264,7 @@ impl JournalCopy {
     }
 
     fn from(&self, pos: JournalPos) -> &[u8] {
-        &self.bytes[(pos.0 - self.start.0) as usize..]
+        self.bytes.get((pos.0 - self.start.0) as usize..).unwrap_or_default()
     }
 
     /// The batch at `pos`, if a whole one is there.

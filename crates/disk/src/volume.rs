@@ -17,7 +17,7 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block}
 use crate::added::Named;
 use crate::cache::{BlockCache, Caching, new_cache};
 use crate::label::{read_label, read_signpost};
-use crate::{Access, Device, Disk, Error, Result};
+use crate::{Access, Device, Disk, Error, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
 
@@ -127,6 +127,18 @@ impl Volume {
     /// Those that are open.
     pub fn disks(&self) -> impl Iterator<Item = &Arc<dyn Disk>> {
         self.members().map(|member| &member.disk)
+    }
+
+    /// Of the disks that are open: see [`Disk::progress`].
+    pub fn progress(&self) -> Vec<Progress> {
+        self.disks().map(|disk| disk.progress()).collect()
+    }
+
+    /// For an observer, the disks that were named but that no signpost has led to.
+    pub(crate) async fn strays(&self) -> Result<Vec<Opened>> {
+        let Some((named, Access::Observer)) = &self.0.origin else { return Ok(Vec::new()) };
+        let strays = named.0.iter().filter(|(label, _)| self.labels().all(|open| open != label));
+        try_join_all(strays.map(|(_, device)| open_labelled(device, Access::Observer))).await
     }
 
     /// The disk that decides who leads.

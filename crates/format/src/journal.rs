@@ -6,8 +6,11 @@
 //!
 //! ```text
 //! 0  checksum (u64, keyed by the volume, of the rest with its padding)
-//! 8  position (u64)    16  term (u64)    24  length of the records (u32)    28  the records
+//! 8  position (u64)    16  term (u64)    24  length of the contents (u32)    28  the contents
 //! ```
+//!
+//! The contents are the [`Progress`] of each disk, as far as any record up to here depends on it, and then the
+//! records. A volume with one disk lists no progress.
 //!
 //! A position counts bytes since `mkfs`, so a batch from an earlier lap is never taken for a new one.
 //!
@@ -18,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, Malformed};
 use crate::limits::SECTOR;
 use crate::record::Record;
+use crate::reservation::Progress;
 use crate::{Term, VolumeId};
 
 pub const BATCH_HEADER: usize = 28;
@@ -37,16 +41,23 @@ pub struct Horizon {
     pub pos: JournalPos,
 }
 
-/// The longest batch in a ring of this size.
+/// The most that the progress of so many disks takes: a count, and five varints for each.
+pub const fn progress_bytes(disks: usize) -> u64 {
+    2 + 50 * disks as u64
+}
+
+/// The longest batch in a ring of this size, not counting its progress.
 pub fn max_batch(journal_bytes: u64) -> u64 {
     (journal_bytes / 4).min(8 << 20) / SECTOR * SECTOR
 }
 
 /// A batch of `records`, which are encoded one after another.
-pub fn seal(volume: VolumeId, pos: JournalPos, term: Term, records: &[u8]) -> Vec<u8> {
-    let len = u32::try_from(records.len()).expect("a batch is at most `max_batch`");
+pub fn seal(volume: VolumeId, pos: JournalPos, term: Term, progress: &[Progress], records: &[u8]) -> Vec<u8> {
+    let progress = codec::encode(&progress);
+    let len = u32::try_from(progress.len() + records.len()).expect("a batch is about `max_batch` at most");
     let mut batch =
-        [&[0; 8][..], &pos.0.to_le_bytes(), &term.0.to_le_bytes(), &len.to_le_bytes(), records].concat();
+        [&[0; 8][..], &pos.0.to_le_bytes(), &term.0.to_le_bytes(), &len.to_le_bytes(), &progress, records]
+            .concat();
     batch.resize(batch.len().next_multiple_of(SECTOR as usize), 0);
     let sum = volume.checksum(&batch[8..]);
     batch[..8].copy_from_slice(&sum.to_le_bytes());
@@ -58,7 +69,7 @@ pub struct Batch<'a> {
     pub term: Term,
     /// With the header and the padding.
     pub len: u64,
-    records: &'a [u8],
+    contents: &'a [u8],
 }
 
 impl<'a> Batch<'a> {
@@ -66,7 +77,7 @@ impl<'a> Batch<'a> {
     pub fn claimed_len(pos: JournalPos, sector: &[u8]) -> Option<u64> {
         let header = sector.first_chunk::<BATCH_HEADER>()?;
         (header[8..16] == pos.0.to_le_bytes())
-            .then(|| (BATCH_HEADER as u64 + records_len(header)).next_multiple_of(SECTOR))
+            .then(|| (BATCH_HEADER as u64 + contents_len(header)).next_multiple_of(SECTOR))
     }
 
     /// The batch at the front of `bytes`, if it is whole and was written at `pos`.
@@ -76,11 +87,20 @@ impl<'a> Batch<'a> {
         let (header, rest) = batch.split_first_chunk::<BATCH_HEADER>()?;
         let term = Term(u64::from_le_bytes(*header[16..].first_chunk()?));
         let whole = header[..8] == volume.checksum(&batch[8..]).to_le_bytes();
-        whole.then(|| Self { term, len, records: &rest[..records_len(header) as usize] })
+        whole.then(|| Self { term, len, contents: &rest[..contents_len(header) as usize] })
+    }
+
+    /// The progress of the disks, and the bytes of the records.
+    fn split(&self) -> Result<(Vec<Progress>, &[u8]), Malformed> {
+        codec::decode_front(self.contents, "progress in a journal batch")
+    }
+
+    pub fn progress(&self) -> Result<Vec<Progress>, Malformed> {
+        Ok(self.split()?.0)
     }
 
     pub fn records(&self) -> Result<Vec<Record>, Malformed> {
-        let (mut records, mut rest) = (Vec::new(), self.records);
+        let (mut records, mut rest) = (Vec::new(), self.split()?.1);
         while !rest.is_empty() {
             let (record, after) = codec::decode_front(rest, "journal record")?;
             records.push(record);
@@ -90,6 +110,6 @@ impl<'a> Batch<'a> {
     }
 }
 
-fn records_len(header: &[u8; BATCH_HEADER]) -> u64 {
+fn contents_len(header: &[u8; BATCH_HEADER]) -> u64 {
     u32::from_le_bytes([header[24], header[25], header[26], header[27]]).into()
 }

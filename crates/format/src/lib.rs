@@ -21,6 +21,7 @@ pub mod ledger;
 pub mod limits;
 pub mod lock;
 pub mod nbd;
+pub mod note;
 pub mod page;
 pub mod postings;
 pub mod record;

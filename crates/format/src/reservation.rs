@@ -29,7 +29,7 @@ pub struct Lead {
 
 /// How far a disk has come. A store tells only of progress that is durable, so a store that has
 /// less than a client was told has lost something.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
     /// Drawn when the disk is first served.
     pub disk: u64,
@@ -80,6 +80,8 @@ pub enum Unwelcome {
         "the store was rolled back, and has lost writes that it had flushed; start it on its latest directory"
     )]
     RolledBack,
+    #[error("this process has met an older copy of the store's disk; start the process again")]
+    MetOlderCopy,
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.
@@ -98,6 +100,8 @@ pub enum Control {
     Resign,
     Admit(Vec<Incarnation>),
     Fence(Vec<Incarnation>),
+    /// Asks whether the disk has all that it had then. It changes nothing.
+    HasReached(Progress),
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -105,8 +109,8 @@ pub enum Control {
 pub struct Answer {
     pub progress: Progress,
     pub lead: Lead,
-    /// Whether [`Control::TakeLead`] did.
-    pub took_lead: bool,
+    /// Whether [`Control::TakeLead`] did, or the answer to [`Control::HasReached`].
+    pub yes: bool,
     pub traffic: Traffic,
 }
 

@@ -5,10 +5,12 @@
 //!              64 KiB  label, again                  192 KiB  superblock, again
 //!              256 KiB signpost, if any              1 MiB    journal, then its mirror
 //!              320 KiB signpost, again
+//!              512 KiB note             second disk  1 MiB    the two spares
+//!              768 KiB another note
 //! ```
 //!
-//! A label or a signpost is written once. The superblock is the only thing that is overwritten in
-//! place, one copy at a time with a flush between, so one is always whole. Each is a sector:
+//! A label or a signpost is written once. The superblock is overwritten in
+//! place, one copy at a time with a flush between, so one is always whole. Each of these three is a sector:
 //! magic (8 bytes), format version (`u32`), length (`u32`), checksum (`u64`, of all the rest), and
 //! the contents, with numbers little-endian.
 
@@ -17,14 +19,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::journal::JournalPos;
+use crate::journal::{self, JournalPos};
 use crate::limits::{FORMAT_VERSION, SECTOR};
+use crate::note::{NOTE_BYTES, SPARE_DISK};
 use crate::{DiskAddr, Extent, Ptr, VolumeId, codec};
 
 pub const LABEL_OFFSETS: [u64; 2] = [0, 64 << 10];
 pub const SUPERBLOCK_OFFSETS: [u64; 2] = [128 << 10, 192 << 10];
 pub const SIGNPOST_OFFSETS: [u64; 2] = [256 << 10, 320 << 10];
-/// What every disk keeps for itself. On the first, the journal comes after it.
+/// What every disk keeps for itself. On the first, the journal comes after it, and on the second the spares.
 const HEAD_BYTES: u64 = 1 << 20;
 
 const MAGIC: &[u8; 8] = b"ShoalFS\n";
@@ -82,9 +85,23 @@ impl Label {
             .filter(|(_, b)| !b.is_empty())
     }
 
+    /// The place of a spare (0 or 1): see [`crate::note`].
+    pub fn spare(&self, which: u64) -> Extent {
+        let len = journal::max_batch(self.journal_bytes) + NOTE_BYTES;
+        Extent { start: DiskAddr::new(SPARE_DISK, HEAD_BYTES + which * len), len }
+    }
+
+    fn reserved(&self) -> u64 {
+        match self.index {
+            0 => self.journal(2).0,
+            SPARE_DISK => self.spare(2).start.offset(),
+            _ => HEAD_BYTES,
+        }
+    }
+
     /// The part of this disk that isn't reserved.
     pub fn usable(&self) -> Extent {
-        let reserved = if self.index == 0 { self.journal(2).0 } else { HEAD_BYTES };
+        let reserved = self.reserved();
         Extent { start: DiskAddr::new(self.index, reserved), len: self.size / SECTOR * SECTOR - reserved }
     }
 
@@ -94,7 +111,7 @@ impl Label {
             && (2 * HEAD_BYTES..=DiskAddr::MAX_DISK_SIZE).contains(&self.size)
             && self.journal_bytes.is_multiple_of(SECTOR)
             && (16 * SECTOR..=1 << 30).contains(&self.journal_bytes)
-            && (self.index > 0 || self.journal(2).0 + SECTOR <= self.size)
+            && self.reserved() + SECTOR <= self.size
     }
 }
 

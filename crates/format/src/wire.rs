@@ -16,6 +16,7 @@ use crate::file_lock::{FileLock, LockCall};
 use crate::key::range;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef};
 use crate::record::{Commit, Refusal};
+use crate::reservation::Progress;
 use crate::status::Status;
 use crate::tag::Change;
 use crate::{CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, VolumeId};
@@ -225,8 +226,8 @@ pub enum Call {
     /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.
     Heartbeat { stamped: Vec<Ino>, urgent: bool },
-    /// [`Reply::Committed`] once it is durable.
-    Commit(Commit),
+    /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
+    Commit(Commit, Vec<Progress>),
     /// [`Reply::Space`] or [`Reply::Full`].
     Space(SpaceCall),
     /// Answered by a [`Grant`] with `fresh` set.

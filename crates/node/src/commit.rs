@@ -201,7 +201,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
-        Ok(state.link.call(Call::Commit(commit), core.env.now()))
+        Ok(state.link.call(Call::Commit(commit, volume.progress()), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {
         Ok(Reply::Committed { .. }) => Ok(()),

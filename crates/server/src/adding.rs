@@ -133,6 +133,8 @@ async fn book_last_disk(leader: &Leader) -> Result<()> {
         }
         accounts.open_members().map(|(who, _)| who).collect()
     };
+    // So that a server knows to ask this disk whether it is old, before it takes the lead.
+    crate::notes::write_now(leader).await?;
     disk.admit(&open).await?;
     leader.journal.append(Record::DiskAdded { space }).await?;
     leader.treasury.deposit(space);

@@ -16,6 +16,7 @@ use shoal_format::{DiskAddr, ExtentSet, codec};
 use tracing::warn;
 
 use crate::leader::Leader;
+use crate::notes;
 use crate::space::{Loan, Need};
 
 /// Small beside an area's extents, so that little is lost at the end of each.
@@ -46,6 +47,9 @@ pub async fn keep_up(leader: Arc<Leader>, mut current: Superblock, mut at_once: 
         }
         leader.env.mark(Mark::CheckpointBegun);
         current = write(&leader.volume, encoded, space, area, current.generation + 1, journal).await?;
+        // The checkpoint stands for the batches before it, and so this must say all that they did.
+        notes::write_now(&leader).await?;
+        install(&leader.volume, &current).await?;
         leader.journal.checkpointed(journal);
         note(&leader, false).await;
         leader.env.mark(Mark::Checkpoint);
@@ -75,7 +79,7 @@ async fn grow(leader: &Arc<Leader>, area: usize, old: &ExtentSet, bytes: u64) ->
     }
 }
 
-/// Writes an encoded state into `space`, and makes it the volume's checkpoint.
+/// Writes an encoded state into `space`, flushes it, and gives the superblock that would name it.
 pub async fn write(
     volume: &Volume,
     state: Bytes,
@@ -101,11 +105,14 @@ pub async fn write(
         [writer.put(index.clone(), Caching::Skip).await?, writer.put(index, Caching::Skip).await?];
     writer.finish().await?;
     volume.flush().await?;
+    Ok(Superblock { volume: volume.id(), generation, area, checkpoint, journal })
+}
 
-    let superblock = Superblock { volume: volume.id(), generation, area, checkpoint, journal };
+/// Makes a checkpoint the volume's.
+pub async fn install(volume: &Volume, superblock: &Superblock) -> Result<()> {
     for offset in SUPERBLOCK_OFFSETS {
-        volume.write(DiskAddr(offset), superblock::seal(&superblock).into()).await?;
+        volume.write(DiskAddr(offset), superblock::seal(superblock).into()).await?;
         volume.flush().await?;
     }
-    Ok(superblock)
+    Ok(())
 }

@@ -1,14 +1,14 @@
 //! Group commit. Records queue here in the order in which they were judged, and go to the disk in
 //! batches, one batch at a time.
 //!
-//! Invariants: a record is published only after both copies of its batch are flushed; the ring never
+//! Invariants: a record is published only after both copies of its batch, and any spare, are flushed; the ring never
 //! runs into the batches that the last checkpoint needs; no batch reaches the horizon that is on the disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_disk::{Result, Volume, Writes};
 use shoal_env::{Mark, Signal};
@@ -16,7 +16,7 @@ use shoal_format::accounts::Accounts;
 use shoal_format::journal::{self, BATCH_HEADER, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Refusal};
-use shoal_format::superblock::{self, Label};
+use shoal_format::superblock;
 use shoal_format::{DiskAddr, codec};
 
 use crate::leader::Leader;
@@ -24,6 +24,8 @@ use crate::leader::Leader;
 pub struct Journal {
     queue: Mutex<Queue>,
     ring_bytes: u64,
+    /// Only to count its disks.
+    volume: Volume,
     queued: Signal,
     /// A batch has been published, or a checkpoint has made room.
     advanced: Signal,
@@ -32,7 +34,8 @@ pub struct Journal {
 struct Queue {
     /// With every queued record applied.
     ahead: Accounts,
-    records: VecDeque<(Record, Vec<u8>)>,
+    /// Each with its bytes, and the room that was promised to it.
+    records: VecDeque<(Record, Vec<u8>, u64)>,
     /// The most that the records not yet written can take in the ring.
     promised: u64,
     appended: Ticket,
@@ -44,15 +47,17 @@ struct Queue {
     extents: u64,
     /// A checkpoint is due at once while `start` is before this.
     wanted_start: JournalPos,
+    /// The leader is stopping, and no more records are taken.
+    is_closed: bool,
 }
 
 /// A record's place in the queue.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
-/// What a record takes if it gets a batch to itself.
-fn footprint(encoded: &[u8]) -> u64 {
-    ((BATCH_HEADER + encoded.len()) as u64).next_multiple_of(SECTOR)
+/// What a record takes if it gets a batch to itself. While it waits, one more disk can be added.
+fn footprint(encoded: &[u8], disks: usize) -> u64 {
+    ((BATCH_HEADER + encoded.len()) as u64 + journal::progress_bytes(disks + 1)).next_multiple_of(SECTOR)
 }
 
 /// Roughly: those that are freed can be many more than those that are used.
@@ -66,12 +71,24 @@ fn extents_moved(record: &Record) -> usize {
 }
 
 impl Journal {
-    pub fn new(label: &Label, ahead: Accounts, start: JournalPos, end: JournalPos) -> Self {
-        let (records, promised, appended, durable, extents, wanted_start) = Default::default();
-        let queue = Queue { ahead, records, promised, appended, durable, start, end, extents, wanted_start };
+    pub fn new(volume: &Volume, ahead: Accounts, start: JournalPos, end: JournalPos) -> Self {
+        let (records, promised, appended, durable, extents, wanted_start, is_closed) = Default::default();
+        let queue = Queue {
+            ahead,
+            records,
+            promised,
+            appended,
+            durable,
+            start,
+            end,
+            extents,
+            wanted_start,
+            is_closed,
+        };
         Self {
             queue: Mutex::new(queue),
-            ring_bytes: label.journal_bytes,
+            ring_bytes: volume.label().journal_bytes,
+            volume: volume.clone(),
             queued: Signal::default(),
             advanced: Signal::default(),
         }
@@ -105,16 +122,18 @@ impl Journal {
         } else {
             self.ring_bytes / 4
         };
-        let needed = footprint(&encoded);
         let mut waiting = Some((record, encoded));
         let queued = self.advanced.until(|| {
             let queue = &mut *self.queue.lock();
-            if queue.end.0 - queue.start.0 + queue.promised + needed + kept > self.ring_bytes {
+            let needed = footprint(&waiting.as_ref()?.1, self.volume.disks().count());
+            if queue.is_closed
+                || queue.end.0 - queue.start.0 + queue.promised + needed + kept > self.ring_bytes
+            {
                 return None;
             }
             let (record, encoded) = waiting.take()?;
             Some(queue.ahead.apply(&record).map(|()| {
-                queue.records.push_back((record, encoded));
+                queue.records.push_back((record, encoded, needed));
                 queue.promised += needed;
                 queue.appended.0 += 1;
                 (look(&queue.ahead), queue.appended)
@@ -160,6 +179,12 @@ impl Journal {
         self.durable(self.advanced.until(|| ended(&self.queue.lock())).await).await;
     }
 
+    /// Returns once the last batch is durable. Whoever queues a record from now on waits for ever.
+    pub async fn close(&self) {
+        self.queue.lock().is_closed = true;
+        self.durable(self.ahead(|_| ()).1).await;
+    }
+
     /// Both superblocks now name a checkpoint that goes on from `start`.
     pub fn checkpointed(&self, start: JournalPos) {
         self.queue.lock().start = start;
@@ -171,11 +196,11 @@ impl Queue {
     /// The records of the next batch, their bytes, and the room that was promised to them.
     fn next_batch(&mut self, most: u64) -> Option<(Vec<Record>, Vec<u8>, u64)> {
         let (mut records, mut bytes, mut promised) = (Vec::new(), Vec::new(), 0);
-        while let Some((record, encoded)) =
-            self.records.pop_front_if(|(_, next)| (bytes.len() + next.len()) as u64 <= most)
+        while let Some((record, encoded, room)) =
+            self.records.pop_front_if(|(_, next, _)| (bytes.len() + next.len()) as u64 <= most)
         {
             records.push(record);
-            promised += footprint(&encoded);
+            promised += room;
             bytes.extend(encoded);
         }
         (!records.is_empty()).then_some((records, bytes, promised))
@@ -183,26 +208,31 @@ impl Queue {
 }
 
 pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, journal, journal_volume: volume, .. } = &*leader;
+    let Leader { env, journal, notes, journal_volume: volume, .. } = &*leader;
     // Our predecessor's may have been torn, or be in one copy only.
     let mut horizon = JournalPos(0);
-    loop {
+    for number in 0.. {
         let (records, bytes, promised) =
             journal.queued.until(|| journal.queue.lock().next_batch(journal.max_record())).await;
         let pos = journal.queue.lock().end;
-        let batch = Bytes::from(journal::seal(volume.id(), pos, leader.term, &bytes));
-        let end = JournalPos(pos.0 + batch.len() as u64);
-        if end >= horizon {
+        let (batch, end) = loop {
+            let batch =
+                Bytes::from(journal::seal(volume.id(), pos, leader.term, &notes.progress().await?, &bytes));
+            let end = JournalPos(pos.0 + batch.len() as u64);
+            if end < horizon {
+                break (batch, end);
+            }
+            // The batch depends on that write too, and so is sealed anew.
             horizon = move_horizon(volume, end).await?;
-        }
+        };
         let pieces =
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
-        for (addr, piece) in pieces {
+        for (addr, piece) in pieces.into_iter().chain(notes.spare(number, pos, &batch)) {
             writes.start(addr, vec![piece]).await?;
         }
-        // The journal is on the first disk. What the records point to was flushed before they were queued.
-        try_join(writes.finish(), volume.arbiter().flush()).await?;
+        // What the records point to was flushed before they were queued.
+        writes.flush().await?;
 
         leader.publish(&records, end);
         {
@@ -215,6 +245,7 @@ pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
         journal.advanced.raise();
         env.mark(Mark::JournalBatch);
     }
+    unreachable!("no leader writes so many batches")
 }
 
 /// To well beyond `end`: a thousand batches, as a rule, pay for one more flush.

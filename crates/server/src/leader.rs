@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use shoal_disk::recover::{Recovered, recover_to_horizon};
 use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Signal, Task};
+use shoal_format::note::SPARE_DISK;
 use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
@@ -24,6 +25,7 @@ use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
 use crate::locks::{self, Locks};
+use crate::notes::{self, Notes};
 use crate::notices::Notices;
 use crate::published::Published;
 use crate::reindex::{self, Reindexer};
@@ -47,6 +49,7 @@ pub struct Leader {
     pub address: String,
     pub pulse: Arc<Pulse>,
     pub journal: Journal,
+    pub notes: Notes,
     pub published: Arc<RwLock<Published>>,
     pub roster: Mutex<Roster>,
     pub locks: Arc<Locks>,
@@ -97,13 +100,16 @@ impl Leader {
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
         adding::take_added_disks(&volume, term, address).await?;
         let reading = volume.clone();
-        let Recovered { superblock, state, journal_end, bad_copies, repairs } =
+        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes } =
             env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await }).await?;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }
         try_join_all(repairs.into_iter().map(|(addr, bytes)| volume.write(addr, bytes))).await?;
         volume.flush().await?;
+        // We are about to act on the last batch and on our term, so no copy of a disk that lacks them may pass.
+        let notes = Notes::new(&volume, notes.serials);
+        notes.write(journal_end).await?;
 
         let (members, took) = (state.accounts.members.len(), env.now() - took_lead);
         info!(
@@ -119,9 +125,11 @@ impl Leader {
         let treasury = Treasury::new(&state.accounts, settings, env.now());
         let beside = || volume.open_beside(Access::Leader(term));
         let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
+        // The first commit must not wait for the disk of the spares to be opened.
+        journal_volume.reach(SPARE_DISK.min(volume.disks().count() - 1)).await?;
         let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
         let recovering = state.accounts.open_members().next().is_some();
-        let journal = Journal::new(volume.label(), state.accounts.clone(), superblock.journal, journal_end);
+        let journal = Journal::new(&volume, state.accounts.clone(), superblock.journal, journal_end);
         let published = Arc::new(RwLock::new(Published::new(state, journal_end, env.now())));
         let locks =
             Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
@@ -133,6 +141,7 @@ impl Leader {
             address: address.to_owned(),
             pulse,
             journal,
+            notes,
             roster,
             published,
             locks: Arc::new(locks),
@@ -164,6 +173,7 @@ impl Elect {
         let mut duties = vec![
             pulsing,
             env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
+            env.start(Lane::Prompt, notes::keep_up(leader.clone())),
             env.start(locks::LANE, members::reclaim(leader.clone())),
             env.start(locks::LANE, leader.locks.clone().run()),
             env.start(Lane::Prompt, adding::run(leader.clone())),
@@ -201,9 +211,12 @@ impl Elect {
         };
         // The rest is only a courtesy: without it, a standby takes over a little later.
         if let Ending::Stopped = ending {
-            let _ = env
-                .timeout(leader.settings.lease, select(pin!(leader.journal.shorten()), &mut serving))
-                .await;
+            let tidy = async {
+                leader.journal.shorten().await;
+                leader.journal.close().await;
+                notes::write_now(&leader).await
+            };
+            let _ = env.timeout(leader.settings.lease, select(pin!(tidy), &mut serving)).await;
         }
         drop(serving);
         let _ = env.timeout(leader.settings.leader_timeout, leader.volume.arbiter().resign()).await;

@@ -19,6 +19,7 @@ mod locks;
 mod members;
 mod merging;
 mod mkfs;
+mod notes;
 mod notices;
 mod outages;
 mod pace;
@@ -38,6 +39,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::{Env, Listener, Signal};
 use shoal_format::status::Status;
@@ -113,10 +115,14 @@ impl Server {
         // Nodes that share a thread recall one another's locks without waking a second.
         listener.group(NODES_PER_THREAD);
         let mut stop = std::pin::pin!(stop);
+        let open = async {
+            let observer = Volume::open(&self.devices, Access::Observer, 0).await?;
+            refuse_old_disks(&observer).await.map(|()| observer)
+        };
         let observer = tokio::select! {
             biased;
             () = &mut stop => return Ok(()),
-            opened = Volume::open(&self.devices, Access::Observer, 0) => opened?,
+            opened = open => opened?,
         };
         let mut patience = std::time::Duration::ZERO;
         loop {

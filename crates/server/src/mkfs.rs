@@ -45,7 +45,9 @@ pub async fn mkfs_for(
     state.catalog.ledgers.items = Ledger::of_item(&key, &root);
     state.catalog.ledgers.inodes = 1;
     (state.accounts.pool, state.accounts.checkpoint_areas) = (pool, areas.clone());
-    checkpoint::write(&volume, codec::encode(&state).into(), &areas[0], 0, 1, JournalPos(0)).await?;
+    let first =
+        checkpoint::write(&volume, codec::encode(&state).into(), &areas[0], 0, 1, JournalPos(0)).await?;
+    checkpoint::install(&volume, &first).await?;
 
     for label in volume.labels() {
         for offset in LABEL_OFFSETS {

@@ -257,6 +257,11 @@ impl Cluster {
         self.state.lock().exits.get_or_insert_default().clone()
     }
 
+    /// From now on, any such error is a failure again.
+    pub fn forbid_exits(&self) {
+        self.state.lock().exits = None;
+    }
+
     pub async fn status(&self) -> Option<Status> {
         let env = self.outside.env();
         shoal_node::status(&env, &self.devices(&env)).await.ok()

@@ -25,6 +25,9 @@ pub const MIDDLE_SEEDS: u64 = 1 << 40;
 /// In these seeds values are also numbers and dates, and searches are any queries.
 pub const QUERY_SEEDS: Range<u64> = 1 << 39..MIDDLE_SEEDS;
 
+/// In these seeds the faults end with a blackout, after which one store has an old copy of its disk.
+pub const OLD_STORE_SEEDS: Range<u64> = 1 << 38..QUERY_SEEDS.start;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -74,6 +77,9 @@ impl Plan {
         };
         shape.settings = suited(shape.settings, seed, random);
         shape.other_settings = other_settings(seed);
+        if OLD_STORE_SEEDS.contains(&seed) && !fills {
+            shape.disks = random.random_range(2..=3);
+        }
         let has_queries = QUERY_SEEDS.contains(&seed);
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);

@@ -10,7 +10,7 @@ use shoal_server::Work;
 
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::plan::{Plan, one_of};
+use crate::plan::{OLD_STORE_SEEDS, Plan, one_of};
 use crate::workload::Worker;
 use crate::world::{Blow, Outcome};
 
@@ -30,11 +30,18 @@ pub fn run_with(seed: u64, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) 
         let nodes = (0..plan.nodes).map(|index| keep_node_busy(cluster.clone(), plan.clone(), index));
         let nodes = join_all(nodes.map(|node| cluster.outside.run(node)));
         let faults = async {
-            futures::join!(torment(cluster, &plan), revive(cluster, &plan));
+            let copy = async {
+                let is_wanted = OLD_STORE_SEEDS.contains(&seed) && plan.shape.disks > 1;
+                if is_wanted { Some(cluster.copy_a_disk_before(plan.time).await) } else { None }
+            };
+            let (old, ..) = futures::join!(copy, torment(cluster, &plan), revive(cluster, &plan));
             tracing::info!("the faults stop");
             cluster.world.heal();
             cluster.processes().iter().for_each(|process| process.relieve());
             [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
+            if let Some((disk, old)) = old {
+                cluster.restart_all_with(disk, old).await;
+            }
             start_the_dead(cluster, || true);
         };
         futures::join!(faults, operator(cluster, plan.time));

@@ -117,10 +117,10 @@ impl Gate {
         self.inner.lock().state.progress.flushes = flushes;
     }
 
-    pub fn answer(&self, took_lead: bool) -> Answer {
+    pub fn answer(&self, yes: bool) -> Answer {
         let traffic = *self.shared.traffic.lock();
         let state = &self.inner.lock().state;
-        Answer { progress: state.progress, lead: state.lead.clone(), took_lead, traffic }
+        Answer { progress: state.progress, lead: state.lead.clone(), yes, traffic }
     }
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
@@ -133,6 +133,11 @@ impl Gate {
             let state = &mut inner.state;
             match control {
                 Control::Lead => {}
+                Control::HasReached(progress) => {
+                    let has_reached = state.has_reached(progress);
+                    drop(inner);
+                    return Ok(self.answer(has_reached));
+                }
                 Control::TakeLead { address, .. } if address.len() > MAX_ADDRESS => {
                     return Err(Refusal::Error(error::INVALID));
                 }

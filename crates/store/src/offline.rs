@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_disk::{Access, Device, Disk, Error, Lead, Result};
+use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result};
 use shoal_env::Env;
 use shoal_format::{Incarnation, Term};
 
@@ -19,10 +19,13 @@ pub async fn read_only(env: &Env, dir: &Path) -> io::Result<Arc<dyn Device>> {
     let (name, dir) = (dir.display().to_string(), dir.to_owned());
     let opening = env.blocking(move || {
         let files = Files::open_read_only(&dir)?;
-        Ok::<_, io::Error>((State::load(&files)?.unwrap_or_default().lead, Arc::new(files)))
+        let mut state = State::load(&files)?.unwrap_or_default();
+        // Nothing has been written, so this only gives the count.
+        state.progress.flushes = files.flush()?;
+        Ok::<_, io::Error>((Arc::new(state), Arc::new(files)))
     });
-    let (lead, files) = opening.await?;
-    Ok(Arc::new(Offline { env: env.clone(), name, files, lead }))
+    let (state, files) = opening.await?;
+    Ok(Arc::new(Offline { env: env.clone(), name, files, state }))
 }
 
 #[derive(Clone)]
@@ -30,7 +33,7 @@ struct Offline {
     env: Env,
     name: String,
     files: Arc<Files>,
-    lead: Lead,
+    state: Arc<State>,
 }
 
 impl Offline {
@@ -61,6 +64,18 @@ impl Device for Offline {
 
 #[async_trait]
 impl Disk for Offline {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn progress(&self) -> Progress {
+        self.state.progress
+    }
+
+    async fn has_reached(&self, progress: Progress) -> Result<bool> {
+        Ok(self.state.has_reached(progress))
+    }
+
     fn size(&self) -> u64 {
         self.files.size()
     }
@@ -86,7 +101,7 @@ impl Disk for Offline {
     }
 
     async fn lead(&self) -> Result<Lead> {
-        Ok(self.lead.clone())
+        Ok(self.state.lead.clone())
     }
 
     async fn write(&self, _: u64, _: Bytes) -> Result<()> {

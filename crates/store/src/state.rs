@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Medium;
 
-/// The boots that are remembered. A client that has slept through more is taken at its word.
+/// The boots that are remembered. Progress from before them is judged by its count of flushes alone.
 const HISTORY: usize = 256;
 /// The beat counts confirmations in its low bits, and boots above them. So it needn't be saved, and
 /// yet never repeats. At a thousand a second these bits last 34 years.
@@ -104,14 +104,24 @@ impl State {
         if seen.disk != self.progress.disk {
             return Err(Unwelcome::OtherDisk);
         }
+        if self.has_reached(seen) {
+            return Ok(());
+        }
+        // A client that waited for a leader on an old copy must not make the true disk shut itself.
+        let start = self.history.back().copied().unwrap_or_default();
+        let saw_less = seen.flushes < start.flushes && seen.saves <= start.saves;
+        Err(if saw_less { Unwelcome::MetOlderCopy } else { Unwelcome::RolledBack })
+    }
+
+    /// Whether this disk was once at `seen`. Its id is left out, since accepting a rollback changes that.
+    pub fn has_reached(&self, seen: Progress) -> bool {
         // Against the end of that boot and not the present, which other clients may have pushed past it.
-        let has_all = match self.history.iter().chain([&self.progress]).find(|end| end.boot == seen.boot) {
+        match self.history.iter().chain([&self.progress]).find(|end| end.boot == seen.boot) {
             Some(end) => {
                 end.boot_id == seen.boot_id && end.flushes >= seen.flushes && end.saves >= seen.saves
             }
-            None => seen.boot < self.progress.boot,
-        };
-        has_all.then_some(()).ok_or(Unwelcome::RolledBack)
+            None => seen.boot < self.progress.boot && seen.flushes <= self.progress.flushes,
+        }
     }
 
     pub fn take_lead(&mut self, term: Term, address: String, seen: Option<Lead>, token: u64) -> bool {

@@ -63,6 +63,22 @@ impl Disk for Spared<Arc<dyn Disk>> {
         self.0.discard(offset, len).await
     }
 
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn progress(&self) -> shoal_disk::Progress {
+        self.0.progress()
+    }
+
+    async fn has_reached(&self, progress: shoal_disk::Progress) -> Result<bool> {
+        self.0.has_reached(progress).await
+    }
+
+    async fn count_flushes(&self) -> Result<()> {
+        self.0.count_flushes().await
+    }
+
     async fn lead(&self) -> Result<Lead> {
         self.0.lead().await
     }

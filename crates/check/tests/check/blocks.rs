@@ -97,7 +97,7 @@ fn one_bad_copy_is_reported_and_two_are_the_end() {
     let (mut pos, label) = (forge.journal_end, *forge.volume.label());
     for lately in [true, false] {
         let batch =
-            journal::seal(label.volume, pos, Term(1), &codec::encode(&Record::SteppedAside { lately }));
+            journal::seal(label.volume, pos, Term(1), &[], &codec::encode(&Record::SteppedAside { lately }));
         (0..2).for_each(|copy| forge.put(label.journal(copy) + pos.0, batch.clone()));
         pos.0 += batch.len() as u64;
     }

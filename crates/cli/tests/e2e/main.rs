@@ -16,6 +16,7 @@ mod ingest;
 mod leases;
 mod lifecycle;
 mod machines;
+mod old_disks;
 mod posix;
 mod python;
 mod releases;

@@ -29,7 +29,7 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
         let space = Turnover { used, freed: accounts.checkpoint_areas[1].clone() };
         let (record, at) =
             (codec::encode(&Record::CheckpointGrown { area: 1, space }), recovered.journal_end);
-        let batch = journal::seal(volume.id(), at, term, &record);
+        let batch = journal::seal(volume.id(), at, term, &[], &record);
         for (addr, piece) in (0..2).flat_map(|copy| volume.label().place(copy, at, batch.clone().into())) {
             volume.write(addr, piece).await?;
         }

@@ -131,6 +131,10 @@ fn pieces(len: u64, most: u32) -> impl Iterator<Item = (u64, u32)> {
 
 #[async_trait]
 impl Disk for NbdDisk {
+    fn name(&self) -> &str {
+        &self.store.name
+    }
+
     fn size(&self) -> u64 {
         self.bounds.size
     }
@@ -177,6 +181,14 @@ impl Disk for NbdDisk {
         try_join_all(discards).await.map(drop)
     }
 
+    fn progress(&self) -> Progress {
+        self.store.seen.lock().expect("the store told it when the disk was opened")
+    }
+
+    async fn has_reached(&self, progress: Progress) -> Result<bool> {
+        Ok(self.ask(Control::HasReached(progress)).await?.yes)
+    }
+
     async fn traffic(&self) -> Result<Option<Traffic>> {
         Ok(Some(self.ask(Control::Lead).await?.traffic))
     }
@@ -187,7 +199,7 @@ impl Disk for NbdDisk {
 
     async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {
         let (address, seen, token) = (address.to_owned(), seen.cloned(), self.store.env.random());
-        Ok(self.ask(Control::TakeLead { term, address, seen, token }).await?.took_lead)
+        Ok(self.ask(Control::TakeLead { term, address, seen, token }).await?.yes)
     }
 
     async fn confirm_lead(&self) -> Result<()> {

@@ -33,11 +33,12 @@ use self::record::Record;
 use self::stamp::HEADER_BYTES;
 use crate::address::{Neighbours, RBD};
 use crate::bounds::Bounds;
-use crate::{Access, Device, Disk, Error, Lead, Result, Traffic};
+use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic};
 
 /// Long enough for Ceph to get over the death of an OSD.
 const OPEN_TIME: Duration = Duration::from_secs(15);
-/// How often a leader raises the stamp. A rollback to a moment this near to a crash goes unnoticed.
+/// How often a leader raises the stamp. On a volume with one image, a rollback to a moment this near
+/// to a crash goes unnoticed.
 const STAMP_TIME: Duration = Duration::from_millis(250);
 /// librbd sends a request for each object in a discard, all at once.
 const DISCARD_BYTES: u64 = 256 << 20;
@@ -255,6 +256,10 @@ impl RbdDisk {
 
 #[async_trait]
 impl Disk for RbdDisk {
+    fn name(&self) -> &str {
+        &self.0.bounds.disk
+    }
+
     fn size(&self) -> u64 {
         self.0.bounds.size
     }
@@ -300,6 +305,21 @@ impl Disk for RbdDisk {
             self.change(offset + start, Request::Discard(DISCARD_BYTES.min(len - start))).await?;
         }
         Ok(())
+    }
+
+    /// The stamp stands for the count of flushes. An image has no boots, and its fences aren't in it.
+    fn progress(&self) -> Progress {
+        Progress { flushes: self.0.record.furthest.load(SeqCst), ..Progress::default() }
+    }
+
+    async fn count_flushes(&self) -> Result<()> {
+        self.0.term()?;
+        let image = self.0.image.clone();
+        self.ask(move |record| stamp::raise_in_image(record, &image)).await.map(drop)
+    }
+
+    async fn has_reached(&self, progress: Progress) -> Result<bool> {
+        Ok(self.ask(stamp::verify).await? >= progress.flushes)
     }
 
     /// Ceph keeps its own counts. Whoever asks also wants to know that it answers.

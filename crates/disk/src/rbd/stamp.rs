@@ -65,12 +65,18 @@ pub fn verify(record: &Record) -> io::Result<u64> {
     }
 }
 
-/// By comparing, or a rollback that came just now would be covered up.
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {
-    loop {
-        let count = verify(record)?;
-        if image.replace(0, &encode(count), &encode(count + 1))? {
-            return record.note_stamp(term, count + 1);
-        }
+    verify(record)?;
+    record.note_stamp(term, raise_in_image(record, image)?)
+}
+
+/// Gives the new count. It takes one write as a rule, which compares, or a rollback that came just now would
+/// be covered up.
+pub fn raise_in_image(record: &Record, image: &Image) -> io::Result<u64> {
+    let mut count = record.furthest.load(SeqCst);
+    while !image.replace(0, &encode(count), &encode(count + 1))? {
+        count = verify(record)?;
     }
+    record.furthest.fetch_max(count + 1, SeqCst);
+    Ok(count + 1)
 }

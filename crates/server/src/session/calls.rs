@@ -35,7 +35,11 @@ impl Session<'_> {
                 Ok(Reply::News(leader.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit) => self.commit(commit).await,
+            Call::Commit(commit, progress) => match leader.notes.depend_on(&progress).await {
+                Ok(()) => self.commit(commit).await,
+                Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
+                Err(error) => return Err(broken(error)),
+            },
             Call::Space(call) => space::grant(leader, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
             Call::CompactIndex => {

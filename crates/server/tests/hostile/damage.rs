@@ -272,15 +272,31 @@ fn a_journal_that_has_lost_a_batch_is_refused() {
     run(None, async |env| {
         let (sample, _) = sample(env).await;
         let (label, end) = (*sample.volume().await.label(), sample.recovered().await.journal_end.0);
-        // Flipped bits in both copies of the very last batch are just what a power loss leaves.
+        // Only a note tells flipped bits in the very last batch from what a power loss leaves.
         let middle = end / SECTOR / 2 * SECTOR;
-        for (pos, harm) in [(middle, HARMS[0]), (middle, HARMS[1]), (end - SECTOR, Harm::BadSector)] {
+        for (pos, harm) in [middle, end - SECTOR].into_iter().flat_map(|pos| HARMS.map(|harm| (pos, harm))) {
             let rig = copy_of(&sample, settings()).await;
             (0..2).for_each(|copy| rig.platter.harm(label.journal(copy) + pos + 30, harm));
             assert_eq!(rig.check().await.problems[0].kind, Damage::Unrecoverable);
             let running = rig.serve(false, None).await;
             assert!(running.ended.await.unwrap_err().to_string().contains("journal"));
         }
+    });
+}
+
+#[test]
+fn a_leader_notes_its_last_batch_without_being_stopped() {
+    run(None, async |env| {
+        let rig = Rig::new(env, settings()).await;
+        let (_running, node) = (rig.serve(true, None).await, rig.join().await);
+        add(&node, &mut Vec::new(), 1, 1).await;
+        rig.until(async || {
+            let crashed = copy_of(&rig, settings()).await;
+            let (label, end) = (*crashed.volume().await.label(), crashed.recovered().await.journal_end.0);
+            (0..2).for_each(|copy| crashed.platter.harm(label.journal(copy) + (end - 1), Harm::FlippedBit));
+            recover_to_horizon(&crashed.volume().await).await.is_err()
+        })
+        .await;
     });
 }
 
@@ -292,7 +308,7 @@ fn a_gap_in_the_journal_is_found_however_long() {
         // What is left if all but the last batch of a full ring is wiped.
         let pos = JournalPos(volume.label().journal_bytes - SECTOR);
         assert!(pos.0 - end.0 > journal::max_batch(volume.label().journal_bytes));
-        let batch = journal::seal(volume.id(), pos, Term(1), &[]);
+        let batch = journal::seal(volume.id(), pos, Term(1), &[], &[]);
         rig.platter.memory.write((volume.label().journal(1) + pos.0).0, &batch).unwrap();
         assert_eq!(rig.check().await.problems[0].kind, Damage::Unrecoverable);
     });
@@ -325,7 +341,7 @@ fn a_horizon_that_is_too_near_loses_nothing_and_is_reported() {
         let (volume, end) = (rig.volume().await, rig.recovered().await.journal_end);
         // So that one of them falls inside a batch.
         let records = codec::encode(&Record::SteppedAside { lately: false }).repeat(SECTOR as usize);
-        let batch = journal::seal(volume.id(), end, Term(1), &records);
+        let batch = journal::seal(volume.id(), end, Term(1), &[], &records);
         rig.platter.write((volume.label().journal(1) + end.0).0, &batch).unwrap();
         let real_end = JournalPos(end.0 + batch.len() as u64);
         for pos in [0, SECTOR, end.0, end.0 + SECTOR, real_end.0].map(JournalPos) {

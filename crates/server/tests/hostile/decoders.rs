@@ -85,7 +85,7 @@ fn page(bytes: &[u8], sought: &[u8]) -> Result<(), Malformed> {
 
 /// Takes the bytes for the records of a batch whose checksum holds.
 fn replay(bytes: &[u8]) -> Result<(), Malformed> {
-    let batch = journal::seal(VolumeId(1), JournalPos(0), Term(1), bytes);
+    let batch = journal::seal(VolumeId(1), JournalPos(0), Term(1), &[], bytes);
     let mut state = State::new([Extent { start: Default::default(), len: 1 << 30 }].into_iter().collect());
     for record in Batch::open(VolumeId(1), JournalPos(0), &batch).expect("we sealed it").records()? {
         apply(&mut state, &record);

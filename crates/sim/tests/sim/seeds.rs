@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{MIDDLE_SEEDS, QUERY_SEEDS, run};
+use shoal_sim::{MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, run};
 
 use crate::pass;
 
@@ -32,4 +32,9 @@ fn seeds_with_any_queries_keep_every_promise() {
     let batch = pass(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, run);
     assert!(batch.seeds_with.get(Mark::SearchRestarted) > 20);
     assert!(batch.seeds_with.get(Mark::SearchLed) > 20);
+}
+
+#[test]
+fn seeds_that_restart_with_an_old_store_keep_every_promise() {
+    pass(OLD_STORE_SEEDS.start..OLD_STORE_SEEDS.start + 300, run);
 }

@@ -1,5 +1,8 @@
 //! Stores that come back with less than they had.
 
+use std::cell::Cell;
+
+use shoal_format::accounts::Standing;
 use shoal_node::Node;
 
 use super::*;
@@ -49,4 +52,95 @@ fn a_store_that_comes_back_empty_is_refused() {
 #[test]
 fn a_store_that_comes_back_rolled_back_is_refused() {
     replace_a_disk(|earlier| earlier, "rolled back");
+}
+
+/// Several founders, or one and a disk that was added. The scenario is told which disk to harm.
+fn with_several_disks(scenario: impl AsyncFn(&Arc<Cluster>, Client, usize)) {
+    for (founders, disk) in [(2, 0), (2, 1), (3, 0), (3, 2), (1, 0), (1, 1)] {
+        let settings = Settings { space_grant_bytes: SECTOR, ..small().settings };
+        play(0..4, Shape { disks: founders, settings, ..small() }, async |cluster, [node]| {
+            if founders == 1 {
+                cluster.add_disk(cluster.new_store(64 * MIB)).await.unwrap();
+            }
+            scenario(cluster, node, disk).await;
+        });
+    }
+}
+
+/// The copy lacks one commit, and the power goes as its sync returns. Whichever is done with the copy, the audit
+/// reads all of the file back.
+#[test]
+fn a_disk_that_lacks_only_the_last_sync_is_refused_or_made_good() {
+    let (refused, made_good) = (Cell::new(0), Cell::new(0));
+    for (is_log_there, has_data) in [(false, false), (false, true), (true, false), (true, true)] {
+        with_several_disks(async |cluster, node, disk| {
+            // A node fills one extent with its runs, and then the next, which may be on another disk.
+            let ino = tagged_file(&node, "file").await;
+            for round in 0.. {
+                assert!(round < 2000, "the node's log never gets there");
+                node.tag(ino, "round", &round.to_string()).await.unwrap();
+                node.sync().await.unwrap();
+                let last = state(cluster).await.catalog.runs.pop_back();
+                if last.is_some_and(|(_, run)| (run.root.addr.disk() == disk) == is_log_there) {
+                    break;
+                }
+            }
+            drained(cluster).await;
+            cluster.world.sleep(5 * SECOND).await;
+            let old = Memory::clone(&cluster.medium(disk));
+            node.tag(ino, "a", "y").await.unwrap();
+            if has_data {
+                node.write(ino, 0, Blob(vec![2; 8192].into())).await.unwrap();
+            }
+            node.sync().await.unwrap();
+            match cluster.restart_all_with(disk, old).await {
+                true => refused.update(|disks| disks | 1 << disk),
+                false => made_good.update(|disks| disks | 1 << disk),
+            }
+        });
+    }
+    assert_eq!((refused.get(), made_good.get()), (0b111, 0b111), "each must have happened to each disk");
+}
+
+#[test]
+fn an_old_or_empty_disk_is_refused_when_nobody_remembers_the_true_one() {
+    with_several_disks(async |cluster, node, disk| {
+        let old = Memory::clone(&cluster.medium(disk));
+        // Until the journal has gone round, and the checkpoint that the copy knows of is long gone.
+        let ino = tagged_file(&node, "file").await;
+        for i in 0..200 {
+            node.write(ino, i * SECTOR, Blob(vec![1; SECTOR as usize].into())).await.unwrap();
+            node.sync().await.unwrap();
+        }
+        assert!(cluster.restart_all_with(disk, old).await);
+        assert!(cluster.restart_all_with(disk, Memory::new(64 * MIB)).await);
+    });
+}
+
+#[test]
+fn a_first_disk_from_before_another_was_added_is_refused() {
+    play(0..4, small(), async |cluster, [node]| {
+        let (old, added) = (Memory::clone(&cluster.medium(0)), cluster.new_store(64 * MIB));
+        cluster.add_disk(added).await.unwrap();
+        cluster.name(added);
+        tagged_file(&node, "file").await;
+        node.sync().await.unwrap();
+        assert!(cluster.restart_all_with(0, old).await);
+    });
+}
+
+/// No sector of it need differ, but the node could write again if it woke.
+#[test]
+fn a_disk_that_lacks_a_fence_is_refused() {
+    with_several_disks(async |cluster, node, disk| {
+        cluster.world.sleep(5 * SECOND).await;
+        let unfenced = cluster.medium(disk).load_state().unwrap().unwrap();
+        node.process.strike(Blow::Kill);
+        cluster
+            .until("rid of it", |status| status.members.iter().all(|it| it.standing == Standing::Fenced))
+            .await;
+        let old = Memory::clone(&cluster.medium(disk));
+        old.save_state(&unfenced).unwrap();
+        assert!(cluster.restart_all_with(disk, old).await);
+    });
 }

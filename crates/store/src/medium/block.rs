@@ -22,7 +22,7 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::common::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
 use super::{Medium, sys};
 
 const MIB: u64 = 1 << 20;
@@ -83,7 +83,7 @@ impl BlockDevice {
         let size: u64 = size.filter(|size| *size <= end.saturating_sub(HEADER_BYTES)).ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
         })?;
-        let flushes = decode_count(&read(&file, SECTOR, 16)?).into();
+        let flushes = decode_count(&read(&file, SECTOR, COUNT_BYTES as u64)?).into();
         let device = Self { file, size, dirty: false.into(), flushes };
         // The next save spoils the first copy for a moment, so the second must be as good.
         if let Some(state) = device.state_at(STATE_OFFSETS[0])? {

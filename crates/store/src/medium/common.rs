@@ -8,15 +8,24 @@ pub const SIGNATURE: &str = "shoal-store 1 ";
 /// A write this long is sent on to the disk at once, so that the next flush finds little left to do.
 pub const EAGER_BYTES: usize = 256 << 10;
 
-/// The count of flushes, then its complement.
+/// The count of flushes and its complement, twice. A disk that lost its count would be refused as old.
+pub const COUNT_BYTES: usize = 32;
+
 pub fn encode_count(count: u64) -> Vec<u8> {
-    [count, !count].map(u64::to_le_bytes).concat()
+    [count, !count, count, !count].map(u64::to_le_bytes).concat()
 }
 
-/// Zero if it is damaged.
+/// Zero if both copies are damaged.
 pub fn decode_count(stamp: &[u8]) -> u64 {
-    let count = stamp.first_chunk().map_or(0, |count| u64::from_le_bytes(*count));
-    if stamp == encode_count(count) { count } else { 0 }
+    let words = Vec::from_iter(stamp.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)));
+    words
+        .as_chunks()
+        .0
+        .iter()
+        .filter(|[count, check]| *count == !check)
+        .map(|[count, _]| *count)
+        .max()
+        .unwrap_or(0)
 }
 
 pub fn about(path: &Path, what: &str, error: io::Error) -> io::Error {

@@ -6,7 +6,7 @@
 //! | `state` | What [`Medium::save_state`] was last given. Replaced by renaming. |
 //! | `chunk-NNNN` | One TiB of the disk, after a header. Made when it is first written to. |
 //!
-//! A chunk's header starts with the count of flushes (`u64`, little-endian, then its complement) as
+//! A chunk's header starts with the count of flushes (`u64`, little-endian, then its complement; twice) as
 //! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
@@ -21,7 +21,7 @@ use rustix::fs::SeekFrom;
 use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
-use super::common::{EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
 use super::{Medium, parts, sys};
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
@@ -104,7 +104,7 @@ impl Files {
                     if writable {
                         file.sync_data()?;
                     }
-                    let mut stamp = [0; 16];
+                    let mut stamp = [0; COUNT_BYTES];
                     fill(&mut stamp, 0, |buffer, offset| file.read_at(buffer, offset))?;
                     flushes = flushes.max(decode_count(&stamp));
                     Chunk::new(file).into()

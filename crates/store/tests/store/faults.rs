@@ -347,6 +347,27 @@ fn a_store_that_was_rolled_back_is_refused_and_then_refuses_everyone() {
 }
 
 #[test]
+fn a_client_that_met_an_old_copy_does_not_shut_the_true_disk() {
+    run(None, async |env| {
+        let (mut site, device) = Site::new(env).await;
+        let disk = lead(&*device, 1).await;
+        let old = Memory::clone(&site.memory);
+        disk.write(0, sectors(1, 1)).await.unwrap();
+        disk.flush().await.unwrap();
+        let (true_disk, progress) = (Memory::clone(&site.memory), disk.progress());
+        drop(disk);
+
+        site.restart_on(old).await;
+        let (network, waiter) = Network::to(env, &site.served);
+        assert_eq!(waiter.open(Access::Observer).await.unwrap().has_reached(progress).await, Ok(false));
+        site.restart_on(true_disk).await;
+        network.point_at(&site.served);
+        assert!(is_failure(waiter.open(Access::Observer).await, "met an older copy"));
+        assert_eq!(device.open(Access::Observer).await.unwrap().has_reached(progress).await, Ok(true));
+    });
+}
+
+#[test]
 fn a_first_open_doesnt_wait_for_a_store_that_isnt_there() {
     run(None, async |env| {
         let error = shoal_disk::device(env, "127.0.0.1:1").open(Access::Observer).await.err();

@@ -45,6 +45,20 @@ fn files_count_flushes_across_restarts() {
     assert_eq!(reopen(dir.path()).flush().unwrap(), 4);
 }
 
+#[test]
+fn a_flipped_bit_does_not_cost_files_their_count() {
+    for byte in [0, 8, 16, 24] {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Files::create(dir.path(), SIZE).unwrap();
+        files.write(0, &sectors(1, 1)).unwrap();
+        assert_eq!(files.flush().unwrap(), 1);
+        drop(files);
+        let chunk = fs::File::options().write(true).open(dir.path().join("chunk-0000")).unwrap();
+        chunk.write_all_at(&[4], byte + 1).unwrap();
+        assert_eq!(reopen(dir.path()).flush().unwrap(), 1);
+    }
+}
+
 /// A program that another test is starting holds our descriptors, and so our lock, for a moment.
 fn reopen(dir: &Path) -> Files {
     once_free(|| Files::open(dir))

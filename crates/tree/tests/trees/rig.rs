@@ -100,6 +100,15 @@ struct Counted(Arc<dyn Disk>, AtomicU64);
 
 #[async_trait]
 impl Disk for Counted {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+    fn progress(&self) -> shoal_disk::Progress {
+        self.0.progress()
+    }
+    async fn has_reached(&self, progress: shoal_disk::Progress) -> Result<bool> {
+        self.0.has_reached(progress).await
+    }
     fn size(&self) -> u64 {
         self.0.size()
     }

@@ -1,0 +1,114 @@
+//! Refuses a set of disks that don't belong together, because one is an older copy of itself.
+//!
+//! Whatever a leader makes durable says how far each disk had come with the writes that it depends on. A batch of
+//! the journal says so itself; a superblock is preceded by a [`Note`] on every disk. A disk that hasn't reached
+//! what any of these says of it is old. `server/notes.rs` writes them, and `docs/promises.md` has the argument.
+//!
+//! Invariant: a note or a batch tells only of what was durable before it was written. So all that is whole can be
+//! believed, whoever wrote it, and even while a leader is at work. Nothing is written here.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use shoal_format::journal::{Batch, JournalPos};
+use shoal_format::limits::SECTOR;
+use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS, Note, SPARE_DISK};
+use shoal_format::superblock::Label;
+
+use crate::{Disk, Error, Progress, Result, Volume};
+
+/// What the disks' notes say.
+#[derive(Default)]
+pub struct Notes {
+    /// The serials in each open disk's two places, with zero where there is no whole note.
+    pub serials: Vec<[u64; 2]>,
+    /// Spares too.
+    all: Vec<Note>,
+}
+
+impl Notes {
+    /// Reads the notes, and fails if they show that a disk is old. Opens the added disks that they tell of.
+    pub(crate) async fn verified(volume: &Volume) -> Result<Self> {
+        let (mut notes, mut known) = (Self::default(), 0);
+        while notes.serials.len() < volume.disks().count() {
+            let unread = volume.disks().zip(volume.labels()).skip(notes.serials.len());
+            for (serials, found) in
+                try_join_all(unread.map(|(disk, label)| read_disk(&**disk, label))).await?
+            {
+                known = found.iter().map(|note| note.progress.len()).fold(known, usize::max);
+                notes.serials.push(serials);
+                notes.all.extend(found);
+            }
+            // A disk that a note tells of is durably part of the volume, so its signpost may be followed.
+            if known > notes.serials.len() && volume.signpost().await?.is_some() {
+                volume.reach(notes.serials.len()).await?;
+            }
+        }
+        // An old disk may lack the signpost to the very disk that would give it away.
+        for (disk, label) in volume.strays().await? {
+            notes.all.extend(read_disk(&*disk, &label).await?.1);
+        }
+        let mut claims = Vec::new();
+        for note in &notes.all {
+            let spare = Batch::open(volume.id(), note.journal, &note.batch);
+            claims.push(spare.map_or(Ok(note.progress.clone()), |batch| batch.progress())?);
+        }
+        require(volume, claims.into_iter().flat_map(|claim| claim.into_iter().enumerate())).await?;
+        Ok(notes)
+    }
+
+    /// Every batch before this place was flushed.
+    pub(crate) fn journal(&self) -> JournalPos {
+        self.all.iter().map(|note| note.journal).max().unwrap_or_default()
+    }
+
+    /// The bytes of the batch at `pos`, if a spare has it.
+    pub(crate) fn spare_at(&self, volume: &Volume, pos: JournalPos) -> Option<&[u8]> {
+        let spares = self
+            .all
+            .iter()
+            .filter_map(|note| Some((Batch::open(volume.id(), pos, &note.batch)?.term, &note.batch[..])));
+        spares.max_by_key(|(term, _)| *term).map(|(_, batch)| batch)
+    }
+}
+
+/// Fails unless the disk with each index has reached that progress. Those that aren't open are left out.
+pub async fn require(volume: &Volume, claims: impl IntoIterator<Item = (usize, Progress)>) -> Result<()> {
+    let disks = Vec::from_iter(volume.disks());
+    let claims: BTreeSet<_> = claims.into_iter().filter(|(index, _)| *index < disks.len()).collect();
+    let asked = Vec::from_iter(claims.iter().map(|&(index, progress)| disks[index].has_reached(progress)));
+    match claims.iter().zip(try_join_all(asked).await?).find(|(_, has_reached)| !has_reached) {
+        None => Ok(()),
+        Some((&(index, _), _)) => Err(Error::Volume(format!(
+            "disk {index} of the volume, at {}, is an old copy or was rolled back: it lacks writes that the volume \
+             depends on; put the latest copy back, or restore all the disks from the same moment",
+            disks[index].name()
+        ))),
+    }
+}
+
+/// The serials in its two places for notes, and all the notes that it has.
+async fn read_disk(disk: &dyn Disk, label: &Label) -> Result<([u64; 2], Vec<Note>)> {
+    let mut places = Vec::from(NOTE_OFFSETS.map(|offset| (offset, NOTE_BYTES)));
+    if label.index == SPARE_DISK {
+        places.extend([0, 1].map(|which| label.spare(which)).map(|spare| (spare.start.offset(), spare.len)));
+    }
+    let found =
+        try_join_all(places.into_iter().map(|(offset, most)| read_note(disk, label, offset, most))).await?;
+    let serials = [0, 1].map(|place| found[place].as_ref().map_or(0, |note| note.serial));
+    Ok((serials, found.into_iter().flatten().collect()))
+}
+
+async fn read_note(disk: &dyn Disk, label: &Label, offset: u64, most: u64) -> Result<Option<Note>> {
+    let read = async {
+        let sector = disk.read(offset, SECTOR as usize).await?;
+        match Note::claimed_len(&sector) {
+            Some(len) if len > SECTOR && len <= most => disk.read(offset, len as usize).await,
+            _ => Ok(sector),
+        }
+    };
+    match read.await {
+        Err(Error::BadSector { .. }) => Ok(None),
+        bytes => Ok(Note::open(label.volume, &bytes?)),
+    }
+}
