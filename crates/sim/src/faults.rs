@@ -57,6 +57,8 @@ pub enum Fault {
     HoldCompacting,
     /// No fault, but a look at what a power cut would leave.
     Check,
+    /// A node sleeps through a change of leader. Only for seeds in which leaders differ.
+    Succession,
 }
 
 impl Fault {
@@ -85,6 +87,10 @@ impl Fault {
             Fault::CrashServer => server.strike_later(None, sends, crash),
             Fault::CrashStore => store.strike_later(None, sends, crash),
             Fault::StopServer => cluster.stop(server.machine),
+            Fault::Succession => {
+                node.strike_later(None, sends, pause);
+                cluster.stop(server.machine);
+            }
             Fault::Blackout => among(one_of(random, &roles)).for_each(|process| process.strike(crash)),
             Fault::PauseNode => node.strike_later(None, sends, pause),
             Fault::PauseServer => server.strike_later(None, sends, pause),

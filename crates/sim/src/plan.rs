@@ -84,9 +84,11 @@ impl Plan {
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);
         let mut deeds: Vec<_> = Deed::iter().map(|deed| (deed, weight(deed.usual_weight()))).collect();
-        let mut faults: Vec<_> = Fault::iter().map(|fault| (fault, weight(1))).collect();
+        let usual = Fault::iter().filter(|fault| *fault != Fault::Succession);
+        let mut faults: Vec<_> = usual.map(|fault| (fault, weight(1))).collect();
         faults.shuffle(random);
         faults.truncate(one_of(random, &[2, 3, 5, usize::MAX]));
+        faults.extend((!shape.other_settings.is_empty()).then_some((Fault::Succession, 1)));
         let all: u32 = deeds.iter().map(|(_, weight)| weight).sum();
         deeds.extend([(Deed::Ingest, 1 + all / 16), (Deed::Fill, if fills { 1 + all / 6 } else { 0 })]);
         if has_queries {

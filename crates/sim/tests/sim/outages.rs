@@ -44,9 +44,9 @@ async fn ride_out(cluster: &Cluster, nodes: &[Client], outage: impl Future<Outpu
     assert_eq!((cluster.world.count(Mark::NodeFenced), cluster.judge.model.lock().lost_changes()), (0, 0));
 }
 
-/// After a long outage the sixth is back five seconds after the first, which is more than a lease.
+/// After a long outage the others are back five seconds after the first, which is more than a lease.
 fn staggered(time: Duration, index: usize) -> Duration {
-    time + SECOND.min(time / 10) * index as u32
+    if index == 0 { time } else { time + (time / 2).min(5 * SECOND) + SECOND / 10 * index as u32 }
 }
 
 #[test]
