@@ -144,3 +144,25 @@ fn a_disk_that_lacks_a_fence_is_refused() {
         assert!(cluster.restart_all_with(disk, old).await);
     });
 }
+
+/// Just after the superblock is written, no batch is left to say how far the other disk had come.
+#[test]
+fn an_old_disk_is_refused_after_a_crash_anywhere_in_a_checkpoint() {
+    for sends in 0..30 {
+        play(0..1, Shape { disks: 2, servers: 1, ..small() }, async |cluster, [node]| {
+            let (old, ino) = (Memory::clone(&cluster.medium(1)), tagged_file(&node, "file").await);
+            // Until the journal has gone round, so that nobody can start reading it at its beginning.
+            for round in 0..70 {
+                node.tag(ino, "round", &round.to_string()).await.unwrap();
+                node.sync().await.unwrap();
+            }
+            drained(cluster).await;
+            cluster.world.sleep(5 * SECOND).await;
+            let leader = cluster.leader().await;
+            leader.strike_later(Some(shoal_env::Mark::CheckpointBegun), sends, Blow::PowerLoss);
+            cluster.stop(leader.machine);
+            cluster.world.sleep(SECOND).await;
+            assert!(!leader.is_alive() && cluster.restart_all_with(1, old).await);
+        });
+    }
+}
