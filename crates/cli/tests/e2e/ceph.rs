@@ -44,11 +44,12 @@ fn a_volume_outlives_its_processes_and_a_rollback_must_be_accepted() {
 fn one_old_image_of_two_is_refused() {
     let (_turn, scratch) = with_image("unused");
     scratch.ok("for n in 0 1; do rbd create --size 132M --image-feature layering rbd/pair$n; done");
-    let functions = "keep() { rbd snap create --no-progress rbd/pair$1@$2; }
+    let functions = "keep() { rbd snap create --no-progress --skip-quiesce rbd/pair$1@$2; }
         restore() { rbd snap rollback --no-progress rbd/pair$1@$2; shoal store --accept-rollback --disk rbd:rbd/pair$1; }";
     let flags = "--store rbd:rbd/pair0 --store rbd:rbd/pair1 --set leader_timeout=3s";
     let fingerprint = "for n in 0 1; do rbd export --no-progress rbd/pair$n - | cksum; done";
-    crate::old_disks::one_of_two_is_old(&scratch, flags, functions, fingerprint);
+    // Only the harder rounds: a snapshot can wait half a minute for processes that have ended.
+    crate::old_disks::one_of_two_is_old(&scratch, flags, functions, fingerprint, &[(0, true), (1, true)]);
 }
 
 #[test]

@@ -6,11 +6,18 @@ use crate::harness::Scratch;
 
 const PUT: &str = "for i in $(seq 20); do head -c 20000 /dev/urandom > D/mnt/0/$gen$i; shoal tag set gen=$gen D/mnt/0/$gen$i; done";
 
-/// `keep` and `restore` are shell functions of a disk's index and a name for its copy.
-pub fn one_of_two_is_old(scratch: &Scratch, flags: &str, functions: &str, fingerprint: &str) {
+/// `keep` and `restore` are shell functions of a disk's index and a name for its copy. Each round says which
+/// disk is old, and whether the cluster crashes instead of stopping.
+pub fn one_of_two_is_old(
+    scratch: &Scratch,
+    flags: &str,
+    functions: &str,
+    fingerprint: &str,
+    rounds: &[(usize, bool)],
+) {
     let run = |script: &str| scratch.ok(&format!("{functions}\n{script}"));
     let up = format!("shoal up --dir D --servers 1 {flags}");
-    for (round, (disk, crashes)) in [(0, false), (1, false), (0, true), (1, true)].into_iter().enumerate() {
+    for (round, &(disk, crashes)) in rounds.iter().enumerate() {
         run(&format!("{up}; shoal down --dir D; keep {disk} old{round}; {up}; gen=g{round}-; {PUT}"));
         if crashes {
             scratch.signal(&scratch.those("alive"), Signal::SIGKILL);
@@ -35,5 +42,11 @@ fn an_old_store_is_refused_and_the_true_one_works_again() {
     let functions =
         "keep() { cp -a --sparse=always D/store/$1 $2; }; restore() { rm -r D/store/$1; mv $2 D/store/$1; }";
     let flags = "--stores 2 --size 256MiB --power-loss";
-    one_of_two_is_old(&Scratch::new(), flags, functions, "cksum D/store/*/chunk-*");
+    one_of_two_is_old(
+        &Scratch::new(),
+        flags,
+        functions,
+        "cksum D/store/*/chunk-*",
+        &[(0, false), (1, false), (0, true), (1, true)],
+    );
 }
