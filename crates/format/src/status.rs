@@ -48,6 +48,8 @@ pub struct MemberStatus {
     pub standing: Standing,
     pub connected: bool,
     pub silent_s: f64,
+    /// Its kernel lacks the fix without which `sendfile` and `splice` can give zeros.
+    pub has_unsafe_sendfile: bool,
     pub commits: u64,
     /// In this term.
     pub committed: Committed,

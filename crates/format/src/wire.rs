@@ -225,7 +225,7 @@ pub struct Ticket {
 pub enum Call {
     /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.
-    Heartbeat { stamped: Vec<Ino>, urgent: bool },
+    Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     Commit(Commit, Vec<Progress>),
     /// [`Reply::Space`] or [`Reply::Full`].

@@ -20,17 +20,35 @@ fn call_of(thread: u32) -> Option<String> {
     None
 }
 
-/// Whether a write has `RWF_APPEND` or `RWF_NOAPPEND`, if it has either. The request has only the flags that
-/// the file is open with, and for an append the end as the kernel last saw it.
-pub fn appends(thread: u32) -> Option<bool> {
+/// The number and last argument of the call that a thread is in.
+fn own_call_of(thread: u32) -> Option<(i64, u64)> {
     let call = call_of(thread)?;
-    let [number, _, _, _, _, _, flags, stack, _] = Vec::from_iter(call.split(' '))[..] else { return None };
+    let [number, _, _, _, _, _, last, stack, _] = Vec::from_iter(call.split(' '))[..] else { return None };
     // A worker of `io_uring` has no stack of its own, and shows the call during which it was started.
-    if number.parse() != Ok(libc::SYS_pwritev2) || stack == "0x0" {
-        return None;
+    let last = u64::from_str_radix(last.strip_prefix("0x")?, 16).ok().filter(|_| stack != "0x0")?;
+    Some((number.parse().ok()?, last))
+}
+
+/// Whether a write appends, given whether its file is open for appending. The request lacks `RWF_APPEND` and
+/// `RWF_NOAPPEND`. `None` unless the call is one whose flags we can see.
+pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
+    use libc::{RWF_APPEND, RWF_NOAPPEND};
+    match own_call_of(thread)? {
+        (libc::SYS_pwritev2, flags) if flags as i32 & (RWF_APPEND | RWF_NOAPPEND) != 0 => {
+            Some(flags as i32 & RWF_APPEND != 0)
+        }
+        (
+            libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2,
+            _,
+        )
+        | (libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _) => Some(is_open_so),
+        _ => None,
     }
-    let flags = u64::from_str_radix(flags.strip_prefix("0x")?, 16).ok()? as i32;
-    (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
+}
+
+/// Whether a truncation is known to be a program's, and not the kernel's own.
+pub fn truncates(thread: u32) -> bool {
+    matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))
 }
 
 /// The first argument of a call that takes a descriptor.

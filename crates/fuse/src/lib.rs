@@ -12,6 +12,7 @@ mod control;
 mod convert;
 mod credentials;
 mod held;
+mod kept_sizes;
 mod known;
 mod linger;
 mod listing;
@@ -19,8 +20,10 @@ mod locks;
 mod mount_table;
 mod mounted;
 mod moves;
+mod open_files;
 mod outside;
 mod owners;
+mod probe;
 mod requests;
 mod retries;
 mod revoker;
@@ -38,7 +41,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use shoal_node::Node;
-use tracing::{debug, error};
+use tracing::{debug, error, warn};
 
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
@@ -46,6 +49,7 @@ pub use crate::control::{counts, query, query_after, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
+use crate::open_files::OpenFiles;
 use crate::requests::Requests;
 pub use crate::requests::negotiate;
 use crate::revoker::Revoker;
@@ -106,7 +110,14 @@ impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
     pub fn new(node: Node, at: &Path, program: Command) -> io::Result<Mount> {
         let at = std::path::absolute(at)?;
-        let (revoker, warden) = (Revoker::new(node.env(), &at), Arc::<Warden>::default());
+        if probe::can_sendfile_give_zeros() {
+            warn!(
+                "on this kernel `sendfile` and `splice` can give zeros at the end of a file that is being changed; use one with \"fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO\", such as Linux 6.12.124"
+            );
+            node.report_unsafe_sendfile();
+        }
+        let open_files = Arc::new(OpenFiles::new()?);
+        let (revoker, warden) = (Revoker::new(node.env(), &at, open_files.clone()), Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
         let requests = |on_block_device| {
             let (revoker, warden, linger) = (revoker.clone(), warden.clone(), linger.clone());
@@ -128,7 +139,7 @@ impl Mount {
         }
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device));
+            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device, open_files));
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }

@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
 use shoal_format::Ino;
 
+use crate::open_files::ENDLESS;
+
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
 const LOOKS: usize = 64;
 
@@ -46,7 +48,8 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
         let (present, kept) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
         Some(
             (kept.stx_uid, kept.stx_gid) == (present.stx_uid, present.stx_gid)
-                && kept.stx_size >= present.stx_size,
+                && (kept.stx_size == present.stx_size
+                    || (present.stx_size..ENDLESS).contains(&kept.stx_size)),
         )
     };
     as_looker(at, |root| {

@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -22,11 +22,15 @@ use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_node::{Attr, Cached, OuterCache, Revocation};
 
+use crate::kept_sizes::KeptSizes;
+use crate::open_files::OpenFiles;
 use crate::outside;
 use crate::requests::Requests;
 
 /// How soon to look again for an inode that the kernel doesn't have yet.
 const RETRY: Duration = Duration::from_millis(2);
+/// The kernel takes a size in at once, but then waits for the last page, which may be waiting for us.
+const PUSH_TIME: Duration = Duration::from_millis(250);
 /// As an offset to drop pages from.
 const NO_PAGES: i64 = -1;
 
@@ -34,6 +38,9 @@ const NO_PAGES: i64 = -1;
 pub struct Revoker {
     env: Env,
     at: Arc<Path>,
+    pub kept_sizes: Arc<KeptSizes>,
+    pub open_files: Arc<OpenFiles>,
+    connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queues: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
     prunings: Arc<Mutex<Option<mpsc::Sender<Vec<Ino>>>>>,
@@ -46,10 +53,13 @@ struct Job {
 }
 
 impl Revoker {
-    pub fn new(env: &Env, at: &Path) -> Self {
+    pub fn new(env: &Env, at: &Path, open_files: Arc<OpenFiles>) -> Self {
         Self {
             env: env.clone(),
             at: at.into(),
+            kept_sizes: Arc::default(),
+            open_files,
+            connection: Arc::default(),
             notifier: Arc::default(),
             queues: Arc::default(),
             prunings: Arc::default(),
@@ -64,6 +74,7 @@ impl Revoker {
             let work = move || jobs.into_iter().for_each(|job| revoker.carry_out(&notifier, &device, job));
             std::thread::Builder::new().name(format!("revoke-{name}")).spawn(work).map(|_| queue)
         };
+        *self.connection.lock() = Some(Arc::new(session.as_fd().try_clone_to_owned()?.into()));
         *self.notifier.lock() = Some(session.notifier());
         *self.queues.lock() = vec![start("attributes")?, start("names")?];
 
@@ -84,6 +95,7 @@ impl Revoker {
         self.queues.lock().clear();
         self.prunings.lock().take();
         self.notifier.lock().take();
+        self.connection.lock().take();
     }
 
     /// For what the node has long stopped tracking.
@@ -110,6 +122,15 @@ impl Revoker {
     pub async fn drop_tail(&self, ino: Ino, from: u64) {
         let Some(notifier) = self.notifier.lock().clone() else { return };
         let _ = self.env.blocking(move || notifier.inval_inode(INodeNo(ino.0), from as i64, 0)).await;
+    }
+
+    /// Has the kernel take a file to be so long at least. False if we can't be sure yet that it does.
+    pub async fn push_size(&self, ino: Ino, size: u64) -> bool {
+        let Some(connection) = self.connection.lock().clone() else { return false };
+        self.kept_sizes.offer(ino, size);
+        self.drop_attributes(ino);
+        let raising = self.env.blocking(move || raise_size(&connection, ino, size));
+        self.env.timeout(PUSH_TIME, raising).await.unwrap_or(false)
     }
 
     fn send(&self, job: Job) {
@@ -171,6 +192,22 @@ impl OuterCache for Revoker {
         async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
     }
 
+    fn can_refresh(&self) -> bool {
+        crate::is_root()
+    }
+
+    fn raise_size(&self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {
+        let revoker = self.clone();
+        async move { _ = revoker.push_size(ino, size).await }.boxed()
+    }
+
+    fn forget_sizes(&self) -> BoxFuture<'static, ()> {
+        let (env, files, connection) =
+            (self.env.clone(), self.open_files.clone(), self.connection.lock().clone());
+        let forget = move || connection.into_iter().for_each(|it| files.make_endless(&it, true));
+        async move { env.blocking(forget).await }.boxed()
+    }
+
     fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool> {
         let (env, at) = (self.env.clone(), self.at.clone());
         let is_same = move |kept: outside::Kept| kept.owner == (attr.uid, attr.gid) && kept.size == attr.size;
@@ -194,4 +231,21 @@ pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Res
     const NOTIFY_INVAL_INODE: u32 = 2;
     let header = [&40u32.to_ne_bytes()[..], &NOTIFY_INVAL_INODE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
     device.write_all(&[&header[..], &ino.0.to_ne_bytes(), &offset.to_ne_bytes(), &len.to_ne_bytes()].concat())
+}
+
+/// Raises the kernel's size for a file, and says whether it has the file. It needs no privilege.
+///
+/// `NOTIFY_STORE` does that before it copies its data into the last page. We have nothing to put there, so
+/// we point at no memory for the one byte that it needs, and the copy fails.
+pub fn raise_size(device: &File, ino: Ino, size: u64) -> bool {
+    const NOTIFY_STORE: u32 = 4;
+    let Some(last) = size.checked_sub(1) else { return true };
+    let header = [&41u32.to_ne_bytes()[..], &NOTIFY_STORE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
+    let store =
+        [&header[..], &ino.0.to_ne_bytes(), &last.to_ne_bytes(), &1u32.to_ne_bytes(), &[0; 4]].concat();
+    let parts = [(store.as_ptr(), store.len()), (std::ptr::null(), 1)];
+    let parts = parts.map(|(base, iov_len)| libc::iovec { iov_base: base.cast_mut().cast(), iov_len });
+    // SAFETY: the kernel only reads, and checks the addresses itself.
+    let written = unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
+    written < 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }

@@ -3,6 +3,8 @@
 //! - **Mapped pages and ACLs** have no timeout in the kernel. The node says which files have any, and
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
+//! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
+//!   those files endless (`open_files`). A node that comes back has the kernel look at them again.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection.
@@ -36,11 +38,15 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use crate::open_files::{ENDLESS, OpenFiles};
 use crate::sweep::{Progress, Sweep, Unfilled};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
 const CONNECTION: RawFd = 3;
+const OPEN_FILES: RawFd = 4;
+/// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
+const AGAIN: Duration = Duration::from_millis(100);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
 
@@ -49,6 +55,7 @@ const NODE_DIED: Signal = Signal::SIGUSR1;
 pub struct Lease {
     /// From then on the kernel is given none, and the sweep begins.
     closes: Duration,
+    ends: Duration,
     /// By then all must be gone. The leader waits an eighth of a lease beyond its end, and this is half way.
     deadline: Duration,
 }
@@ -60,7 +67,13 @@ fn since_boot(time: Instant) -> Duration {
 impl Lease {
     fn of(node: &Node) -> Self {
         let (end, length) = node.lease();
-        Self { closes: since_boot(end).saturating_sub(length / 4), deadline: since_boot(end) + length / 16 }
+        let ends = since_boot(end);
+        Self { closes: ends.saturating_sub(length / 4), ends, deadline: ends + length / 16 }
+    }
+
+    /// What the warden acknowledges it by. Later leases have greater ones.
+    fn word(self) -> u64 {
+        self.closes.as_nanos() as u64
     }
 
     fn time_open(self, node: &Node) -> Duration {
@@ -97,7 +110,7 @@ enum Order {
     Unfilled(Ino, Range<u64>),
 }
 
-/// The node's end. A mount that maps nothing and reads no ACL sends no orders.
+/// The node's end.
 #[derive(Default)]
 pub struct Warden(Mutex<Option<Post>>);
 
@@ -106,13 +119,20 @@ struct Post {
     watched: BTreeMap<Ino, u64>,
     /// As last reported.
     lease: Lease,
+    /// The report before this one ran out first, so files may be endless. Until that is put right, the kernel gets no pages.
+    renewed_late: Option<Lease>,
+    /// How often that has happened.
+    lapses: u64,
 }
 
 impl Post {
     fn report(&mut self, lease: Lease) {
         if lease.closes > self.lease.closes {
-            self.lease = lease;
+            let before = std::mem::replace(&mut self.lease, lease);
             self.send(Order::Renew(lease));
+            if before != Lease::default() && since_boot(RealHost::now()) >= before.ends {
+                (self.renewed_late, self.lapses) = (Some(lease), self.lapses + 1);
+            }
         }
     }
 
@@ -135,9 +155,12 @@ impl Warden {
         node: &Node,
         connection: BorrowedFd,
         device: (u32, u32),
+        open_files: Arc<OpenFiles>,
     ) -> io::Result<()> {
-        let connection = rustix::io::fcntl_dupfd_cloexec(connection, CONNECTION + 1)?;
-        let (connection_fd, died) = (connection.as_raw_fd(), SigSet::from(NODE_DIED));
+        let connection = rustix::io::fcntl_dupfd_cloexec(connection, OPEN_FILES + 1)?;
+        let list = rustix::io::fcntl_dupfd_cloexec(&open_files, OPEN_FILES + 1)?;
+        let (connection_fd, list_fd, died) =
+            (connection.as_raw_fd(), list.as_raw_fd(), SigSet::from(NODE_DIED));
         let abort = open_abort(device).inspect_err(
             |error| warn!(%error, "if this node is killed, its mount may hang until `umount -f`"),
         );
@@ -147,27 +170,58 @@ impl Warden {
         unsafe {
             program.pre_exec(move || {
                 libc::dup2(connection_fd, CONNECTION);
+                libc::dup2(list_fd, OPEN_FILES);
                 died.thread_block()?;
                 Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, NODE_DIED as libc::c_ulong))
             })
         };
-        *self.0.lock() =
-            Some(Post { process: program.spawn()?, watched: BTreeMap::new(), lease: Lease::default() });
-        node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone()));
+        let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
+        *self.0.lock() = Some(Post { process, watched, lease, renewed_late, lapses });
+        node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
         Ok(())
     }
 
-    async fn report_lease(warden: Weak<Self>, node: Node) {
+    async fn report_lease(warden: Weak<Self>, node: Node, open_files: Arc<OpenFiles>) {
         loop {
-            node.env().sleep(node.settings().heartbeat).await;
+            let (lease, length) = (Lease::of(&node), node.lease().1);
             let Some(warden) = warden.upgrade() else { return };
-            let lease = Lease::of(&node);
-            match &mut *warden.0.lock() {
-                Some(post) if post.watched.is_empty() => {}
-                Some(post) => post.report(lease),
+            let is_late = match &mut *warden.0.lock() {
+                Some(post) => {
+                    post.report(lease);
+                    let is_gone = post.process.stdin.is_none();
+                    if post
+                        .renewed_late
+                        .take_if(|it| is_gone || open_files.acknowledged() >= it.word())
+                        .is_some()
+                    {
+                        Self::restore_sizes(&node, open_files.inodes());
+                    }
+                    post.renewed_late.is_some()
+                }
                 None => return,
-            }
+            };
+            drop(warden);
+            let interval = node.settings().heartbeat.min(length / 8);
+            node.env().sleep(if is_late { interval / 16 } else { interval }).await;
         }
+    }
+
+    /// `None` while it may be making files endless, or is about to. Otherwise, how often it may have done so.
+    pub fn lapses(&self) -> Option<u64> {
+        let Some(post) = &*self.0.lock() else { return Some(0) };
+        let is_early =
+            since_boot(RealHost::now()) + (post.lease.deadline - post.lease.ends) < post.lease.ends;
+        (is_early && post.renewed_late.is_none()).then_some(post.lapses)
+    }
+
+    fn restore_sizes(node: &Node, inos: Vec<Ino>) {
+        inos.iter().for_each(|ino| node.note_kept_size(*ino, ENDLESS));
+        let looker = node.clone();
+        node.env().detach(Lane::Prompt, async move {
+            for ino in inos {
+                looker.show_size(ino).await;
+            }
+        });
     }
 
     /// Reads a file's ACLs, or these bytes of its pages, for the kernel to keep.
@@ -183,13 +237,17 @@ impl Warden {
         self.watch(ino, bytes.end);
         let serving = async {
             loop {
+                let was_late = self.0.lock().as_ref().is_some_and(|post| post.renewed_late.is_some());
                 let (read, lease) = (read().await, Lease::of(node));
                 // The kernel keeps the lack of an ACL, too.
                 if !matches!(read, Ok(_) | Err(Error::NoAttribute)) {
                     return read;
                 }
-                self.0.lock().iter_mut().for_each(|post| post.report(lease));
-                if !lease.time_open(node).is_zero() {
+                let is_late = self.0.lock().as_mut().is_some_and(|post| {
+                    post.report(lease);
+                    post.renewed_late.is_some()
+                });
+                if !lease.time_open(node).is_zero() && (bytes.is_empty() || !was_late && !is_late) {
                     return read;
                 }
                 let pause = node.env().sleep(node.settings().heartbeat / 2);
@@ -257,16 +315,22 @@ pub fn run() -> io::Result<()> {
     // SAFETY: `Warden::start` put the connection there, and nothing else in this process knows of it.
     let connection = Arc::new(unsafe { File::from_raw_fd(CONNECTION) });
     rustix::io::fcntl_getfd(connection.as_fd())?;
+    // SAFETY: likewise.
+    let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
     // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
+    // When files are next to be made endless. Only root can make the kernel look at them again afterwards.
+    let mut lapse = None::<Duration>;
     loop {
+        // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
+        let now = since_boot(RealHost::now());
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
-        let due = lease.map(|lease| lease.closes).or(sweep.as_ref().map(|_| Duration::ZERO));
-        let patience = due.and_then(|due| due.saturating_sub(since_boot(RealHost::now())).try_into().ok());
+        let due = lease.map(|lease| lease.closes).or(sweep.as_ref().map(|_| Duration::ZERO)).or(lapse);
+        let patience = due.and_then(|due| due.saturating_sub(now).try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, patience.as_ref()))?;
         // A dead node's last orders come before its death.
         let order = match events.map(|event| !event.revents().is_empty()) {
@@ -281,13 +345,21 @@ pub fn run() -> io::Result<()> {
                     Some(Progress::Done) => sweep = None,
                     _ => {}
                 }
+                if lapse.is_some_and(|lapse| lapse <= now) {
+                    open_files.make_endless(&connection, false);
+                    lapse = Some(since_boot(RealHost::now()) + AGAIN);
+                }
                 continue;
             }
         };
         match order {
             Some(Order::Watch(ino, end)) => _ = watched.insert(ino, end),
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
-            Some(Order::Renew(renewed)) => (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new()),
+            Some(Order::Renew(renewed)) => {
+                (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
+                lapse = crate::is_root().then_some(renewed.ends);
+                open_files.acknowledge(renewed.word());
+            }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             None => {
                 let mut last = Sweep::begin(&connection, &watched, RealHost::now());
@@ -296,6 +368,7 @@ pub fn run() -> io::Result<()> {
             }
         }
     }
+    open_files.make_endless(&connection, true);
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
     io::stdout().write_all(b"1\n")
 }

@@ -58,6 +58,10 @@ pub enum Error {
     Interrupted,
     #[error("the search was refused or cut short; try again")]
     Retry,
+    #[error(
+        "another node has moved the file's end, and the kernel doesn't say what this call meant; make it again"
+    )]
+    EndMoved,
     #[error("this node was fenced with changes that weren't synced, and has lost them; mount it afresh")]
     Lost,
     #[error("this node was fenced while its programs held file locks, and has lost them; mount it afresh")]
@@ -111,7 +115,7 @@ impl Error {
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
             Error::Interrupted => libc::EINTR,
-            Error::Locked | Error::Retry | Error::NoLeader(_) => libc::EAGAIN,
+            Error::Locked | Error::Retry | Error::EndMoved | Error::NoLeader(_) => libc::EAGAIN,
             Error::Evicted
             | Error::Lost
             | Error::LocksLost

@@ -40,8 +40,8 @@ use shoal_format::{Ino, Settings};
 
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Attr, Caller, Covered, Existing, New, Owner, Place, Rename, SetAttr, SetTime, Usage, Whence, WriteBack,
-    Written,
+    Attr, Caller, Covered, Existing, New, Owner, Place, Rename, SetAttr, SetTime, Turn, Usage, Whence,
+    WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
@@ -128,6 +128,8 @@ impl Node {
         while !self.core.with(|state| state.revoke_all()) {
             self.core.env.sleep(self.core.settings.heartbeat / 16).await;
         }
+        let forgetting = self.core.with(|state| state.promises.cache().map(|cache| cache.forget_sizes()));
+        futures::future::OptionFuture::from(forgetting).await;
         let has_orphans = self.core.with(|state| !state.orphans.is_empty());
         self.core.call(Call::Leave { has_orphans }).await?;
         self.core.with(|state| state.end(Ending::Left));
@@ -147,6 +149,14 @@ impl Node {
     /// [`Attr`] says.
     pub fn attach_cache(&self, cache: impl OuterCache + 'static) {
         self.core.with(|state| state.promises.attach(Box::new(cache)));
+    }
+
+    /// Has `status` say that `sendfile` on this node's mount can give zeros.
+    pub fn report_unsafe_sendfile(&self) {
+        self.core.with(|state| {
+            state.link.has_unsafe_sendfile = true;
+            drop(state.heartbeat());
+        });
     }
 
     /// The attached cache has dropped each of these inodes, which lookups had given it so many times.

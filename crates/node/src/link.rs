@@ -20,6 +20,8 @@ use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Link {
+    /// For each heartbeat to say.
+    pub has_unsafe_sendfile: bool,
     outbox: Option<Outbox>,
     pending: BTreeMap<u64, Pending>,
     /// Requests that wait for a file to be closed everywhere. They are kept apart because there may be
@@ -168,7 +170,8 @@ impl Link {
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
         let stamped = std::mem::take(&mut self.link.stamped).into_iter().collect();
-        self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(self.env.now()) }, self.env.now())
+        let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
+        self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
     }
 
     /// Without a `need`, we hold `keys` already.
@@ -271,7 +274,9 @@ impl State {
 impl Core {
     /// Gets news that is no older than this call, from a server that still leads.
     pub async fn refresh(&self) -> Result<()> {
-        self.call(Call::Heartbeat { stamped: Vec::new(), urgent: true }).await.map(drop)
+        self.call(Call::Heartbeat { stamped: Vec::new(), urgent: true, has_unsafe_sendfile: false })
+            .await
+            .map(drop)
     }
 
     /// A call that means the same whichever incarnation makes it.

@@ -28,13 +28,22 @@ pub struct Seat {
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
     pub closing: bool,
+    /// As its heartbeats have said, for `status`.
+    pub has_unsafe_sendfile: bool,
     /// Of the hello that `holder` began with.
     attempt: u64,
 }
 
 impl Seat {
     pub fn new(now: Instant) -> Self {
-        Self { holder: None, last_heard: now, undeclared: false, closing: false, attempt: 0 }
+        Self {
+            holder: None,
+            last_heard: now,
+            undeclared: false,
+            closing: false,
+            has_unsafe_sendfile: false,
+            attempt: 0,
+        }
     }
 }
 

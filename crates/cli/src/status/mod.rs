@@ -77,6 +77,12 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
         "Locks    {} ranges held, {} requests waiting",
         status.locked_ranges, status.lock_waiters
     )?;
+    let unmended = Vec::from_iter(status.members.iter().filter(|member| member.has_unsafe_sendfile));
+    if let Some(first) = unmended.first() {
+        let (name, others) = (words::name(&first.name), unmended.len() - 1);
+        let others = if others == 0 { String::new() } else { format!(" and {others} more") };
+        writeln!(text, "Kernels  `sendfile` can give zeros on {name}{others}; see the README's limits")?;
+    }
     for trouble in words::troubles(status) {
         writeln!(text, "Trouble  {trouble}")?;
     }

@@ -3,6 +3,7 @@
 //! A directory or special file may still be in use after another node has deleted it, and then answers
 //! from its remains (`known`).
 
+use fuser::FileHandle;
 use shoal_format::Ino;
 use shoal_node::{Attr, Error, Existing, Result, SetAttr};
 
@@ -23,9 +24,39 @@ impl Mounted {
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }
 
-    pub async fn set_attr(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
+    /// The same, for `lseek`, which goes by the kernel's size and not by our answer. If the file was made
+    /// endless while the request waited, the kernel disregards that answer. So it must look again first.
+    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        let mut lapses = self.warden.lapses();
+        loop {
+            let attr = self.get_attr(asker, ino).await?;
+            match self.warden.lapses() {
+                None => self.node.env().sleep(self.node.settings().heartbeat / 16).await,
+                now if now == lapses => return Ok(attr),
+                now => {
+                    Box::pin(self.node.show_size(ino)).await;
+                    lapses = now;
+                }
+            }
+        }
+    }
+
+    pub async fn set_attr(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        set: &SetAttr,
+        by: Option<FileHandle>,
+    ) -> Result<Attr> {
         if outside::is_looking(asker.thread) {
             return self.node.stat(ino).await;
+        }
+        if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {
+            self.use_handle(ino, by);
+            let checking = self.node.while_truncating(ino, self.check_truncation(asker, ino, size));
+            if let Some(unchanged) = Box::pin(checking).await? {
+                return Ok(unchanged);
+            }
         }
         self.or_remains(asker.set_attr(&self.node, ino, set.clone()).await, ino, set, Ok)
     }

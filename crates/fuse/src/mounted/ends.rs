@@ -1,21 +1,30 @@
 //! Reads and writes at the end of a file, where the kernel's idea of its size matters.
 //!
 //! `node/locks/sizes.rs` says how that is kept true, and `node/locks/tails.rs` why it must never be too large.
+//!
+//! It can still be out of date by the time that a request arrives. So a write or truncation at a size that the kernel
+//! may have had (`kept_sizes`) is made only if that is the true size, or we can see its call (`callers`). Otherwise it
+//! is refused, and the kernel is set right. Made again, an append has the new end in it, and a plain write hasn't.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Error, Place, Result, Written};
+use shoal_node::{Attr, Error, Place, Result, Written};
 
 use super::Mounted;
+use crate::kept_sizes::Found;
 use crate::owners::Asker;
 use crate::{callers, outside};
 
 /// How long the kernel gets to take in a smaller size. It doubles ten times, and all tries take 14 s.
 const NAP: Duration = Duration::from_micros(250);
 const TRIES: u32 = 64;
+/// How long other nodes are kept waiting while the kernel is set right.
+const LONGEST_TURN: Duration = Duration::from_millis(50);
 
 impl Mounted {
     /// After a short read the kernel lowers its size by itself, but not if anything was revoked meanwhile.
@@ -24,6 +33,9 @@ impl Mounted {
         for tries in 0..TRIES {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
+            if found < len {
+                self.kept_sizes.offer(ino, offset + found as u64);
+            }
             if found == len || node.may_give_tail(ino, offset + found as u64) {
                 return Ok(parts);
             }
@@ -48,6 +60,64 @@ impl Mounted {
         self.node.measure_kept_size(ino, kept).await;
     }
 
+    /// After an asynchronous write past the end has failed, the kernel truncates the file to its own idea of the size.
+    /// That looks just like `ftruncate`, and would cut off what other nodes have appended. So one that may be the
+    /// kernel's is never made. If the file has that size anyway, this gives its attributes. The kernel ignores an error.
+    pub(super) async fn check_truncation(&self, asker: Asker, ino: Ino, size: u64) -> Result<Option<Attr>> {
+        let (node, env) = (&self.node, self.node.env());
+        if !self.kept_sizes.may_be(ino, size) || env.blocking(move || callers::truncates(asker.thread)).await
+        {
+            return Ok(None);
+        }
+        let attr = node.glance_for_truncation(ino).await?;
+        if attr.size == size {
+            return Ok(Some(attr));
+        }
+        // The kernel disregards a look during a truncation. So a size is raised now, or lowered afterwards.
+        if attr.size < size {
+            let at = self.at.clone();
+            env.spawn_blocking(Box::new(move || outside::look_between_writes(&at, ino)));
+        } else if let Some(recount) = self.kept_sizes.begin_recount(ino, false) {
+            let floor = if self.push_size(ino, attr.size).await { attr.size } else { 0 };
+            self.kept_sizes.end_recount(recount, Found::AtLeast(floor));
+        }
+        Err(Error::EndMoved)
+    }
+
+    /// Sets the kernel right first, so that the write can be told from an append when it is made again.
+    async fn refuse_write(&self, ino: Ino) -> Result<Error> {
+        let (size, turn) = self.node.take_turn(ino).await?;
+        let setting_right = async {
+            self.node.show_size(ino).await;
+            self.recount(ino, size, false).await;
+        };
+        // A look can wait for a page, which can wait for the turn to end.
+        let ending_turn = async {
+            self.node.env().sleep(LONGEST_TURN).await;
+            drop(turn);
+            std::future::pending::<()>().await
+        };
+        select(pin!(setting_right), pin!(ending_turn)).await;
+        Ok(Error::EndMoved)
+    }
+
+    /// Strikes off the sizes that the kernel no longer has. The file has `size`, or has just had.
+    pub(super) async fn recount(&self, ino: Ino, size: u64, is_opening: bool) {
+        let Some(recount) = self.kept_sizes.begin_recount(ino, is_opening) else { return };
+        self.revoker.drop_attributes(ino);
+        let at = self.at.clone();
+        let found = match self.node.env().blocking(move || outside::kept(&at, ino)).await {
+            Some(kept) => Found::Exactly(kept.size),
+            None => Found::AtLeast(if self.push_size(ino, size).await { size } else { 0 }),
+        };
+        self.kept_sizes.end_recount(recount, found);
+    }
+
+    async fn push_size(&self, ino: Ino, size: u64) -> bool {
+        self.node.note_kept_size(ino, size);
+        self.revoker.push_size(ino, size).await
+    }
+
     /// `offset` is the kernel's, and `appends` is how the file is open.
     pub(super) async fn write_in_place(
         &self,
@@ -61,16 +131,29 @@ impl Mounted {
         let node = &self.node;
         // The kernel's idea of where the file ends may be another node's append behind. If we found
         // that out only with the lock in hand, we might lose the lock while we asked the caller.
-        let is_elsewhere = node.is_end_elsewhere(ino);
-        let mut place = (!is_elsewhere).then_some(Place::Guessed { offset, appends });
-        let Written { offset: landed, is_tail_kept } = loop {
-            if let Some(place) = place
-                && let Some(written) = node.write_once(ino, place, data.clone(), drop_privileges).await?
-            {
-                break written;
+        let (is_elsewhere, may_be_end) = (node.is_end_elsewhere(ino), self.kept_sizes.may_be(ino, offset));
+        let write = async |place| node.write_once(ino, place, data.clone(), drop_privileges).await;
+        let at_once = match (appends || may_be_end, is_elsewhere) {
+            (false, _) => write(Place::At(offset)).await?,
+            (true, false) => write(Place::Guessed(offset)).await?,
+            (true, true) => None,
+        };
+        let written = match at_once {
+            Some(written) => Some(written),
+            None => {
+                let place = match node.env().blocking(move || callers::appends(asker.thread, appends)).await {
+                    Some(true) => Place::End,
+                    Some(false) => Place::At(offset),
+                    None if appends && may_be_end => Place::End,
+                    // It must have `RWF_NOAPPEND`. But if we were wrong about that, we would overwrite data.
+                    None if appends => return Err(Error::Unsupported),
+                    None => Place::Guessed(offset),
+                };
+                write(place).await?
             }
-            let said = node.env().blocking(move || callers::appends(asker.thread)).await;
-            place = Some(if said.unwrap_or(appends) { Place::End } else { Place::At(offset) });
+        };
+        let Some(Written { offset: landed, is_tail_kept }) = written else {
+            return Err(Box::pin(self.refuse_write(ino)).await?);
         };
         if landed < offset {
             // The file was truncated, but the kernel will raise its size to where it thought that the write

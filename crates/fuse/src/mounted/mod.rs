@@ -19,6 +19,7 @@ use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::control::Seats;
 use crate::held::Held;
+use crate::kept_sizes::KeptSizes;
 use crate::known::Known;
 use crate::linger::Linger;
 use crate::locks::Locks;
@@ -30,6 +31,7 @@ use crate::warden::Warden;
 pub struct Mounted {
     pub node: Node,
     revoker: Revoker,
+    kept_sizes: Arc<KeptSizes>,
     warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub linger: Arc<Linger>,
@@ -58,6 +60,7 @@ impl Mounted {
         let at = at.to_owned();
         Self {
             node,
+            kept_sizes: revoker.kept_sizes.clone(),
             revoker,
             warden,
             held,

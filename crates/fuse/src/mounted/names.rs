@@ -56,12 +56,13 @@ impl Mounted {
 
     /// The node has counted a lookup that the kernel won't hear of, and so will never forget.
     pub(super) fn withhold(&self, ino: Ino) {
-        self.warden.forget(self.node.forget([(ino, 1)].into_iter()).into_iter());
+        let gone = self.kept_sizes.forget(|| self.node.forget([(ino, 1)].into_iter()));
+        self.warden.forget(gone.into_iter());
     }
 
     pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
-        let gone = self.node.forget(forgotten);
+        let gone = self.kept_sizes.forget(|| self.node.forget(forgotten));
         self.held.forget(&gone);
         self.warden.forget(gone.into_iter());
     }

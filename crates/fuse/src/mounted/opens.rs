@@ -14,10 +14,14 @@ use crate::owners::Asker;
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
-/// In a handle: the file was opened only for appending.
+/// In a handle: how else the file was opened.
 const APPENDS: u64 = 1 << 62;
-/// In a handle: it could map the file for writing.
-const STORES: u64 = 1 << 61;
+const READS: u64 = 1 << 61;
+const WRITES: u64 = 1 << 60;
+
+fn has(handle: FileHandle, bit: u64) -> bool {
+    handle.0 & bit != 0
+}
 
 #[derive(Default)]
 pub struct OpenDir {
@@ -30,40 +34,63 @@ impl Mounted {
         self.last_handle.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    pub(super) fn new_handle(&self, ino: Ino, flags: i32) -> FileHandle {
-        // `O_SYNC` includes this bit.
-        let mut handle = self.next_handle() | if flags & libc::O_DSYNC == 0 { 0 } else { SYNCS };
-        if flags & (libc::O_APPEND | libc::O_ACCMODE) == libc::O_APPEND | libc::O_WRONLY {
+    /// Also says whether this is the moment to find out what size the kernel has.
+    pub(super) fn new_handle(&self, ino: Ino, flags: i32) -> (FileHandle, bool) {
+        let mode = flags & libc::O_ACCMODE;
+        let bits = [
+            // `O_SYNC` includes this bit.
+            (SYNCS, flags & libc::O_DSYNC != 0),
+            (APPENDS, flags & libc::O_APPEND != 0),
+            (READS, mode != libc::O_WRONLY),
+            (WRITES, mode != libc::O_RDONLY),
+        ];
+        let bits: u64 = bits.into_iter().filter_map(|(bit, is_set)| is_set.then_some(bit)).sum();
+        let handle = FileHandle(self.next_handle() | bits);
+        let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
+        if appends && !reads {
             self.node.add_appender(ino);
-            handle |= APPENDS;
         }
-        if flags & libc::O_ACCMODE == libc::O_RDWR {
+        if reads && writes {
             self.node.add_writable(ino);
-            handle |= STORES;
         }
-        FileHandle(handle)
+        self.revoker.open_files.count(ino, reads, appends && writes, 1);
+        (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
 
     pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
         self.node.open(ino).await?;
-        let handle = self.new_handle(ino, flags);
+        let (handle, needs_recount) = self.new_handle(ino, flags);
         self.node.follow(ino).await;
+        if needs_recount && let Ok(attr) = self.node.glance(ino).await {
+            Box::pin(self.recount(ino, attr.size, true)).await;
+        }
         Ok(handle)
     }
 
     pub fn close(&self, ino: Ino, handle: FileHandle) {
-        if handle.0 & APPENDS != 0 {
+        let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
+        if appends && !reads {
             self.node.remove_appender(ino);
         }
-        if handle.0 & STORES != 0 {
+        if reads && writes {
             self.node.remove_writable(ino);
         }
+        if writes {
+            self.kept_sizes.remove_writer(ino);
+        }
+        self.use_handle(ino, handle);
+        self.revoker.open_files.count(ino, reads, appends && writes, -1);
         self.node.close(ino);
+    }
+
+    /// A request has come through this handle.
+    pub fn use_handle(&self, ino: Ino, handle: FileHandle) {
+        self.kept_sizes.use_handle(ino, handle);
     }
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
     pub(super) async fn sync_if_asked(&self, by: FileHandle) -> Result<()> {
-        if by.0 & SYNCS == 0 { Ok(()) } else { self.node.sync().await }
+        if has(by, SYNCS) { self.node.sync().await } else { Ok(()) }
     }
 
     /// The kernel has just found the name missing, but another node may have made it since.

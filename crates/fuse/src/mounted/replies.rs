@@ -27,6 +27,9 @@ const INODE_BYTES: u64 = 128;
 impl Mounted {
     /// Calls `send` with how long the kernel may keep `attr` and its name.
     fn promise(&self, attr: &Attr, place: Option<(Ino, &[u8])>, send: impl FnOnce(&Duration, &Duration)) {
+        if attr.file_type == FileType::Regular {
+            self.kept_sizes.offer(attr.ino, attr.size);
+        }
         let now = self.node.env().now();
         send(&(attr.keep_until - now), &(attr.keep_name_until - now));
         // We may have been paused between those two lines.
@@ -43,6 +46,12 @@ impl Mounted {
         self.promise(attr, None, |time, _| reply.attr(time, &convert::attr(attr)));
     }
 
+    /// The kernel takes this one in whatever it has heard meanwhile.
+    pub fn changed_attr(&self, reply: ReplyAttr, attr: &Attr) {
+        self.kept_sizes.set(attr.ino, attr.size);
+        self.attr(reply, attr);
+    }
+
     pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {
         self.known.found(dir, name, attr);
         let send = |time: &_, name_time: &_| {
@@ -52,19 +61,16 @@ impl Mounted {
     }
 
     pub fn created(&self, reply: ReplyCreate, place: Option<(Ino, &[u8])>, attr: &Attr, flags: i32) {
+        let (handle, _) = self.new_handle(attr.ino, flags);
+        if flags & libc::O_EXCL == 0 {
+            self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
+        }
         // A `FLUSH` is only for ending locks, and would be one request more for each file ingested.
         // Whoever makes a new file just to write it seldom locks it, and then `RELEASE` will do.
         let only_fills = flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY;
         let how = if only_fills { UNCACHED | FopenFlags::FOPEN_NOFLUSH } else { UNCACHED };
         self.promise(attr, place, |time, name_time| {
-            reply.created_with_ttls(
-                time,
-                name_time,
-                &convert::attr(attr),
-                GENERATION,
-                self.new_handle(attr.ino, flags),
-                how,
-            );
+            reply.created_with_ttls(time, name_time, &convert::attr(attr), GENERATION, handle, how);
         });
     }
 }

@@ -71,9 +71,12 @@ impl Filesystem for Requests {
         self.mounted.forget(forgotten.iter().map(|forget| (ino(forget.ino()), forget.nlookup())));
     }
 
-    fn getattr(&self, request: &Request, file: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.get_attr(asker, ino(file)).await, |attr| fs.attr(reply, &attr));
+        answer!(self, reply, asker, |fs| match by {
+            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await,
+            None => fs.get_attr(asker, ino(file)).await,
+        }, |attr| fs.attr(reply, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
@@ -82,12 +85,12 @@ impl Filesystem for Requests {
     }
 
     fn setattr(
-        &self, request: &Request, file: INodeNo, set: SetAttr, _: Option<FileHandle>, drop_privileges: bool,
+        &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
         let (asker, set) = (Asker::of(request), convert::set_attr(set, drop_privileges));
-        answer!(self, reply, asker, |fs| fs.set_attr(asker, ino(file), &set).await,
-            |attr| fs.attr(reply, &attr));
+        answer!(self, reply, asker, |fs| fs.set_attr(asker, ino(file), &set, by).await,
+            |attr| fs.changed_attr(reply, &attr));
     }
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
@@ -137,7 +140,7 @@ impl Filesystem for Requests {
         let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.node.create_unnamed(ino(dir), new).await,
-            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_RDWR)));
+            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -237,9 +240,10 @@ impl Filesystem for Requests {
     }
 
     fn write(
-        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+        &self, request: &Request, file: INodeNo, by: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
         let requests = self.clone().ahead_if(how.contains(WriteFlags::FUSE_WRITE_CACHE));
         answer!(requests, reply, |fs| fs.write(asker, ino(file), offset, data, how, flags).await,

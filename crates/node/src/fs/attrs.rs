@@ -144,7 +144,11 @@ impl Node {
 
     /// The same, except that a busy directory is left to its writers: see [`Attr`].
     pub async fn glance(&self, ino: Ino) -> Result<Attr> {
-        self.core.transact(Effect::Reads, |txn| Ok(File::load(txn, ino, Intent::Pass)?.attr(txn))).await
+        let glancing = self.core.transact(Effect::Reads, |txn| {
+            txn.join_turn(ino);
+            Ok(File::load(txn, ino, Intent::Pass)?.attr(txn))
+        });
+        glancing.await
     }
 
     /// [`Node::glance`], as a step of [`Node::while_truncating`].

@@ -22,12 +22,8 @@ const COPY_STEP: u64 = 256 << 20;
 pub enum Place {
     At(u64),
     End,
-    /// The kernel's offset, and whether the file is open for appending. The call may have said otherwise,
-    /// so nothing is written if that would make a difference.
-    Guessed {
-        offset: u64,
-        appends: bool,
-    },
+    /// The kernel's offset, which may stand for the end. Nothing is written unless it is the end.
+    Guessed(u64),
 }
 
 pub struct Written {
@@ -40,6 +36,15 @@ pub struct Written {
 pub struct WriteBack {
     ino: Ino,
     _pages: BusyPages,
+}
+
+/// See [`Node::take_turn`].
+pub struct Turn(Option<BusyPages>);
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(BusyPages::end_soon);
+    }
 }
 
 impl File {
@@ -72,6 +77,7 @@ impl Node {
     ) -> Result<T> {
         loop {
             let changing = self.core.transact_for(pages_of, effect, |txn| {
+                txn.join_turn(ino);
                 let mut file = File::load(txn, ino, Intent::Write)?;
                 let size = file.size;
                 let output = if file.trimming {
@@ -139,12 +145,8 @@ impl Node {
             let offset = match place {
                 Place::At(offset) => offset,
                 Place::End => file.size,
-                Place::Guessed { offset, appends }
-                    if offset != file.size && (appends || txn.state.sizes.is_shared(ino)) =>
-                {
-                    return Ok(None);
-                }
-                Place::Guessed { offset, .. } => offset,
+                Place::Guessed(offset) if offset != file.size => return Ok(None),
+                Place::Guessed(offset) => offset,
             };
             if drop_privileges {
                 file.drop_privileges();
@@ -155,12 +157,24 @@ impl Node {
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(&Key::first(ino, Kind::Span));
             // The kernel may be wrong about where an append lands, and so keep the page.
-            if !matches!(place, Place::End | Place::Guessed { appends: true, .. }) {
+            if place != Place::End {
                 txn.state.overtaken.written(ino, offset..offset + data.len() as u64);
             }
             Ok(Some(Written { offset, is_tail_kept }))
         })
         .await
+    }
+
+    /// Gives a file's size, for a call that will be refused and then made again. Until the result is dropped, and a
+    /// moment longer, no other node can change it. Otherwise a busy appender elsewhere could win every time.
+    pub async fn take_turn(&self, ino: Ino) -> Result<(u64, Turn)> {
+        let taking = self.core.transact_for(Some(ino), Effect::Reads, |txn| {
+            let (size, has_waited) = (File::load(txn, ino, Intent::Write)?.size, txn.has_waited_for_lock());
+            // Turns that followed one another without a gap would keep the lock here for ever.
+            let is_owed = has_waited || !txn.state.promises.pages.has(ino, &PageUse::Turn);
+            Ok((size, Turn(is_owed.then(|| txn.state.use_pages(ino, PageUse::Turn)))))
+        });
+        taking.await
     }
 
     /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock
@@ -182,7 +196,9 @@ impl Node {
         while from < end {
             let writing = self.change_file_for(Some(ino), ino, Effect::Adds, |txn, file| {
                 // Only a cache that has been abandoned lets the lock go first.
-                txn.passes_recall.ok_or(Error::Stale)?;
+                if !txn.state.promises.may_be_dirty(ino) {
+                    return Err(Error::Stale.into());
+                }
                 file.touch_contents(txn)?;
                 let current = txn.state.overtaken.first_current(ino, from..end.min(file.size));
                 let Some(Range { start, end }) = current else { return Ok(end) };

@@ -21,7 +21,7 @@ mod xattrs;
 pub use self::access::{ACCESS_ACL, Caller, Covered};
 pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SetAttr, SetTime, Usage};
-pub use self::data::{Place, WriteBack, Written};
+pub use self::data::{Place, Turn, WriteBack, Written};
 pub use self::file::File;
 pub use self::new::{New, Owner};
 pub use self::overtaken::Overtaken;

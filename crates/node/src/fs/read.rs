@@ -202,7 +202,7 @@ impl Node {
             let planning = core.transact(Effect::Reads, |txn| {
                 if is_kept && txn.state.promises.needs_exclusive(ino) {
                     // One instruction may touch several pages, and must have them all in one turn.
-                    txn.passes_recall = txn.state.promises.pages.has(ino, &PageUse::Turn).then_some(ino);
+                    txn.join_turn(ino);
                     txn.lock(range::body(ino), Intent::Write)?;
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;

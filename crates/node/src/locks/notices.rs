@@ -4,15 +4,21 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::pin::pin;
+use std::sync::Weak;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{OptionFuture, select};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::inode::Inode;
+use shoal_format::lock::Intent;
 use shoal_format::wire::{Call, Notice, Ticket, ToServer};
 
-use crate::state::State;
+use crate::Attr;
+use crate::fs::File;
+use crate::state::{Core, State};
+use crate::txn::Effect;
 
 /// How long a look may take before we check whether it is waiting for pages.
 const FIRST_CHECK: Duration = Duration::from_millis(2);
@@ -20,6 +26,17 @@ const FIRST_CHECK: Duration = Duration::from_millis(2);
 /// For each file that the kernel is looking at, the notices that came too late for that look, and share the next.
 #[derive(Default)]
 pub struct Notices(BTreeMap<Ino, Vec<Ticket>>);
+
+/// For a kernel that can't be made to look. A size that is too large does far less harm, and can't be lowered so.
+async fn raise_size(core: Weak<Core>, ino: Ino, heard: Option<Attr>) {
+    let Some(core) = core.upgrade() else { return };
+    let size = match heard {
+        Some(heard) => Ok(heard.size),
+        None => core.transact(Effect::Reads, |txn| Ok(File::load(txn, ino, Intent::Pass)?.size)).await,
+    };
+    let raising = core.with(|state| Some(state.promises.cache()?.raise_size(ino, size.ok()?)));
+    OptionFuture::from(raising).await;
+}
 
 impl State {
     pub fn announce_owner(&mut self, ino: Ino) {
@@ -79,7 +96,7 @@ impl State {
             let ask = |state: &mut State| {
                 let end = state.promises.pages.being_read(ino).iter().map(|bytes| bytes.end).max()?;
                 let may_answer = end <= heard.size || env.now() >= last_resort;
-                may_answer.then(|| state.promises.has_taken_in(heard.clone()))?
+                state.promises.cache().filter(|_| may_answer).map(|cache| cache.has_taken_in(heard.clone()))
             };
             for tries in 0.. {
                 env.sleep(FIRST_CHECK * 2u32.pow(tries.min(6))).await;
@@ -94,7 +111,12 @@ impl State {
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
         // Long enough to wait out a dead node that holds the file.
         let (env, patience) = (self.env.clone(), 2 * self.lease());
-        let looking = self.promises.refresh(vec![ino]);
+        let looking = match self.promises.cache() {
+            Some(cache) if !cache.can_refresh() && self.follows(ino) => {
+                Some(raise_size(self.core.clone(), ino, self.sizes.heard(ino)).boxed())
+            }
+            _ => self.promises.refresh(vec![ino]),
+        };
         async move {
             if let Some(looking) = looking {
                 let _ = env.timeout(patience, looking).await;

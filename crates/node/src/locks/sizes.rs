@@ -38,7 +38,7 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    pub fn is_shared(&self, ino: Ino) -> bool {
+    fn is_shared(&self, ino: Ino) -> bool {
         self.shared.contains(&ino)
     }
 

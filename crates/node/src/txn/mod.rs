@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 pub use self::miss::{Miss, Step, Stop};
 use self::op::Op;
 use crate::items::{Unknown, Value};
-use crate::locks::Pins;
+use crate::locks::{PageUse, Pins};
 use crate::state::State;
 
 /// What an operation does to the volume, which decides what may hold it back.
@@ -50,8 +50,8 @@ pub struct Txn<'a> {
     sectors: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
     pub inodes: i64,
-    /// A file whose pages keep its exclusive lock here, and whose recall doesn't hold this operation back.
-    pub passes_recall: Option<Ino>,
+    /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
+    passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].
     pub reshapes: bool,
     sequels: SmallVec<[(Sequel, Ino); 4]>,
@@ -65,6 +65,13 @@ impl Txn<'_> {
 
     pub fn wall_time(&self) -> Timestamp {
         self.state.env.wall_time()
+    }
+
+    /// While a recall of this file is put off for a turn, this operation may use the lock too.
+    pub fn join_turn(&mut self, ino: Ino) {
+        if self.state.promises.pages.has(ino, &PageUse::Turn) {
+            self.passes_recall = Some(ino);
+        }
     }
 
     /// Whether an earlier run of this operation stopped to wait for a lock.

@@ -21,10 +21,13 @@ impl Session<'_> {
             Call::Heartbeat { .. } if leader.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, urgent } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile } => {
                 let now = leader.env.now();
                 self.with_roster(|roster| {
-                    roster.seats.entry(self.who).and_modify(|seat| seat.last_heard = now);
+                    roster.seats.entry(self.who).and_modify(|seat| {
+                        seat.last_heard = now;
+                        seat.has_unsafe_sendfile |= has_unsafe_sendfile;
+                    });
                 })?;
                 leader.locks.note_stamps(stamped);
                 if urgent {

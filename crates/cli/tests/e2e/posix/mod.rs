@@ -9,7 +9,8 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults = ["caches", "locks", "mappings", "pages", "paused", "sizes", "space"].contains(&module);
+    let has_faults =
+        ["caches", "ends", "locks", "mappings", "pages", "paused", "sizes", "space"].contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -76,6 +77,18 @@ scenarios! {
         what_was_truncated_is_never_sent_as_zeros: "--nodes 2",
         a_call_decides_whether_it_appends: "--nodes 2",
         flagged_appends_from_all_nodes_stay_whole: "--nodes 4",
+    }
+    ends {
+        asynchronous_appends_from_all_nodes_stay_whole: "--nodes 3",
+        asynchronous_appends_get_past_a_busy_appender: "--nodes 2",
+        asynchronous_writes_side_by_side_land_where_they_were_aimed: "--nodes 3",
+        an_asynchronous_write_is_refused_only_at_a_former_end: "--nodes 2",
+        a_failed_asynchronous_write_cuts_off_nobodys_append: "--nodes 2",
+        a_dead_mount_gives_no_false_end: "--nodes 3",
+        a_node_without_a_lease_gives_no_false_end: "--nodes 2",
+        a_seek_that_waits_through_a_lapse_finds_the_true_end: "--nodes 2",
+        a_mount_that_root_did_not_make_gives_no_false_end: "--nodes 2",
+        a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
     }
     users {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",

@@ -21,6 +21,21 @@ pub trait OuterCache: Send {
 
     /// Whether it has this owner and size for the file. It must not ask the node.
     fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool>;
+
+    /// If not, [`OuterCache::raise_size`] is the best that it can do.
+    fn can_refresh(&self) -> bool {
+        true
+    }
+
+    /// Resolves once it takes this file to be so long at least.
+    fn raise_size(&self, _: Ino, _: u64) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// The node is leaving, and its pages have gone. Resolves once no size that it has can pass for a file's end.
+    fn forget_sizes(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 }
 
 /// Something in the kernel's cache.

@@ -19,7 +19,6 @@ pub use self::cache::{Cached, OuterCache};
 use self::pages::Pages;
 pub use self::pages::{BusyPages, PageUse};
 pub use self::revoking::Revocation;
-use crate::Attr;
 use crate::state::State;
 
 /// The kernel starts its clock when the caller next runs, which on a busy machine is well after we
@@ -93,8 +92,8 @@ impl Promises {
         self.cache.as_ref().map(|cache| cache.refresh(inos))
     }
 
-    pub(super) fn has_taken_in(&self, attr: Attr) -> Option<BoxFuture<'static, bool>> {
-        self.cache.as_ref().map(|cache| cache.has_taken_in(attr))
+    pub fn cache(&self) -> Option<&dyn OuterCache> {
+        self.cache.as_deref()
     }
 
     /// Whether we have held `key` ever since the kernel was last told of it.

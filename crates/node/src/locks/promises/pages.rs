@@ -37,7 +37,7 @@ pub enum PageUse {
     Reading(Range<u64>),
     WritingBack,
     Truncating,
-    /// A fault has just got the exclusive lock, and recalls leave it a [`TURN`].
+    /// A fault, or a write that must be made again, has just got the exclusive lock, and recalls leave it a [`TURN`].
     Turn,
 }
 
@@ -167,9 +167,13 @@ impl State {
         is_owed.then(|| self.use_pages(ino, PageUse::Turn))
     }
 
-    /// Revokes the pages within `keys` that may be dirty. True if there are none. Writing them back makes
+    /// Revokes the pages within `keys` that may be dirty. True if there are none, and no turn. Writing them back makes
     /// more changes, so a recall waits for this before it asks for a commit.
     pub fn drain_pages(&mut self, keys: &KeyRange) -> bool {
+        let mut used = self.promises.pages.uses.range(keys.start.ino..=keys.end.ino);
+        if used.any(|(ino, uses)| uses.contains(&PageUse::Turn) && keys.contains(&key_of(*ino))) {
+            return false;
+        }
         let dirty = self.promises.outdated_within(keys).filter(|key| key.kind == Kind::Span);
         Vec::from_iter(dirty).into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
     }

@@ -1,0 +1,189 @@
+"""What the kernel does at its own idea of a file's end, when that is out of date."""
+
+import contextlib
+import mmap
+import os
+import select
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import aio
+from cluster import *
+from pages import paused
+from paused import ask_then_resume, outcome
+from sizes import append, by_sendfile
+
+A, B = M[0], M[-1]
+
+
+def insist(file, data, offset, flags=0):
+    """Gives how often it was refused."""
+    for refusals in range(1000):
+        with contextlib.suppress(BlockingIOError):
+            same(aio.write(file, data, offset, flags), len(data))
+            return refusals
+    raise AssertionError("it is refused for ever")
+
+
+def record(number):
+    return b"%-999d\n" % number
+
+
+def asynchronous_appends_from_all_nodes_stay_whole():
+    for name, direct in ("plain", 0), ("direct", os.O_DIRECT):
+
+        def work(node):
+            file = os.open(f"{M[node]}/{name}", os.O_WRONLY | os.O_CREAT | direct)
+            return sum(insist(file, record(turn * len(M) + node), 0, os.RWF_APPEND) for turn in range(100))
+
+        assert sum(on_every_node(work)) > 0, "they never met"
+        same(sorted(read(f"{A}/{name}").splitlines(keepends=True), key=int), list(map(record, range(100 * len(M)))))
+
+
+def asynchronous_appends_get_past_a_busy_appender():
+    def keep_appending():
+        log = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(log, b"0\n")
+
+    write(f"{A}/log")
+    appender, file = Child(keep_appending), os.open(f"{B}/log", os.O_WRONLY)
+    eventually(lambda: os.fstat(file).st_size)
+    for number in range(1, 101):
+        insist(file, record(number), 0, os.RWF_APPEND)
+    appender.kill()
+    same([number for number in map(int, read(f"{B}/log").split()) if number], list(range(1, 101)))
+
+
+def asynchronous_writes_side_by_side_land_where_they_were_aimed():
+    def work(node):
+        own, common = (os.open(f"{M[node]}/{name}", os.O_WRONLY | os.O_CREAT) for name in ("own", "common"))
+        for turn in range(200):
+            insist(own, record(number := turn * len(M) + node), number * 1000)
+            insist(common, record(turn), turn * 1000)
+
+    on_every_node(work)
+    same(read(f"{A}/own"), b"".join(map(record, range(200 * len(M)))))
+    same(read(f"{A}/common"), b"".join(map(record, range(200))))
+
+
+def an_asynchronous_write_is_refused_only_at_a_former_end():
+    write(f"{B}/log"), append(f"{A}/log", b"aaaa")
+    plain = os.open(f"{B}/log", os.O_WRONLY)
+    # That end was gone before the file was opened.
+    same(insist(plain, b"A", 0), 0)
+    append(f"{A}/log", b"bbbb")
+    same([insist(plain, data, offset) for data, offset in [(b"B", 5), (b"C", 8), (b"D", 4)]], [0, 0, 0])
+    append(f"{A}/log", b"cc")
+    same(insist(plain, b"E", 9), 1)
+    os.truncate(f"{A}/log", 10)
+    same(insist(plain, b"F", 0, os.RWF_APPEND), 1)
+    with fails("ENOTSUP"):
+        aio.write(os.open(f"{B}/log", os.O_WRONLY | os.O_APPEND), b"G", 1, aio.RWF_NOAPPEND)
+    same(read(f"{A}/log"), b"AaaaDBbbCEF")
+
+
+def a_failed_asynchronous_write_cuts_off_nobodys_append():
+    """No kernel follows the size for a descriptor that only appends."""
+    write(f"{A}/log", b"first")
+    file = os.open(f"{B}/log", os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
+    append(f"{A}/log", b"second")
+    with fails("EFAULT"):
+        aio.write_from_nowhere(file, 0)
+    same(read(f"{A}/log"), b"firstsecond")
+    os.fstat(file), os.truncate(f"{A}/log", 3)
+    with fails("EFAULT"):
+        aio.write_from_nowhere(file, 0)
+    same(read(f"{A}/log"), b"fir")
+    # The same request, from a program.
+    os.fstat(file), append(f"{A}/log", b"third"), os.ftruncate(file, 3)
+    same(read(f"{A}/log"), b"fir")
+
+
+def ways_to_read(mount):
+    """Each gives what follows the first five bytes."""
+    file, direct = (os.open(f"{mount}/log", os.O_RDONLY | flag) for flag in (0, os.O_DIRECT))
+    os.fsync(copy := os.open(f"{mount}/copy", os.O_RDWR | os.O_CREAT))
+    return {
+        "sendfile": lambda: by_sendfile(file, 5),
+        "aio": lambda: aio.read(direct, 100, 5),
+        "copy": lambda: os.pread(copy, count, 0) if (count := os.copy_file_range(file, copy, 100, 5, 0)) else b"",
+    }
+
+
+def finds_no_end_once_dead(mount, node, blow, writer):
+    write(f"{writer}/log", b"first")
+    ways, ended = ways_to_read(mount), os.pidfd_open(node)
+    same([way() for way in ways.values()], [b""] * 3)
+    os.kill(node, blow), select.select([ended], [], [])
+    append(f"{writer}/log", b"second")
+    same({name: outcome(way) for name, way in ways.items()}, dict.fromkeys(ways, "failed"))
+
+
+def a_dead_mount_gives_no_false_end():
+    finds_no_end_once_dead(M[0], pid_of("node-0"), signal.SIGKILL, B)
+    finds_no_end_once_dead(M[1], pid_of("node-1"), signal.SIGTERM, B)
+
+
+def a_node_without_a_lease_gives_no_false_end():
+    write(f"{B}/log", b"first")
+    ways, node = ways_to_read(A), pid_of("node-0")
+    same(by_sendfile(file := os.open(f"{A}/log", os.O_RDONLY), 0), b"first")
+    pause(node)
+    append(f"{B}/log", b"second")
+    same(ask_then_resume(node, ways, b"fuse|filemap"), dict.fromkeys(ways, b"second"))
+    same((os.fstat(file).st_size, by_sendfile(file, 0), by_sendfile(file, 11)), (11, b"firstsecond", b""))
+
+
+def a_seek_that_waits_through_a_lapse_finds_the_true_end():
+    """The kernel disregards an answer whose request is older than the warden's size."""
+    write(f"{B}/log")
+    file, node = os.open(f"{A}/log", os.O_RDONLY), pid_of("node-0")
+    append(f"{B}/log", b"first")
+    with ThreadPoolExecutor(1) as pool, paused(node):
+        seeking = pool.submit(os.lseek, file, 0, os.SEEK_END)
+        append(f"{B}/log", b"second")
+        assert not seeking.done()
+    same(seeking.result(), 11)
+
+
+def a_mount_that_root_did_not_make_gives_no_false_end():
+    """In a namespace whose `/dev/fuse` anybody may open."""
+    checked(libc.unshare(0x20000))
+    subprocess.run(
+        "mount --make-rslave / && mkdir own && mount -t tmpfs none own && mknod -m 666 own/fuse c 10 229"
+        " && mount --bind own/fuse /dev/fuse && mkdir own/mnt && cp -r $(which shoal) D/shoal.toml D/keys own"
+        " && chown -R 1000:1000 own && chmod a+x D D/mnt",
+        shell=True,
+        check=True,
+    )
+    os.chmod(A, 0o777), os.setgroups([]), os.setresgid(1000, 1000, 1000), os.setresuid(1000, 1000, 1000)
+    mount = "own/shoal mount own/mnt --background --config own/shoal.toml --log-file own/log"
+    node = int(subprocess.check_output(mount.split()))
+    try:
+        write(f"{A}/log", b"first")
+        ways = ways_to_read("own/mnt")
+        append(f"{A}/log", b"second")
+        same([way() for way in ways.values()], [b"second"] * 3)
+
+        # Its node may not look into our calls, since we have changed our user.
+        file = os.open("own/mnt/log", os.O_WRONLY)
+        append(f"{A}/log", b"third")
+        same(insist(file, b"T", 11), 1), insist(file, b"fourth", 0, os.RWF_APPEND)
+        same(read(f"{A}/log"), b"firstsecondThirdfourth")
+    except BaseException:
+        os.kill(node, signal.SIGKILL)
+        raise
+    finds_no_end_once_dead("own/mnt", node, signal.SIGKILL, A)
+
+
+def a_mount_says_whether_its_sendfile_goes_through_the_cache():
+    write(f"{A}/log", b"first")
+    view = mmap.mmap(file := os.open(f"{A}/log", os.O_RDWR), 0)
+    by_sendfile(file, 0)
+    checked(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(view)), 1, cached := ctypes.create_string_buffer(1)))
+    is_unsafe = bool(cached.raw[0] & 1)
+    same({member["has_unsafe_sendfile"] for member in status()["members"]}, {is_unsafe})
+    same("can give zeros" in shoal("status", A), is_unsafe)
+    same(b"can give zeros" in read("D/log/node-0.log"), is_unsafe)

@@ -1,0 +1,138 @@
+#!/usr/bin/env python3
+"""The wrong answers that Linux gives by itself, on any FUSE file system (docs/posix.md, "Limits of the platform").
+
+    limits.py MOUNT_A PID_A MOUNT_B PID_B [CASE ...]
+
+Run it as root, on two mounts of one volume and with their daemons' process numbers. It pauses those for a while.
+For each case it says whether the answer was wrong. It is no test: a later kernel may be right.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+
+import aio
+
+A, PID_A, B, PID_B, *WANTED = sys.argv[1:]
+libc = ctypes.CDLL(None)
+
+
+def opened(mount, flags=os.O_RDWR):
+    return os.open(f"{mount}/{scratch}/file", flags | os.O_CREAT)
+
+
+@contextlib.contextmanager
+def suspended(pid):
+    """With its children, of which Shoal's warden is one."""
+    pids = [int(pid)]
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError), open(f"/proc/{process}/stat") as stat:
+            pids += [int(process)] * (stat.read().rsplit(")", 1)[1].split()[1] == pid)
+    try:
+        [os.kill(pid, signal.SIGSTOP) for pid in pids], time.sleep(0.2)
+        yield
+    finally:
+        [os.kill(pid, signal.SIGCONT) for pid in pids]
+
+
+def started(call, *arguments):
+    (thread := threading.Thread(target=call, args=arguments)).start()
+    return thread
+
+
+def sendfile_zeros():
+    def repeat(change):
+        file = opened(A, os.O_WRONLY | os.O_APPEND)
+        while time.time() < until and not found:
+            change(file)
+
+    def send(_):
+        file, sink = opened(A, os.O_RDONLY), os.memfd_create("sink")
+        for _ in range(100):
+            os.lseek(sink, 0, os.SEEK_SET)
+            with contextlib.suppress(BlockingIOError):
+                found.extend([True] * (0 in os.pread(sink, os.sendfile(sink, file, 0, 1 << 16), 0)))
+        os.close(file), os.close(sink)
+
+    until, found = time.time() + 30, []
+    changes = [lambda file: os.write(file, b"x" * random.randrange(1, 3000)), send, send, send]
+    changes.append(lambda file: (time.sleep(random.random() / 300), os.ftruncate(file, 0)))
+    [thread.join() for thread in [started(repeat, change) for change in changes]]
+    return bool(found)
+
+
+def suspended_mapping():
+    os.write(theirs := opened(B), b"old"), os.fsync(theirs)
+    view = mmap.mmap(opened(A, os.O_RDONLY), 3, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    view[:]
+    with suspended(PID_A):
+        os.pwrite(theirs, b"new", 0)
+        return view[:] == b"old"
+
+
+def read_into_mapping():
+    os.write(file := opened(A), bytes(4096))
+    os.write(source := os.open(f"{B}/{scratch}/source", os.O_RDWR | os.O_CREAT), b"x" * 4096), os.fsync(source)
+    view = mmap.mmap(file, 4096)
+    source = os.open(f"{B}/{scratch}/source", os.O_RDONLY | os.O_DIRECT)
+    view[0]
+    with suspended(PID_B):
+        reading = started(os.preadv, source, [view], 0)
+        time.sleep(0.2)
+        # Anything that drops the file's pages will do.
+        opened(A)
+    reading.join(), view.flush()
+    return view[:1] != b"x"
+
+
+def append_position():
+    ours = opened(A, os.O_WRONLY | os.O_APPEND)
+    os.write(opened(B, os.O_WRONLY | os.O_APPEND), b"first"), os.write(ours, b"second")
+    return os.lseek(ours, 0, os.SEEK_CUR) != 11
+
+
+def asynchronous_noappend():
+    ours = opened(A, os.O_WRONLY | os.O_APPEND)
+    os.write(theirs := opened(B), b"first"), aio.write(ours, b"F", 0, aio.RWF_NOAPPEND)
+    return os.pread(theirs, 9, 0) != b"First"
+
+
+def directory_lock():
+    try:
+        for mount in A, B:
+            fcntl.flock(os.open(f"{mount}/{scratch}", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def old_parent():
+    os.makedirs(f"{A}/{scratch}/old/moved"), os.mkdir(f"{A}/{scratch}/new")
+    moved = os.open(f"{A}/{scratch}/old/moved", os.O_RDONLY)
+    os.rename(f"{B}/{scratch}/old/moved", f"{B}/{scratch}/new/moved")
+    return os.stat("..", dir_fd=moved).st_ino != os.stat(f"{A}/{scratch}/new").st_ino
+
+
+def unheard_syncfs():
+    os.write(file := opened(A), b"unsaved")
+    with suspended(PID_A):
+        (syncing := started(libc.syncfs, file)).join(1)
+        return not syncing.is_alive()
+
+
+CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
+for case in [*CASES, unheard_syncfs, suspended_mapping]:
+    if case.__name__ in WANTED or not WANTED:
+        scratch = os.path.basename(tempfile.mkdtemp(dir=A))
+        try:
+            print(f"{case.__name__}: {'WRONG' if case() else 'right'}", flush=True)
+        except OSError as error:
+            print(f"{case.__name__}: refused ({error.strerror})", flush=True)

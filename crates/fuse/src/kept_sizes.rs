@@ -1,0 +1,171 @@
+//! Every size that the kernel may have taken a file to have, when the call that we are answering began.
+//!
+//! FUSE sends an `RWF_APPEND` as a plain write at the kernel's idea of the size. After an asynchronous write
+//! fails, it sends a plain truncation to that size. So a write or truncation at any *other* offset is what it
+//! seems, and only one at such a size can be in doubt (`mounted/ends.rs`).
+//!
+//! The list is complete, because the kernel gets sizes only from us, and we note each before we send it.
+//! A size is struck off only by these facts about Linux's `fs/fuse`:
+//!
+//! - Writes, truncations and other changes of a file hold its inode's lock, so they reach us one at a time.
+//! - One that ends at an offset raises the size to that at least. A `SETATTR` sets it to our answer.
+//! - Either of those, and any revocation, makes the kernel disregard the answers to requests that began earlier.
+//!   The exceptions are `LINK`, which holds the inode's lock too, and `CREATE`, which we list apart.
+
+use std::collections::HashMap;
+
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use shoal_format::Ino;
+use smallvec::{SmallVec, smallvec};
+
+use crate::open_files::ENDLESS;
+
+/// With more sizes than this, all that lie between them are in doubt too.
+const MOST_LISTED: usize = 16;
+
+/// Ranges of sizes, each with its least and greatest.
+#[derive(Default)]
+struct Sizes(SmallVec<[(u64, u64); 1]>);
+
+impl Sizes {
+    fn contains(&self, size: u64) -> bool {
+        self.0.iter().any(|(least, most)| (*least..=*most).contains(&size))
+    }
+
+    fn add(&mut self, (least, most): (u64, u64)) {
+        if least != most || !self.contains(least) {
+            self.0.push((least, most));
+        }
+        if self.0.len() > MOST_LISTED {
+            self.0 = self.0.drain(..).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).into_iter().collect();
+        }
+    }
+
+    fn raised_to(self, floor: u64) -> impl Iterator<Item = (u64, u64)> {
+        self.0.into_iter().map(move |(least, most)| (least.max(floor), most.max(floor)))
+    }
+}
+
+#[derive(Default)]
+struct File {
+    sizes: Sizes,
+    /// Those that a [`Recount`] hopes to strike off.
+    former: Option<Box<Sizes>>,
+    /// From answers to `CREATE` for a file that may have been there already, until their handles are used.
+    created: Vec<(FileHandle, u64)>,
+    /// A long write comes in pieces, and the kernel raises the size only after the last. This may be yet to come.
+    last_end: u64,
+    /// Handles that can write, and how many there have ever been.
+    writers: u32,
+    opens: u32,
+}
+
+/// Of the regular files that the kernel has.
+#[derive(Default)]
+pub struct KeptSizes(Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>);
+
+/// How a [`Recount`] ended.
+pub enum Found {
+    Exactly(u64),
+    AtLeast(u64),
+}
+
+/// An attempt to find out the kernel's size. It needs a revocation of the attributes, after it began and before the finding.
+pub struct Recount {
+    ino: Ino,
+    opens: u32,
+}
+
+impl KeptSizes {
+    pub fn may_be(&self, ino: Ino, size: u64) -> bool {
+        let has = |file: &File| {
+            file.sizes.contains(size)
+                || file.former.as_ref().is_some_and(|former| former.contains(size))
+                || file.created.iter().any(|(_, created)| *created == size)
+        };
+        size == ENDLESS || self.0.lock().get(&ino).is_none_or(has)
+    }
+
+    /// The kernel is about to be sent this size, and may or may not take it in.
+    pub fn offer(&self, ino: Ino, size: u64) {
+        self.0.lock().entry(ino).or_default().sizes.add((size, size));
+    }
+
+    /// The same, in the answer to a `CREATE` that may have found the file there.
+    pub fn offer_until_used(&self, ino: Ino, size: u64, handle: FileHandle) {
+        self.0.lock().entry(ino).or_default().created.push((handle, size));
+    }
+
+    /// For the answer to a `SETATTR`.
+    pub fn set(&self, ino: Ino, size: u64) {
+        self.change(ino, |file| (file.sizes, file.last_end) = (Sizes(smallvec![(size, size)]), 0));
+    }
+
+    /// For the answer to a call that succeeded, and that the kernel takes to have written up to `end`.
+    pub fn raise(&self, ino: Ino, end: u64) {
+        self.change(ino, |file| {
+            file.last_end = end;
+            std::mem::take(&mut file.sizes).raised_to(end).for_each(|sizes| file.sizes.add(sizes))
+        });
+    }
+
+    /// A request has come through this handle, so the answer that made it has been taken in.
+    pub fn use_handle(&self, ino: Ino, handle: FileHandle) {
+        self.change(ino, |file| {
+            for (_, size) in file.created.extract_if(.., |(made, _)| *made == handle) {
+                file.sizes.add((size, size));
+            }
+        });
+    }
+
+    /// True if no write can be under way, and there is more than one size to choose from.
+    pub fn add_writer(&self, ino: Ino) -> bool {
+        let files = &mut *self.0.lock();
+        let file = files.entry(ino).or_default();
+        (file.writers, file.opens) = (file.writers + 1, file.opens.wrapping_add(1));
+        file.writers == 1 && !matches!(file.sizes.0[..], [(least, most)] if least == most)
+    }
+
+    pub fn remove_writer(&self, ino: Ino) {
+        self.change(ino, |file| file.writers = file.writers.saturating_sub(1));
+    }
+
+    /// Only while no other write or truncation through a handle can be under way: it might have read a size that
+    /// is then struck off. That holds while we answer one, and while the first writer's `open` waits.
+    pub fn begin_recount(&self, ino: Ino, is_opening: bool) -> Option<Recount> {
+        let files = &mut *self.0.lock();
+        let file =
+            files.get_mut(&ino).filter(|it| it.former.is_none() && (!is_opening || it.writers == 1))?;
+        if is_opening {
+            file.last_end = 0;
+        }
+        file.former = Some(Box::new(std::mem::take(&mut file.sizes)));
+        Some(Recount { ino, opens: file.opens })
+    }
+
+    pub fn end_recount(&self, Recount { ino, opens }: Recount, found: Found) {
+        self.change(ino, |file| {
+            let (former, last_end) =
+                (file.former.take().unwrap_or_default(), std::mem::take(&mut file.last_end));
+            match if file.opens == opens { found } else { Found::AtLeast(0) } {
+                Found::Exactly(size) => {
+                    [size, size.max(last_end)].into_iter().for_each(|it| file.sizes.add((it, it)))
+                }
+                Found::AtLeast(floor) => former.raised_to(floor).for_each(|sizes| file.sizes.add(sizes)),
+            }
+        });
+    }
+
+    /// `forget` gives the files that the kernel no longer has. No lookup can offer a size for one meanwhile.
+    pub fn forget(&self, forget: impl FnOnce() -> Vec<Ino>) -> Vec<Ino> {
+        let mut files = self.0.lock();
+        let gone = forget();
+        gone.iter().for_each(|ino| _ = files.remove(ino));
+        gone
+    }
+
+    fn change(&self, ino: Ino, change: impl FnOnce(&mut File)) {
+        self.0.lock().get_mut(&ino).map(change);
+    }
+}
