@@ -46,3 +46,7 @@ The prototype sent the warden a message for each `open`. We list the files in sh
 **We nearly added a wrong answer.** `lseek` to the end asks for the attributes, but then goes by the kernel's size, and the kernel disregards an answer whose request is older than the warden's size. A seek that waited through
 a lapse gave 2⁶². We found that by reading, and a test confirmed it. Such a request now makes the kernel look again before it is answered. An `O_APPEND` write would likewise leave its position at 2⁶², and we know no cure, so
 a file that is open for appending too is left alone until its node is dead.
+
+## The main job
+
+Each answer about a regular file now updates a table. Two mounts on a very crowded machine, in four runs of 6 s each, alternately, made 3,400 to 4,600 files a second before and 3,700 to 4,800 after. That rules out only a large cost.
