@@ -162,3 +162,19 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="ShoalDamage"}', value: 1}
+  - name: files held up, for as long as they are
+    interval: 1m
+    input_series:
+      - {series: 'shoal_damaged_blocks{job="shoal", instance="server-0", state="waiting"}', values: 0x4 1x200 0x9}
+      - {series: 'shoal_damaged_blocks{job="shoal", instance="server-0", state="given_up"}', values: 2x215}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 200m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="ShoalFilesHeldUp"}', value: 1}
+      - eval_time: 210m
+        expr: *firing
+        exp_samples: []

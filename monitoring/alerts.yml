@@ -98,3 +98,9 @@ groups:
         annotations:
           summary: "The leader has met damage: {{ $labels.kind }}."
           runbook: docs/runbook.md#the-checker-finds-damage
+      - alert: ShoalFilesHeldUp
+        expr: sum by (job) (shoal_damaged_blocks{state="waiting"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} blocks don't read right. Their files give errors until they do."
+          runbook: docs/runbook.md#a-block-doesnt-read-right

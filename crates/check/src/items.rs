@@ -1,4 +1,4 @@
-//! The current items: the main tree with its middle level and the unmerged runs laid over it.
+//! The current items: each shard of the main tree, with its middle level and the runs after its merge point laid over it.
 //!
 //! A crash under backlog can leave tens of thousands of runs that all touch one busy directory, and
 //! a cursor on each would hold a page of each. So the runs are instead folded one at a time, oldest
@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_disk::{Caching, Result};
 use shoal_format::key::range;
 use shoal_format::record::Run;
-use shoal_format::{CommitNo, Ino, Key, KeyRange};
+use shoal_format::shard::{Place, Shard};
+use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind};
 
 use crate::pass::Subject;
 use crate::report::{demand, found};
@@ -31,7 +32,9 @@ pub struct Items<'a> {
     /// What lies beyond the window.
     rest: KeyRange,
     changes: Changes,
-    /// The main tree within the window, until that is all read.
+    /// The window's shard has no key from this inode on.
+    end: Ino,
+    /// That shard within the window, until that is all read.
     main: Option<Walk<'a>>,
     /// The main tree's next item, if it has been read.
     held: Option<(Key, Vec<u8>)>,
@@ -39,7 +42,7 @@ pub struct Items<'a> {
 
 impl<'a> Items<'a> {
     pub fn new(subject: &'a Subject, range: KeyRange, caching: Caching) -> Self {
-        Self { subject, caching, rest: range, changes: Changes::new(), main: None, held: None }
+        Self { subject, caching, rest: range, changes: Changes::new(), end: END, main: None, held: None }
     }
 
     /// With a tally, the main tree's pages are checked on the way. Runs have jobs of their own.
@@ -69,9 +72,7 @@ impl<'a> Items<'a> {
             };
             match (Key::decode(key), value, &mut tally) {
                 (Ok(key), Some(value), tally) => {
-                    if let Some(tally) =
-                        tally.as_mut().filter(|_| key.ino >= self.subject.state.catalog.main.end)
-                    {
+                    if let Some(tally) = tally.as_mut().filter(|_| key.ino >= self.end) {
                         found!(
                             tally.problems,
                             Structure,
@@ -96,11 +97,13 @@ impl<'a> Items<'a> {
         let Subject { volume, state, limits, .. } = self.subject;
         let size =
             |key: &Key, value: Option<&[u8]>| ITEM_OVERHEAD + key.rest.len() + value.map_or(0, <[u8]>::len);
-        let (mut window, mut bytes) = (self.rest.clone(), 0);
-        let runs = state.catalog.runs.iter().map(|(number, run)| (tree_of(*number, run), Some(run)));
-        for (tree, run) in [(middle_of(self.subject), None)].into_iter().chain(runs) {
+        let shard = state.catalog.main.shard_of(&self.rest.start);
+        let (mut window, mut bytes) = (range::clip(&self.rest, &shard.keys), 0);
+        let runs =
+            state.catalog.all_runs().map(|(number, run)| (tree_of(*number, run), Some((*number, run))));
+        for (tree, run) in middles_of(shard).map(|(tree, _)| (tree, None)).chain(runs) {
             let is_beyond = |touch: &KeyRange| touch.start >= window.end;
-            if run.is_some_and(|run| first_touch_after(run, &window.start).is_none_or(is_beyond)) {
+            if run.is_some_and(|(_, run)| first_touch_after(run, &window.start).is_none_or(is_beyond)) {
                 continue;
             }
             let mut walk = Walk::new(volume, tree, bounds(&window), Caching::Keep);
@@ -108,6 +111,11 @@ impl<'a> Items<'a> {
                 let Ok(key) = Key::decode(key) else { continue };
                 if key >= window.end {
                     break;
+                }
+                let behind = shard.behind.iter().find(|(keys, _)| keys.contains(&key));
+                if run.is_some_and(|(number, _)| number <= behind.map_or(shard.through, |(_, point)| *point))
+                {
+                    continue;
                 }
                 bytes += size(&key, value);
                 self.changes.insert(key, value.map(<[u8]>::to_vec));
@@ -120,9 +128,9 @@ impl<'a> Items<'a> {
                 }
             }
         }
-        let main = Tree { root: state.catalog.main.root, owner: Owner::MainTree, space: None };
-        self.main = Some(Walk::new(volume, main, bounds(&window), self.caching));
-        self.rest.start = window.end;
+        let main = Tree { root: shard.root, owner: Owner::MainTree, space: None };
+        self.main = Some(Walk::within(volume, main, bounds(&shard.keys), bounds(&window), self.caching));
+        (self.end, self.rest.start) = (shard.end, window.end);
         Ok(())
     }
 }
@@ -132,8 +140,13 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
     let tree = tree_of(number, run);
     run.space.iter().for_each(|extent| tally.claim(extent, tree.owner));
     let mut walk = Walk::new(&subject.volume, tree, Bounds::default(), Caching::Skip);
-    let mut singles: BTreeSet<_> =
-        run.touches.iter().filter(|keys| range::is_single(keys)).map(|keys| &keys.start).collect();
+    let mut singles: BTreeSet<_> = run
+        .touches
+        .iter()
+        .map(|touch| &touch.keys)
+        .filter(|keys| range::is_single(keys))
+        .map(|keys| &keys.start)
+        .collect();
     let known = tally.problems.count();
     while let Some((key, _)) = walk.next(Some(tally)).await? {
         match Key::decode(key).inspect(|key| _ = singles.remove(key)) {
@@ -160,23 +173,36 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
     Ok(())
 }
 
-/// Checks the middle level by itself.
-pub async fn check_middle(subject: &Subject, tally: &mut Tally) -> Result<()> {
-    let mut walk = Walk::new(&subject.volume, middle_of(subject), Bounds::default(), Caching::Skip);
-    while let Some((key, _)) = walk.next(Some(tally)).await? {
-        demand!(
-            tally.problems,
-            Key::decode(key).is_ok_and(|key| key.ino < subject.state.catalog.main.end),
-            Structure,
-            "the middle level has a key that readers miss: {}",
-            key.escape_ascii()
-        );
+/// Checks a shard's middle level by itself.
+pub async fn check_middle(subject: &Subject, shard: &Shard, tally: &mut Tally) -> Result<()> {
+    for (tree, has_only_names) in middles_of(shard) {
+        let mut walk = Walk::new(&subject.volume, tree, Bounds::default(), Caching::Skip);
+        while let Some((key, _)) = walk.next(Some(tally)).await? {
+            let is_found = |key: Key| {
+                shard.keys.contains(&key)
+                    && key.ino < shard.end
+                    && (key.kind == Kind::Entry || !has_only_names)
+            };
+            demand!(
+                tally.problems,
+                Key::decode(key).is_ok_and(is_found),
+                Structure,
+                "the middle level has a key that readers miss: {}",
+                key.escape_ascii()
+            );
+        }
     }
     Ok(())
 }
 
-fn middle_of(subject: &Subject) -> Tree<'static> {
-    Tree { root: subject.state.catalog.main.middle.root, owner: Owner::Middle, space: None }
+/// The level, and the parts of earlier ones that damage has kept out of it. The flag is `has_only_names`.
+fn middles_of(shard: &Shard) -> impl Iterator<Item = (Tree<'static>, bool)> {
+    let damaged =
+        shard.damage.iter().filter(|damage| damage.place == Place::Middle).map(|it| (it.block, false));
+    let roots = damaged.chain(shard.middle.map(|middle| (middle.root, middle.has_only_names)));
+    roots.map(|(root, has_only_names)| {
+        (Tree { root: Some(root), owner: Owner::Middle, space: None }, has_only_names)
+    })
 }
 
 fn tree_of(number: CommitNo, run: &Run) -> Tree<'_> {
@@ -185,7 +211,7 @@ fn tree_of(number: CommitNo, run: &Run) -> Tree<'_> {
 
 /// The first of the run's ranges that ends after `key`.
 fn first_touch_after<'a>(run: &'a Run, key: &Key) -> Option<&'a KeyRange> {
-    run.touches.get(run.touches.partition_point(|touch| touch.end <= *key))
+    run.touches.get(run.touches.partition_point(|touch| touch.keys.end <= *key)).map(|touch| &touch.keys)
 }
 
 fn bounds(range: &KeyRange) -> Bounds {

@@ -96,6 +96,13 @@ pub async fn check_with(
         Err(error) => return Err(error),
     };
 
+    if !recovered.state.catalog.main.is_sound() {
+        let what = "the main tree's shards don't cover every key once".into();
+        return Ok(Report {
+            problems: vec![Problem { kind: Damage::Unrecoverable, what }],
+            ..Report::default()
+        });
+    }
     let mut problems = Problems::new(limits.listed);
     state::check(&volume, &recovered, &mut problems);
     let (state, limits, progress) = (recovered.state, limits.clone(), progress.clone());
@@ -115,7 +122,7 @@ pub async fn check_with(
         }
     }
 
-    let run_bytes: u64 = catalog.runs.iter().map(|(_, run)| run.space.bytes()).sum();
+    let run_bytes: u64 = catalog.all_runs().map(|(_, run)| run.space.bytes()).sum();
     let segments = catalog.files.iter().flat_map(|file| file.segments());
     let (problems, unlisted) = problems.finish();
     Ok(Report {

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use futures::future::try_join_all;
 use shoal_disk::{Result, Volume};
 use shoal_env::{Env, Lane};
-use shoal_format::Ino;
+use shoal_format::record::Run;
 use shoal_format::state::State;
+use shoal_format::{CommitNo, Ino};
 
 use crate::balance::Balance;
 use crate::report::Problems;
@@ -51,10 +52,10 @@ pub struct Subject {
 
 enum Job {
     Space,
-    Middle,
+    /// By its shard's place.
+    Middle(usize),
     Items(Range<Ino>),
-    /// By its place in the catalog.
-    Run(usize),
+    Run(CommitNo, Arc<Run>),
     /// By its places in the catalog, among the file's bodies, and in that body.
     Segment(usize, usize, usize),
 }
@@ -88,8 +89,8 @@ impl Subject {
 
         let items = size(catalog.ledgers.items.count.unsigned_abs() / count);
         let mut jobs: Vec<_> = (0..count).map(|at| (Job::Items(border(at)..border(at + 1)), items)).collect();
-        let runs = catalog.runs.iter().enumerate();
-        jobs.extend(runs.map(|(at, (_, run))| (Job::Run(at), size(run.item_bytes / 64))));
+        let runs = catalog.all_runs();
+        jobs.extend(runs.map(|(number, run)| (Job::Run(*number, run.clone()), size(run.item_bytes() / 64))));
         for (f, file) in catalog.files.iter().enumerate() {
             for (b, body) in file.bodies().enumerate() {
                 let segments = body.iter().enumerate();
@@ -97,11 +98,9 @@ impl Subject {
             }
         }
         jobs.sort_by_key(|(_, size)| std::cmp::Reverse(*size));
-        // Nothing tells how large the free tree and the middle level are.
-        jobs.splice(
-            ..0,
-            [(Job::Space, 1)].into_iter().chain(catalog.main.middle.root.map(|_| (Job::Middle, 1))),
-        );
+        // Nothing tells how large the free tree is.
+        jobs.insert(0, (Job::Space, 1));
+        jobs.extend((0..catalog.main.shards.len()).map(|at| (Job::Middle(at), 1)));
         jobs
     }
 
@@ -109,9 +108,9 @@ impl Subject {
         let catalog = &self.state.catalog;
         match *job {
             Job::Space => space::check(self, tally).await,
-            Job::Middle => items::check_middle(self, tally).await,
+            Job::Middle(at) => items::check_middle(self, &catalog.main.shards[at], tally).await,
             Job::Items(ref inos) => files::check(self, inos.clone(), tally).await,
-            Job::Run(at) => items::check_run(self, catalog.runs[at].0, &catalog.runs[at].1, tally).await,
+            Job::Run(number, ref run) => items::check_run(self, number, run, tally).await,
             Job::Segment(file, body, at) => {
                 let file = &catalog.files[file];
                 let segment = &file.bodies().nth(body).expect("the job was made from it")[at];

@@ -4,7 +4,7 @@ use shoal_disk::Volume;
 use shoal_disk::recover::Recovered;
 use shoal_format::catalog::{Catalog, Segment, SortedFile};
 use shoal_format::state::State;
-use shoal_format::{CommitNo, ExtentSet, Ledger};
+use shoal_format::{CommitNo, ExtentSet, KeyRange, Ledger};
 
 use crate::report::{Problems, demand, found};
 use crate::space::Owner;
@@ -38,10 +38,8 @@ pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
 }
 
 fn check_catalog(catalog: &Catalog, problems: &mut Problems) {
-    for lost in &catalog.main.lost {
-        found!(problems, Lost, "the items from {:?} up to {:?} were lost to damage", lost.start, lost.end);
-    }
-    let mut previous = catalog.main.through;
+    check_shards(catalog, problems);
+    let mut previous = catalog.main.floor;
     for &(number, _) in &catalog.runs {
         let in_order = previous < number && number <= catalog.last_commit;
         demand!(problems, in_order, Structure, "{} is out of order", Owner::Run(number));
@@ -57,6 +55,52 @@ fn check_catalog(catalog: &Catalog, problems: &mut Problems) {
         let apart = ascend(file.body.iter()) && inputs_follow;
         demand!(problems, apart, Structure, "the segments of {} overlap", name(file));
     }
+}
+
+fn check_shards(catalog: &Catalog, problems: &mut Problems) {
+    let mut unmerged_bytes = 0u64;
+    for shard in &*catalog.main.shards {
+        for damage in &shard.damage {
+            let fate = if damage.is_given_up { "were lost to" } else { "are waiting for" };
+            for KeyRange { start, end } in &damage.keys {
+                found!(
+                    problems,
+                    Lost,
+                    "the items from {start:?} up to {end:?} {fate} the damaged block at {:?}",
+                    damage.block
+                );
+            }
+        }
+        let (first, through) = (&shard.keys.start, shard.through);
+        demand!(
+            problems,
+            through <= catalog.last_commit,
+            Structure,
+            "the shard from {first:?} is merged beyond the last commit"
+        );
+        for (number, run) in catalog.runs.iter().filter(|(number, _)| *number > through) {
+            let own = run.touches.iter().skip(run.touches.partition_point(|touch| touch.keys.start < *first));
+            let own = own.take_while(|touch| touch.keys.start < shard.keys.end);
+            unmerged_bytes = own.fold(unmerged_bytes, |sum, touch| sum.wrapping_add(touch.bytes));
+            let crossed =
+                run.touches_within(&shard.keys).iter().flat_map(|touch| catalog.main.shards_of(&touch.keys));
+            let agree = crossed.into_iter().all(|other| other.through < *number);
+            demand!(
+                problems,
+                agree,
+                Structure,
+                "one range of {} is merged only in part",
+                Owner::Run(*number)
+            );
+        }
+    }
+    let booked = catalog.unmerged_bytes;
+    demand!(
+        problems,
+        unmerged_bytes == booked,
+        Accounts,
+        "{unmerged_bytes} bytes wait to be merged, but {booked} are booked"
+    );
 }
 
 fn ascend<'a>(segments: impl Iterator<Item = &'a Segment>) -> bool {

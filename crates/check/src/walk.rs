@@ -61,12 +61,19 @@ pub struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(volume: &'a Volume, tree: Tree<'a>, range: Bounds, caching: Caching) -> Self {
+        Self::within(volume, tree, Bounds::default(), range, caching)
+    }
+
+    /// For a tree that must have no key outside `bounds`.
+    pub fn within(
+        volume: &'a Volume,
+        tree: Tree<'a>,
+        bounds: Bounds,
+        range: Bounds,
+        caching: Caching,
+    ) -> Self {
         let mut walk = Self { volume, tree, range, caching, levels: Vec::new(), leaf: None };
-        walk.descend(Vec::from_iter(tree.root.map(|ptr| Child {
-            ptr,
-            level: None,
-            bounds: Bounds::default(),
-        })));
+        walk.descend(Vec::from_iter(tree.root.map(|ptr| Child { ptr, level: None, bounds })));
         walk
     }
 

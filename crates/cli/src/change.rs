@@ -18,7 +18,7 @@ use crate::print;
 use crate::reach::Running;
 
 /// Several leases and failovers.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(after_help = "The volume remembers the address, so no configuration file needs to change. \

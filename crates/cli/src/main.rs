@@ -9,6 +9,7 @@ mod check;
 mod compact;
 mod daemon;
 mod fstab;
+mod give_up;
 mod local;
 mod logging;
 mod manuals;
@@ -86,6 +87,8 @@ enum Command {
     AddDisk(change::AddDisk),
     /// Fence a node that is stuck or lost, and hand on its locks
     Evict(change::Evict),
+    /// List the files that damaged blocks hold up, and let them go for good
+    GiveUp(give_up::GiveUp),
     /// Serve one disk
     Store(store::Store),
     /// Run a server, which stands by until it can lead
@@ -125,6 +128,7 @@ impl Command {
             Command::Mkfs(mkfs) => mkfs.run(),
             Command::AddDisk(add) => add.run(),
             Command::Evict(evict) => evict.run(),
+            Command::GiveUp(give_up) => give_up.run(),
             Command::Store(store) => store.run(),
             Command::Server(server) => server.run(),
             Command::Mount(mount) => mount.run(),

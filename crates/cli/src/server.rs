@@ -1,4 +1,4 @@
-//! `shoal server`: stands by, and leads when it can. SIGUSR1 holds its merging, or lets it go on again,
+//! `shoal server`: helps the leader, and leads when it can. SIGUSR1 holds its merging, or lets it go on again,
 //! and SIGUSR2 its compaction.
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
@@ -34,7 +34,7 @@ pub struct Server {
 
 impl Server {
     pub fn run(self) -> Result<()> {
-        let config = self.reach.config()?;
+        let mut config = self.reach.config()?;
         let toggles = SigSet::from_iter([Signal::SIGUSR1, Signal::SIGUSR2]);
         toggles.thread_block()?;
         let mut daemon = Daemon::start("server", &self.daemon)?;
@@ -42,6 +42,7 @@ impl Server {
         if config.settings.server_threads > 0 {
             threads.bulk = config.settings.server_threads.min(1024) as usize;
         }
+        config.settings.server_threads = threads.bulk as u64;
         let (env, devices) = config.connect(threads)?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;

@@ -30,7 +30,7 @@ pub enum Error {
     /// The volume can't be used as it is. The text says why, and what to do.
     #[error("{0}")]
     Volume(String),
-    #[error("this part of the volume was lost to damage; run `shoal check`")]
+    #[error("this part of the volume is damaged; `shoal status` says more")]
     Lost,
     #[error("the volume is full")]
     NoSpace,

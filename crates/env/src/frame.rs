@@ -70,13 +70,17 @@ pub struct Outbox {
 enum Piece {
     Frames(Vec<u8>),
     /// Appends its frame.
-    Draft(Box<dyn FnOnce(Vec<u8>) -> Vec<u8> + Send>),
+    Draft(Draft),
 }
+
+type Draft = Box<dyn FnOnce(Vec<u8>, &mut u64) -> Vec<u8> + Send>;
 
 struct Writer {
     stream: WriteHalf<Stream>,
     bytes: Vec<u8>,
     written: usize,
+    /// See [`Outbox::draft`].
+    note: u64,
     /// The stream has the waker of the writing task, which nobody may replace.
     is_awaited: bool,
 }
@@ -98,7 +102,7 @@ impl Writer {
                     bytes.extend(frames);
                     bytes
                 }
-                Piece::Draft(append) => append(bytes),
+                Piece::Draft(append) => append(bytes, &mut self.note),
             });
             if self.bytes.is_empty() {
                 return Pin::new(&mut self.stream).poll_flush(context);
@@ -127,9 +131,12 @@ impl Outbox {
 
     /// Takes a place in the order now, for a message that is made when it is written, and so under no
     /// mutex. That is along with the next message, or at [`Outbox::flush`].
-    pub fn draft<T: Serialize>(&self, message: impl FnOnce() -> T + Send + 'static) {
+    ///
+    /// The drafts of a connection share one number, which starts at zero. They are made in the order in which
+    /// they are sent, so each can note there what the peer will have been told.
+    pub fn draft<T: Serialize>(&self, message: impl FnOnce(&mut u64) -> T + Send + 'static) {
         if !self.bell.is_closed() {
-            self.unsent.lock().push(Piece::Draft(Box::new(|bytes| frame_onto(&message(), bytes))));
+            self.unsent.lock().push(Piece::Draft(Box::new(|bytes, note| frame_onto(&message(note), bytes))));
         }
     }
 
@@ -153,7 +160,8 @@ impl Outbox {
 /// [`Outbox`] is dropped and all is sent.
 pub fn split(stream: Stream) -> (FrameReader, Outbox, impl Future<Output = io::Result<()>> + Send) {
     let (reader, stream) = tokio::io::split(stream);
-    let writer = Arc::new(Mutex::new(Writer { stream, bytes: Vec::new(), written: 0, is_awaited: false }));
+    let writer =
+        Arc::new(Mutex::new(Writer { stream, bytes: Vec::new(), written: 0, note: 0, is_awaited: false }));
     let (bell, mut rung) = mpsc::channel(1);
     let outbox = Outbox { unsent: Arc::default(), bell, writer: Arc::downgrade(&writer) };
     let unsent = outbox.unsent.clone();

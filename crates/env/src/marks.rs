@@ -56,7 +56,21 @@ pub enum Mark {
     MergeRoundShrunk,
     /// A round left changes in the middle level.
     MiddleLevel,
-    RunLost,
+    /// A merge met a block that it couldn't read, and left its keys to wait.
+    DamageFound,
+    DamageMended,
+    DamageGivenUp,
+    ShardSplit,
+    ShardsJoined,
+    /// A run's range crossed from one shard into the next, so they had to be merged in one job.
+    ShardsMergedTogether,
+    HelperHired,
+    /// A helping server broke off, fell silent, was slow or returned something wrong.
+    HelperDismissed,
+    /// A helping server's merge or slice of a compaction was accepted.
+    HelperJobDone,
+    /// Counts the bytes that merges have written.
+    BytesMerged,
     CompactionBegun,
     IndexFrozen,
     IndexRebuilt,

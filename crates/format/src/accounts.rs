@@ -7,7 +7,7 @@
 //!               └──→ in use (the server's own blocks)
 //! ```
 //!
-//! [`Accounts::apply`] is where a record is judged. It changes nothing if it refuses.
+//! [`Accounts::apply`] is where a record's space is judged. It changes nothing if it refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,6 +51,8 @@ pub struct Accounts {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
+    /// A helping server, and not a node.
+    pub is_helper: bool,
     pub slot: Slot,
     pub standing: Standing,
     /// The counter of its last commit, and the number which that was given.
@@ -59,7 +61,7 @@ pub struct Member {
     pub grant: ExtentSet,
     /// By [`SpaceUse`]: how many grants it has had, and the last, in case that
     /// must be said again.
-    pub last_grants: [(u64, ExtentSet); 3],
+    pub last_grants: [(u64, ExtentSet); 4],
     /// Closed, and it may have left orphans that nobody has taken over.
     pub unswept: bool,
 }
@@ -81,6 +83,8 @@ pub enum SpaceUse {
     Log,
     /// Runs and chunks that free space, which may draw on the reserve.
     Deleting,
+    /// What a helping server merges and compacts.
+    Helping,
 }
 
 impl Accounts {
@@ -114,6 +118,11 @@ impl Accounts {
         self.members.iter().filter(|(_, member)| member.standing == Standing::Open).map(|(who, m)| (*who, m))
     }
 
+    /// The open members that are nodes.
+    pub fn open_nodes(&self) -> impl Iterator<Item = (Incarnation, &Member)> {
+        self.open_members().filter(|(_, member)| !member.is_helper)
+    }
+
     pub fn open(&self, who: Incarnation) -> Result<&Member, Refusal> {
         let member = self.members.get(&who).filter(|member| member.standing == Standing::Open);
         member.ok_or_else(|| Refusal(format!("incarnation {who} is not open")))
@@ -121,7 +130,12 @@ impl Accounts {
 
     pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
         match record {
-            Record::Joined { name } => self.join(name),
+            Record::Joined { name } => self.join(name, false),
+            Record::HelperJoined { name } => self.join(name, true),
+            Record::SpaceReturned { by, space } => {
+                self.take_from_grant(*by, space)?;
+                self.resting.insert_all(space);
+            }
             Record::Closed { who, has_orphans } => {
                 self.open(*who)?;
                 let member = self.member(*who)?;
@@ -189,10 +203,11 @@ impl Accounts {
         self.members.get_mut(&who).ok_or_else(|| Refusal(format!("incarnation {who} is unknown")))
     }
 
-    fn join(&mut self, name: &str) {
+    fn join(&mut self, name: &str, is_helper: bool) {
         let taken: BTreeSet<Slot> = self.members.values().map(|member| member.slot).collect();
         let member = Member {
             name: name.to_owned(),
+            is_helper,
             slot: (0..)
                 .map(Slot)
                 .find(|slot| !taken.contains(slot))
@@ -262,13 +277,25 @@ impl Accounts {
     }
 
     fn turn_over(&mut self, space: &Turnover) -> Result<(), Refusal> {
-        all_within(&space.used, &self.pool, "the pool")?;
         // Where a merge joins its parts it may replace a page that it wrote itself.
         let mut older = space.freed.clone();
         older.remove_all(&space.used);
         self.all_in_use(&older)?;
-        self.pool.remove_all(&space.used);
+        match space.helper {
+            Some(helper) => self.take_from_grant(helper, &space.used)?,
+            None => {
+                all_within(&space.used, &self.pool, "the pool")?;
+                self.pool.remove_all(&space.used);
+            }
+        }
         self.resting.insert_all(&space.freed);
+        Ok(())
+    }
+
+    fn take_from_grant(&mut self, helper: Incarnation, space: &ExtentSet) -> Result<(), Refusal> {
+        all_within(space, &self.open(helper)?.grant, "the helping server's grant")?;
+        self.member(helper)?.grant.remove_all(space);
+        self.granted.remove_all(space);
         Ok(())
     }
 

@@ -35,6 +35,10 @@ number! {
     CommitNo(u64)
 }
 number! {
+    /// Counts the changes to the main tree.
+    TreeVersion(u64)
+}
+number! {
     /// One server's time as the leader. Higher terms fence lower ones.
     Term(u64)
 }

@@ -195,6 +195,11 @@ pub mod range {
         Key::inode(inos.start)..Key::inode(inos.end)
     }
 
+    /// Every key that there can be.
+    pub fn all() -> KeyRange {
+        inodes(Ino(0)..Ino(u64::MAX))
+    }
+
     /// Every key of one inode.
     pub fn whole(ino: Ino) -> KeyRange {
         inodes(ino..ino.next())

@@ -23,7 +23,18 @@ pub struct Ledger {
 impl Ledger {
     /// Of one item, by its encoded key and its value.
     pub fn of_item(key: &[u8], value: &[u8]) -> Self {
-        Self { count: 1, sum: xxh3_64_with_seed(value, xxh3_64(key)) }
+        Self::of_hash(item_hash(key, value))
+    }
+
+    /// Of one item, by its [`item_hash`].
+    pub fn of_hash(sum: u64) -> Self {
+        Self { count: 1, sum }
+    }
+
+    /// Of a change to one key, which has no `value` if it deletes, and `replaces` nothing if it creates.
+    pub fn of_change(key: &[u8], value: Option<&[u8]>, replaces: Option<u64>) -> Self {
+        value.map(|value| Self::of_item(key, value)).unwrap_or_default()
+            - replaces.map(Self::of_hash).unwrap_or_default()
     }
 
     /// Of one index entry. A removal cancels the addition.
@@ -31,6 +42,10 @@ impl Ledger {
         let added = Self { count: 1, sum: xxh3_64_with_seed(&ino.0.to_le_bytes(), tag.0) };
         if change == Change::Added { added } else { -added }
     }
+}
+
+pub fn item_hash(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key))
 }
 
 /// A tag's bytes, hashed once for all its entries.

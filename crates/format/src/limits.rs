@@ -64,6 +64,10 @@ pub const MAX_QUERY_TAGS: usize = 64;
 /// Inode numbers are handed out, and locks widened, in aligned groups of this many.
 pub const INODE_GROUP: u64 = 256;
 
+/// No range that a run touches crosses a multiple of this many inodes, as a rule. Shards are cut there if
+/// they can be, and so never need to be merged together.
+pub const SHARD_ALIGNMENT: u64 = 4 * INODE_GROUP;
+
 /// The most ranges that the programs on one node may lock. It declares them all in one message.
 pub const MAX_FILE_LOCKS: usize = 1 << 18;
 

@@ -2,13 +2,17 @@
 //!
 //! ```text
 //! page:     entries, restarts (u32 each), count of entries (u32), level (u8)
-//! entry:    shared, suffix length, value length + 1 or 0 for a tombstone (varints), suffix, value
+//! entry:    2 × shared + 1 if it replaces an item, suffix length, value length + 1 or 0 for a tombstone
+//!           (varints), suffix, value, the hash of the item that it replaces (u64)
 //! pointer:  address (u64), length (u32), checksum (u64)
 //! ```
 //!
 //! Numbers are little-endian. A key is the first `shared` bytes of the key before, then the suffix.
 //! Every sixteenth entry shares nothing and has its offset among the restarts, so a page is searched
 //! where it lies in the cache. Keys strictly ascend, and no page is empty.
+//!
+//! Only the entries of runs and middle levels replace items. With those hashes, the ledger of any part of a
+//! run can be worked out without reading the leaves that it will change.
 //!
 //! Level 0 is a leaf, whose entries are items. In a higher page each value is a pointer to a page
 //! exactly one level down, so no descent can loop. That child holds the keys from its entry's key up
@@ -24,6 +28,7 @@ use crate::{DiskAddr, Malformed, Ptr, varint};
 const BAD: Malformed = Malformed("page");
 const RESTART_EVERY: usize = 16;
 const TRAILER: usize = 5;
+const HASH: usize = 8;
 /// Inner pages have two children or more, bar those at a tree's right edge, so no tree is higher.
 const MAX_LEVEL: u8 = 64;
 
@@ -76,7 +81,14 @@ impl Page {
 
     /// A reader at the first entry.
     pub fn read(self) -> Result<Reader, Malformed> {
-        let mut reader = Reader { page: self, index: 0, key: Vec::with_capacity(64), value: None, next: 0 };
+        let mut reader = Reader {
+            page: self,
+            index: 0,
+            key: Vec::with_capacity(64),
+            value: None,
+            replaces: false,
+            next: 0,
+        };
         reader.load(true)?;
         if reader.page.level > 0 && !reader.key.is_empty() { Err(BAD) } else { Ok(reader) }
     }
@@ -94,12 +106,14 @@ impl Page {
     fn entry(&self, offset: usize) -> Option<Stored<'_>> {
         let mut rest = self.bytes.get(offset..self.entries_end)?;
         let (shared, suffix_len) = (varint::take(&mut rest)?, varint::take(&mut rest)?);
+        let (shared, replaces) = (shared / 2, shared % 2 == 1);
         let value_len = varint::take(&mut rest)?.checked_sub(1);
         let (suffix, rest) = rest.split_at_checked(suffix_len)?;
         let start = self.entries_end - rest.len();
-        let end = start + value_len.unwrap_or(0);
-        let fits = shared + suffix_len <= MAX_KEY && end - start <= MAX_VALUE && end <= self.entries_end;
-        fits.then(|| Stored { shared, suffix, value: value_len.map(|_| start..end), end })
+        let value = start..start + value_len.unwrap_or(0);
+        let end = value.end + if replaces { HASH } else { 0 };
+        let fits = shared + suffix_len <= MAX_KEY && value.len() <= MAX_VALUE && end <= self.entries_end;
+        fits.then(|| Stored { shared, suffix, value: value_len.and(Some(value)), replaces, end })
     }
 }
 
@@ -107,6 +121,7 @@ struct Stored<'a> {
     shared: usize,
     suffix: &'a [u8],
     value: Option<Range<usize>>,
+    replaces: bool,
     end: usize,
 }
 
@@ -117,6 +132,7 @@ pub struct Reader {
     index: usize,
     key: Vec<u8>,
     value: Option<Range<usize>>,
+    replaces: bool,
     /// The offset of the entry after this one.
     next: usize,
 }
@@ -140,6 +156,13 @@ impl Reader {
     #[inline]
     pub fn item(&self) -> Option<(&[u8], Option<&[u8]>)> {
         Some((self.key()?, self.value.clone().map(|value| &self.page.bytes[value])))
+    }
+
+    /// The hash of the item that this entry replaces.
+    #[inline]
+    pub fn replaces(&self) -> Option<u64> {
+        let hash = self.page.bytes[..self.next].last_chunk().filter(|_| self.replaces)?;
+        Some(u64::from_le_bytes(*hash))
     }
 
     /// The value, sharing the page's memory.
@@ -215,7 +238,7 @@ impl Reader {
         }
         self.key.truncate(entry.shared);
         self.key.extend_from_slice(entry.suffix);
-        (self.value, self.next) = (entry.value, entry.end);
+        (self.value, self.replaces, self.next) = (entry.value, entry.replaces, entry.end);
         Ok(())
     }
 }
@@ -257,6 +280,12 @@ impl PageWriter {
     /// Adds an entry, whose key must be above the last.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.push_change(key, value, None);
+    }
+
+    /// The same, with the hash of the item that it replaces.
+    #[inline]
+    pub fn push_change(&mut self, key: &[u8], value: Option<&[u8]>, replaces: Option<u64>) {
         assert!(
             key.len() <= MAX_KEY && value.is_none_or(|value| value.len() <= MAX_VALUE),
             "an item too large"
@@ -267,11 +296,14 @@ impl PageWriter {
             self.restarts.extend_from_slice(&(self.entries.len() as u32).to_le_bytes());
             shared = 0;
         }
-        varint::put(&mut self.entries, shared);
+        varint::put(&mut self.entries, 2 * shared + usize::from(replaces.is_some()));
         varint::put(&mut self.entries, key.len() - shared);
         varint::put(&mut self.entries, value.map_or(0, |value| value.len() + 1));
         self.entries.extend_from_slice(&key[shared..]);
         self.entries.extend_from_slice(value.unwrap_or_default());
+        if let Some(hash) = replaces {
+            self.entries.extend_from_slice(&hash.to_le_bytes());
+        }
         self.last_key.truncate(shared);
         self.last_key.extend_from_slice(&key[shared..]);
         self.count += 1;

@@ -9,8 +9,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::SpaceUse;
-use crate::catalog::{MainTree, Position, Segment};
-use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr};
+use crate::catalog::{Position, Segment};
+use crate::limits::MAX_KEY;
+use crate::shard::Shard;
+use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr, TreeVersion};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Record {
@@ -47,9 +49,9 @@ pub enum Record {
         by: Incarnation,
         commit: Commit,
     },
-    /// A merge round is published. `space.freed` includes the runs that it took in.
+    /// Some shards of the main tree change. `space.freed` includes the runs that are no longer needed.
     Merged {
-        main: MainTree,
+        merge: Merge,
         space: Turnover,
     },
     /// One slice of a compaction is published.
@@ -99,13 +101,22 @@ pub enum Record {
     LongestLease {
         length: Duration,
     },
+    /// A standby joins as the next incarnation, to merge and compact for the leader. It takes no locks.
+    HelperJoined {
+        name: String,
+    },
+    /// A helping server gives back part of its grant, which it has no unflushed writes in.
+    SpaceReturned {
+        by: Incarnation,
+        space: ExtentSet,
+    },
 }
 
 impl Record {
     /// The space that starts to rest with this record.
     pub fn freed(&self) -> Option<&ExtentSet> {
         match self {
-            Record::Reclaimed { space, .. } => Some(space),
+            Record::Reclaimed { space, .. } | Record::SpaceReturned { space, .. } => Some(space),
             Record::Committed { commit, .. } => Some(&commit.freed),
             Record::Merged { space, .. }
             | Record::Compacted { space, .. }
@@ -120,9 +131,27 @@ impl Record {
 /// What the server's own work did to the disk's space.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Turnover {
-    /// Out of the pool.
+    /// Out of the grant of the helping server that did the work, or else out of the pool.
     pub used: ExtentSet,
+    pub helper: Option<Incarnation>,
     pub freed: ExtentSet,
+}
+
+impl Turnover {
+    pub fn from_pool(used: ExtentSet, freed: ExtentSet) -> Self {
+        Self { used, helper: None, freed }
+    }
+}
+
+/// New shards, in place of the neighbours that hold the same keys.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Merge {
+    /// The main tree that it was planned on. It is refused if any of its shards has changed since.
+    pub based_on: TreeVersion,
+    /// All have the same merge point. Their versions are set as the record is applied.
+    pub shards: Vec<Arc<Shard>>,
+    /// Items put in the leaves, less items taken out.
+    pub leaves: Ledger,
 }
 
 /// One atomic set of whole operations by one node. All that it points to is flushed already.
@@ -147,12 +176,14 @@ impl Commit {
         // The most that LZ4 and shared prefixes together can hide in a byte, and far from overflow.
         let can_hold = |space: &ExtentSet, count: u64| count >> 20 <= space.bytes() && count < 1 << 40;
         if let Some(run) = &self.run {
-            let Run { root, space, touches, item_bytes, .. } = &**run;
+            let (Run { root, space, touches }, item_bytes) = (&**run, run.item_bytes());
             require!(space.contains(root.extent()), "a run's root is outside its space");
-            require!(can_hold(space, *item_bytes), "a run of {item_bytes} bytes");
-            let disjoint = touches.windows(2).all(|pair| pair[0].end <= pair[1].start);
-            require!(disjoint && touches.iter().all(|r| r.start < r.end), "a run's ranges are out of order");
-            let is_granted = touches.last().is_some_and(|last| last.end <= Key::inode(next_ino));
+            require!(can_hold(space, item_bytes), "a run of {item_bytes} bytes");
+            let disjoint = touches.windows(2).all(|pair| pair[0].keys.end <= pair[1].keys.start);
+            let is_sound =
+                |Touch { keys, .. }: &Touch| !keys.is_empty() && keys.start.rest.len() <= MAX_KEY / 2;
+            require!(disjoint && touches.iter().all(is_sound), "a run's ranges are out of order");
+            let is_granted = touches.last().is_some_and(|last| last.keys.end <= Key::inode(next_ino));
             require!(is_granted, "a run touches nothing, or inodes that nobody has");
         }
         if let Some(Chunk { segment: Segment { part, space, entries, removals }, .. }) = &self.chunk {
@@ -164,18 +195,40 @@ impl Commit {
     }
 }
 
-/// A commit's items: a small immutable tree, in which a deleted key holds a tombstone.
+/// A commit's items: a small immutable tree, in which a deleted key holds a tombstone, and each entry has the
+/// hash of the item that it replaces.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Run {
     pub root: Ptr,
     pub space: ExtentSet,
     /// Sorted, disjoint ranges that hold all its keys. Only readers of these consult the run.
-    /// If a range is a single key, the run has it.
-    pub touches: Vec<KeyRange>,
-    /// The size of its keys and values, which is what merging it takes in memory.
-    pub item_bytes: u64,
-    /// Its change to the ledger of live items.
+    pub touches: Vec<Touch>,
+}
+
+/// One of a run's ranges. If it is a single key, the run has that key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Touch {
+    pub keys: KeyRange,
+    /// The size of the run's keys and values in it, which is what merging them takes in memory.
+    pub bytes: u64,
+    /// Their change to the ledger of live items. From these, the leader knows what any shard's merge must come to.
     pub ledger: Ledger,
+}
+
+impl Run {
+    pub fn item_bytes(&self) -> u64 {
+        self.touches.iter().fold(0, |sum, touch| sum.saturating_add(touch.bytes))
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.touches.iter().map(|touch| touch.ledger).sum()
+    }
+
+    /// Those that overlap `keys`.
+    pub fn touches_within(&self, keys: &KeyRange) -> &[Touch] {
+        let rest = &self.touches[self.touches.partition_point(|touch| touch.keys.end <= keys.start)..];
+        &rest[..rest.partition_point(|touch| touch.keys.start < keys.end)]
+    }
 }
 
 /// A commit's index entries.

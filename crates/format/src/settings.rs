@@ -110,24 +110,16 @@ settings! {
     /// The server's threads for merging and compacting. 0: three for every eight cores, which suits a
     /// machine that it shares.
     server_threads: u64 = 0,
-    /// A merge round waits until the oldest run is this old. Waiting lets changes to one leaf add up.
+    /// A shard is merged when its oldest run is this old. Waiting lets changes to one leaf add up.
     #[serde(with = "humantime_serde")]
     merge_delay: Duration = ms(3000),
-    /// A round takes in at most this many bytes of items, which it holds in memory.
-    merge_round_bytes: u64 = 384 * MIB,
-    /// The key space of a round is split into this many parts, which are merged side by side.
-    merge_parts: u64 = 16,
+    /// Shards are split and joined so that each merge goes through about this many bytes. That takes a core a
+    /// few tenths of a second, and dwarfs the cost of starting and publishing it. Only tests change it.
+    shard_bytes: u64 = 32 * MIB,
+    /// When scattered changes wait in a middle level. Only tests and comparisons change it.
+    deferral: Deferral = Deferral::ByCost,
     /// Merging takes in at most this many bytes of items a second, to leave the disk to others. 0: no limit.
     merge_bytes_per_s: u64 = 0,
-    /// A round rewrites this many leaves for the sake of a few changes each, which takes a core some two
-    /// seconds. Beyond it such changes gather in a middle level, which costs readers one more read.
-    scatter_leaves: u64 = 32 * KIB,
-    /// The middle level is kept to about this many bytes of items. Each round holds and rewrites it.
-    middle_bytes: u64 = 384 * MIB,
-    /// A merge gives up the keys of a block, for good, only once the block has been unreadable for
-    /// this long. A disk that is back sooner costs nothing but a backlog.
-    #[serde(with = "humantime_serde")]
-    damage_patience: Duration = ms(30_000),
     /// Writers are slowed above this many unmerged runs, and stopped at `backlog_hard_factor` times it.
     backlog_runs: u64 = 12_000,
     /// Likewise for the bytes of items in those runs.
@@ -169,6 +161,16 @@ settings! {
     pool_extents: u64 = 64 * KIB,
 }
 
+/// Whether a merge leaves a leaf alone when it has less than a page of changes for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Deferral {
+    Never,
+    /// If more changes are likely to come soon enough to pay for the waiting.
+    ByCost,
+    Always,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("bad setting `{assignment}`: {why}")]
 pub struct BadSetting {
@@ -200,7 +202,7 @@ impl Settings {
             self.max_locks,
             self.inode_grant,
             self.trim_step_spans,
-            self.merge_parts,
+            self.shard_bytes,
             self.backlog_runs,
             self.backlog_bytes,
             self.backlog_chunks,

@@ -19,8 +19,11 @@ impl State {
         Self { accounts: Accounts::new(extent), catalog: Catalog::default() }
     }
 
+    /// Changes nothing if it refuses.
     pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
+        let effect = self.catalog.judge(record)?;
         self.accounts.apply(record)?;
-        self.catalog.apply(record)
+        self.catalog.apply(record, effect);
+        Ok(())
     }
 }

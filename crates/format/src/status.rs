@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::Standing;
 use crate::reservation::Traffic;
-use crate::{CommitNo, Incarnation, Ino, Term};
+use crate::shard::Place;
+use crate::{CommitNo, Incarnation, Ino, Ptr, Term};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
@@ -25,6 +26,11 @@ pub struct Status {
     pub last_commit: CommitNo,
     pub merged_through: CommitNo,
     pub backlog: Backlog,
+    /// Those that merge and compact. The leader is first.
+    pub servers: Vec<ServerStatus>,
+    /// In order of key.
+    pub shards: Vec<ShardStatus>,
+    pub damage: Vec<DamageStatus>,
     /// By tier. Tier 0 is the chunks.
     pub tiers: Vec<Tier>,
     pub inodes: u64,
@@ -53,6 +59,40 @@ pub struct MemberStatus {
     pub commits: u64,
     /// In this term.
     pub committed: Committed,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub address: String,
+    pub threads: u64,
+    /// The merges and compactions that it is doing, and those that it has done since it joined this leader.
+    pub jobs: u64,
+    pub jobs_done: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// It may start within this inode's keys.
+    pub first_ino: Ino,
+    /// The address of the server that is merging it, or else that last did so for this leader.
+    pub server: Option<String>,
+    pub is_merging: bool,
+    pub merged_through: CommitNo,
+    /// The age of the oldest run that it has yet to merge.
+    pub lag_s: f64,
+    /// What its last merge went through, and what waits in its middle level.
+    pub work_bytes: u64,
+    pub middle_bytes: u64,
+}
+
+/// A block that doesn't read right, and the files that give an error because of it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DamageStatus {
+    pub block: Ptr,
+    pub place: Place,
+    /// Each pair is a first and a last inode. Of a directory, only some names may be affected.
+    pub inodes: Vec<(Ino, Ino)>,
+    pub is_given_up: bool,
 }
 
 /// What some commits held.

@@ -11,15 +11,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use crate::accounts::SpaceUse;
-use crate::catalog::{MainTree, Part, Position};
+use crate::catalog::{Part, Position};
 use crate::file_lock::{FileLock, LockCall};
 use crate::key::range;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef};
 use crate::record::{Commit, Refusal};
 use crate::reservation::Progress;
+use crate::shard::{self, Shard, TreeUpdate};
 use crate::status::Status;
 use crate::tag::Change;
-use crate::{CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, VolumeId};
+use crate::{
+    CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, TreeVersion, VolumeId,
+};
 
 /// The leader speaks first, so that a hello is never older than its term. A connection can wait at a
 /// standby's port for any time, and the node may take more locks from another leader meanwhile.
@@ -51,6 +54,11 @@ pub enum Purpose {
     Status,
     /// Answered by [`Greeting::Obeyed`].
     Order(Order),
+    /// A standby offers to merge and compact. [`crate::work`] has the rest of that conversation.
+    Help {
+        name: String,
+        threads: u64,
+    },
 }
 
 /// An operator's change to a running cluster. Each is safe to repeat.
@@ -62,6 +70,8 @@ pub enum Order {
         serial: u64,
     },
     Evict(Incarnation),
+    /// The keys of these damaged blocks are lost for good.
+    GiveUp(Vec<Ptr>),
 }
 
 /// Why an order isn't carried out.
@@ -89,6 +99,8 @@ pub enum Greeting {
     Obeyed(Result<(), Objection>),
     /// Like `Fenced`, but the node is not to join again.
     Evicted,
+    /// The helping server may write as this incarnation, for as long as the connection lasts.
+    Hired(Incarnation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -186,7 +198,7 @@ impl ToNode {
                     [only] => only.range == range::inodes(inos.clone()) && only.mode == Mode::Exclusive,
                     _ => false,
                 };
-                main.is_sound()
+                shard::are_sound(&main.0.shards)
                     && ranges.iter().all(|granted| {
                         !granted.range.is_empty() && are_sound(&granted.runs) && are_in_order(&granted.leaves)
                     })
@@ -194,9 +206,9 @@ impl ToNode {
             }
             ToNode::Recall(recall) => !recall.range.is_empty() && range::covers(&recall.wish, &recall.range),
             ToNode::Reply { reply, .. } => match reply {
-                Reply::News(news) | Reply::Committed { news, .. } => news.main.is_sound(),
-                Reply::Located { view, runs, leaves } => {
-                    view.main.is_sound() && are_sound(runs) && are_in_order(leaves)
+                Reply::News(news) | Reply::Committed { news, .. } => shard::are_sound(&news.main.0.shards),
+                Reply::Located { shards, runs, leaves, .. } => {
+                    shard::are_sound(shards) && are_sound(runs) && are_in_order(leaves)
                 }
                 Reply::Found(all) => all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0)),
                 Reply::Snapshot { sources, .. } => {
@@ -249,6 +261,9 @@ pub enum Call {
     Announce(Ino, Notice),
     /// Merge all sorted files into one. [`Reply::Done`] once that has begun.
     CompactIndex,
+    /// Reading this key has failed. [`Reply::News`] once the leader has tried the damaged blocks again, and
+    /// merged what waited for any that now read right. Damage that it didn't know of, it looks into.
+    Recheck(Key),
 }
 
 /// Asks for at least one extent, and up to about `bytes`.
@@ -279,6 +294,8 @@ pub enum Reply {
     },
     Located {
         view: View,
+        /// Those that hold the ranges.
+        shards: Vec<Arc<Shard>>,
         runs: Vec<RunRef>,
         leaves: Vec<LeafRef>,
     },
@@ -302,7 +319,7 @@ pub struct Grant {
     pub ranges: Vec<Granted>,
     /// Inode numbers that were never used, which the one range covers. They need no reading.
     pub fresh: Option<Range<Ino>>,
-    pub main: MainTree,
+    pub main: TreeUpdate,
 }
 
 /// All the items in `keys`.
@@ -319,7 +336,7 @@ impl Found {
 /// What every node wants to know, sent whenever there is a reply to put it in.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct News {
-    pub main: MainTree,
+    pub main: TreeUpdate,
     pub last_commit: CommitNo,
     /// Where the backlog is between its soft limit (0) and its hard limit ([`News::STOP`]).
     pub pressure: u16,
@@ -336,9 +353,9 @@ impl News {
 }
 
 /// The items as of one commit: a main tree, and the runs after it up to `upto`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    pub main: MainTree,
+    pub main: TreeVersion,
     pub upto: CommitNo,
 }
 

@@ -10,6 +10,7 @@ use futures::future::select;
 use shoal_disk::{Area, BlockWriter, Packing, Volume, Writes};
 use shoal_env::{Mark, Milestone};
 use shoal_format::record::Commit;
+use shoal_format::shard::MainTree;
 use shoal_format::wire::{Call, Reply};
 use shoal_format::{Extent, KeyRange, Settings, codec};
 
@@ -21,7 +22,9 @@ use crate::{Error, Result, logs};
 /// The most file data in one request.
 const WRITE_BYTES: u64 = 1 << 20;
 /// A run's ranges are coarsened to fit this. They stay in the server's memory until it is merged.
-const TOUCHES_BYTES: u64 = 256 << 10;
+const TOUCHES_BYTES: u64 = 320 << 10;
+/// The most that a range's size and ledger take.
+const TOUCH_OVERHEAD: usize = 16;
 
 #[derive(Default)]
 pub struct Commits {
@@ -58,6 +61,7 @@ struct Frozen {
     changes: Arc<Changes>,
     counter: u64,
     touches: Vec<KeyRange>,
+    main: MainTree,
     log: Arc<Area>,
     settings: Arc<Settings>,
     life: Life,
@@ -77,7 +81,8 @@ impl State {
     /// Commits before a run's ranges would have to be coarsened. Among random names, that would have
     /// every reader of the directory consult the run.
     pub fn expect_touch(&mut self, names: &KeyRange) {
-        self.commits.touch_bytes += (names.start.rest.len() + names.end.rest.len() + 16) as u64;
+        self.commits.touch_bytes +=
+            (names.start.rest.len() + names.end.rest.len() + 16 + TOUCH_OVERHEAD) as u64;
         if self.commits.touch_bytes > self.life().touches_bytes() / 2 {
             self.commits.touch_bytes = 0;
             self.want_commit();
@@ -118,7 +123,9 @@ impl State {
             counter,
             touches: self.locks.ranges_of(
                 changes.items.iter().filter(|(_, item)| item.value != item.before).map(|(key, _)| key),
+                &self.main,
             ),
+            main: self.main.clone(),
             log: Arc::new(Area::new(log)),
             settings,
             life: self.life().clone(),
@@ -128,8 +135,8 @@ impl State {
 
     pub fn finish_commit(&mut self) {
         self.items.thaw();
-        // Or a change that crossed the news of a loss would be cached, and invite more.
-        self.news.main.lost.iter().for_each(|keys| self.items.forget(keys));
+        // Or a change that crossed the news of damage would be cached, and invite more.
+        self.main.unreadable().for_each(|keys| self.items.forget(keys));
         self.commits.done = self.commits.frozen;
         self.answer_recalls();
         self.bound_cache();
@@ -177,9 +184,9 @@ async fn commit_or_drop(core: &Core) -> Result<()> {
 }
 
 async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
-    let Frozen { changes, counter, mut touches, log, settings, life } = frozen;
+    let Frozen { changes, counter, mut touches, main, log, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
-    coarsen(&mut touches, life.touches_bytes());
+    coarsen(&mut touches, life.touches_bytes(), &main);
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
     let mut writes = Writes::new(volume);
     write_data(&mut writes, &changes).await?;
@@ -237,10 +244,13 @@ async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
     Ok(())
 }
 
-/// Joins neighbouring ranges until all can be encoded in `bytes`.
-fn coarsen(ranges: &mut Vec<KeyRange>, bytes: u64) {
-    while ranges.len() > 1 && codec::encode(ranges).len() as u64 > bytes {
-        *ranges =
-            ranges.chunks(2).map(|pair| pair[0].start.clone()..pair[pair.len() - 1].end.clone()).collect();
+/// Joins neighbouring ranges until all can be encoded in `bytes`. One that crosses from shard to shard has those
+/// merged together, so that is the last resort.
+fn coarsen(ranges: &mut Vec<KeyRange>, bytes: u64, main: &MainTree) {
+    while ranges.len() > 1 && (codec::encode(ranges).len() + ranges.len() * TOUCH_OVERHEAD) as u64 > bytes {
+        let may_cross = ranges.len() <= main.shards.len();
+        let alike = ranges.chunk_by(|a, b| may_cross || b.start < main.shard_of(&a.start).keys.end);
+        let pairs = alike.flat_map(|alike| alike.chunks(2));
+        *ranges = pairs.map(|pair| pair[0].start.clone()..pair[pair.len() - 1].end.clone()).collect();
     }
 }

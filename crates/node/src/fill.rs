@@ -5,10 +5,11 @@
 //!
 //! For one name or one inode, the server does that reading: see `look`.
 
-use shoal_disk::Error::Mismatch;
+use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
 use shoal_format::key::range;
 use shoal_format::lock::RunRef;
+use shoal_format::wire::Call;
 use shoal_format::{Key, KeyRange};
 use shoal_tree::{Layers, Reach};
 use tracing::error;
@@ -33,22 +34,20 @@ impl State {
         let lock = self.locks.at(&from).expect("items are read under a lock");
         let mut window = lock.mode.readable(from..lock.end.clone());
 
-        let through = self.news.main.through;
-        let granted = lock
-            .whereabouts
-            .runs
-            .iter()
-            .filter(|run| run.commit > through && range::overlap(&run.range, &window));
+        let shard = self.main.shard_of(&window.start);
+        window = range::clip(&window, &shard.keys);
+
+        let granted = lock.whereabouts.runs.iter().filter(|run| run.commit > self.main.floor);
+        let granted = granted.filter(|run| range::overlap(&run.range, &window));
         let own = self.own_runs.iter().filter_map(|(commit, run)| {
-            let next = run.touches.get(run.touches.partition_point(|keys| keys.end <= window.start))?;
-            let range = next.start.clone()..window.end.clone();
-            (!range.is_empty()).then(|| RunRef { commit: *commit, root: run.root, range })
+            let range = run.touches_within(&window).first()?.keys.start.clone()..window.end.clone();
+            Some(RunRef { commit: *commit, root: run.root, range })
         });
         let runs = granted.cloned().chain(own).collect();
         let Whereabouts { leaves, leaves_of, .. } = &*lock.whereabouts;
-        let leaves = if *leaves_of == through { leaves.clone() } else { Vec::new() };
+        let leaves = if shard.version <= *leaves_of { leaves.clone() } else { Vec::new() };
 
-        let layers = Layers::within_reach(self.news.main.clone(), runs, leaves, &mut window, reach);
+        let layers = Layers::within_reach(shard, runs, leaves, &mut window, reach);
         Fill { id: self.items.begin_fill(&mut window), window, enough, layers, items: reach.items }
     }
 
@@ -79,16 +78,26 @@ impl Core {
         match fill.layers.scan(&self.volume, &fill.window, &fill.enough, fill.items).await {
             Ok(read) => self.with(|state| state.items.end_fill(fill.id, Some(read))),
             Err(Mismatch(ptr)) => {
-                // Only a merge frees pages. If the leader has published none since, this is damage.
-                let is_outdated = |state: &mut State| state.news.main.through > fill.layers.main.through;
+                // Only a merge frees pages. If none has freed any of these since, this is damage.
+                let is_outdated = |State { main, .. }: &mut State| {
+                    main.shard_of(&fill.window.start).version > fill.layers.shards[0].version
+                        || fill.layers.runs.iter().any(|run| run.commit <= main.floor)
+                };
                 if !self.with(is_outdated) {
                     self.refresh().await?;
                 }
                 if !self.with(is_outdated) {
                     error!("the page at {ptr:?} is damaged; run `shoal check`");
+                    self.call(Call::Recheck(fill.window.start)).await?;
                     return Err(Mismatch(ptr).into());
                 }
                 self.env.mark(Mark::ViewRefreshed);
+            }
+            Err(Lost) => {
+                self.call(Call::Recheck(fill.window.start.clone())).await?;
+                if !self.with(|state| state.main.can_read(&fill.window.start.only())) {
+                    return Err(Lost.into());
+                }
             }
             Err(error) => return Err(error.into()),
         }

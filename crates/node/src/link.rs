@@ -206,6 +206,7 @@ impl State {
             return drop(answer.send(Reply::Done));
         }
         match (message, &reply) {
+            (ToServer::Call { call: Call::Recheck(_), .. }, Reply::News(news)) => self.hear(news.clone()),
             (_, Reply::News(news)) => {
                 if !self.has_lease(self.env.now()) {
                     self.note_lapse();
@@ -218,7 +219,7 @@ impl State {
             }
             (ToServer::Call { call: Call::Commit(commit, _), .. }, Reply::Committed { number, news }) => {
                 self.own_runs.extend(commit.run.map(|run| (*number, run)));
-                self.own_runs.retain(|(number, _)| *number > self.news.main.through);
+                self.own_runs.retain(|(number, _)| *number > self.main.floor);
                 self.hear(news.clone());
                 self.finish_commit();
             }
@@ -256,7 +257,7 @@ impl State {
             },
             _ => (None, Vec::new(), None),
         };
-        self.take_locks(grant.ranges, grant.main.through, grant.fresh.is_some(), op, &needs);
+        self.take_locks(grant.ranges, grant.main.0.version, grant.fresh.is_some(), op, &needs);
         if let Some(fresh) = grant.fresh {
             self.receive_inos(fresh);
         }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use shoal_disk::{BlockWriter, Caching, Writes};
-use shoal_format::record::{Chunk, Run};
+use shoal_format::ledger::item_hash;
+use shoal_format::record::{Chunk, Run, Touch};
 use shoal_format::tag::Change;
 use shoal_format::{Ino, KeyRange, Kind, Ledger, Settings, Tag};
 use shoal_tree::Builder;
@@ -26,19 +27,22 @@ pub async fn write(
 ) -> Result<(Option<Arc<Run>>, Option<Chunk>)> {
     let mut writer = new_writer();
     let mut builder = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
-    let (mut ledger, mut item_bytes, mut encoded) = (Ledger::default(), 0, Vec::new());
+    let mut touches: Vec<_> =
+        touches.into_iter().map(|keys| Touch { keys, bytes: 0, ledger: Ledger::default() }).collect();
+    let (mut place, mut encoded) = (0, Vec::new());
     for (key, Changed { value, before }) in
         changes.items.iter().filter(|(_, changed)| changed.value != changed.before)
     {
         debug_assert!(key.kind != Kind::Open);
         encoded.clear();
         key.encode_onto(&mut encoded);
-        let ledger_of = |value: &Option<_>| {
-            value.as_deref().map(|value| Ledger::of_item(&encoded, value)).unwrap_or_default()
-        };
-        ledger += ledger_of(value) - ledger_of(before);
-        item_bytes += (encoded.len() + value.as_ref().map_or(0, |value| value.len())) as u64;
-        builder.push(&encoded, value.as_deref()).await?;
+        while touches[place].keys.end <= *key {
+            place += 1;
+        }
+        let replaces = before.as_deref().map(|before| item_hash(&encoded, before));
+        touches[place].ledger += Ledger::of_change(&encoded, value.as_deref(), replaces);
+        touches[place].bytes += (encoded.len() + value.as_ref().map_or(0, |value| value.len())) as u64;
+        builder.push_change(&encoded, value.as_deref(), replaces).await?;
     }
     let root = builder.finish().await?;
     let mut send = async |writer: BlockWriter| {
@@ -55,7 +59,7 @@ pub async fn write(
         let written = shoal_tags::write_chunk(&mut writer, &entries, settings).await?;
         chunk = Some(Chunk { ledger: written.ledger, segment: written.into_segment(send(writer).await?) });
     }
-    Ok((root.map(|root| Arc::new(Run { root, space, touches, item_bytes, ledger })), chunk))
+    Ok((root.map(|root| Arc::new(Run { root, space, touches })), chunk))
 }
 
 /// Sorted, without the entries that cancel.

@@ -128,7 +128,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
         core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
     let Greeted { greeting, mut reader, outbox, writing } = greet(env, volume, patience, purpose).await?;
     let welcome = match greeting {
-        Greeting::Welcome(welcome) if welcome.news.main.is_sound() => welcome,
+        Greeting::Welcome(welcome) if welcome.news.main.0.is_sound() => welcome,
         Greeting::Fenced { .. } if unsettled.take().is_some() => return Ok(()),
         Greeting::Fenced { counter } => return fenced(core, counter),
         Greeting::Evicted => return Err(Error::Evicted),

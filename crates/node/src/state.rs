@@ -10,6 +10,7 @@ use shoal_disk::Volume;
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::key::range;
 use shoal_format::record::Run;
+use shoal_format::shard::{MainTree, TreeUpdate};
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange, Settings, Slot};
 use tracing::error;
@@ -83,6 +84,8 @@ pub struct State {
     pub link: Link,
     /// The latest that we have heard. Any later main tree serves for any lock, since nobody else
     /// commits into a range that we hold.
+    pub main: MainTree,
+    /// The rest of what we heard last. Its own `main` is only an update.
     pub news: News,
 
     pub locks: Locks,
@@ -127,6 +130,7 @@ impl Core {
                 doubts_disks: false,
                 ending: None,
                 link: Link::default(),
+                main: MainTree::default(),
                 news: News::default(),
                 locks: Locks::default(),
                 file_locks: FileLocks::default(),
@@ -204,21 +208,25 @@ impl State {
 
     pub fn hear(&mut self, news: News) {
         self.adopt(&news.main);
-        self.news = News { main: std::mem::take(&mut self.news.main), ..news };
+        self.news = news;
         self.signals.progress.raise();
     }
 
-    pub fn adopt(&mut self, main: &shoal_format::catalog::MainTree) {
-        if main.through > self.news.main.through || self.news.main.root.is_none() {
-            if main.lost != self.news.main.lost {
-                main.lost.iter().for_each(|keys| self.abandon(keys));
+    pub fn adopt(&mut self, update: &TreeUpdate) {
+        match self.main.updated(update) {
+            Ok(Some(main)) => {
+                let changed = update.0.shards.iter().flat_map(|shard| shard.unreadable());
+                changed.for_each(|keys| self.abandon(keys));
+                while self.own_runs.pop_front_if(|(number, _)| *number <= main.floor).is_some() {}
+                self.main = main;
             }
-            self.news.main = main.clone();
-            while self.own_runs.pop_front_if(|(number, _)| *number <= main.through).is_some() {}
+            Ok(None) => {}
+            // Reading in an older tree would give old answers.
+            Err(nonsense) => self.end(Ending::Failed(nonsense.into())),
         }
     }
 
-    /// Changes to lost keys would be dropped. With nothing cached they need a read first, which fails.
+    /// Damaged keys take no changes. With nothing cached those need a read first, which fails.
     fn abandon(&mut self, lost: &KeyRange) {
         self.items.forget(lost);
         self.unused_inos.retain(|inos| !range::overlap(lost, &range::inodes(inos.clone())));

@@ -5,8 +5,8 @@
 //! where ingest equals what merging can take. No commit is ever refused or delayed for it, since
 //! the commit may be what frees a lock.
 //!
-//! The backlog itself falls in steps, a round at a time, and writers who followed it would lurch. So
-//! the round that is under way counts as draining evenly, at the speed of the one before.
+//! Runs drain a shard at a time, which is smooth enough. Chunks fall in large steps, and writers who followed
+//! those would lurch. So the step that is under way counts as draining evenly, at the speed of the one before.
 //!
 //! Slowed nodes commit as often as before, so a *count* of runs or chunks answers only once those of
 //! the fast times have drained, and writers who followed it would overshoot. The limits on sizes are
@@ -23,14 +23,14 @@ use crate::compacting::{self, TIERS};
 use crate::leader::Leader;
 use crate::published::Published;
 
-/// So many runs and the bytes of their items, or so many chunks and their entries.
+/// So many runs and the bytes of their unmerged items, or so many chunks and their entries.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Load {
     pub count: u64,
     pub size: u64,
 }
 
-/// How merging, or the compaction of chunks, is getting on.
+/// How the compaction of chunks is getting on.
 #[derive(Default)]
 pub struct Drain {
     /// The last commit in the present step, what that takes in, and when it began.
@@ -64,7 +64,7 @@ impl Drain {
 /// From 0 to [`News::STOP`].
 pub fn pressure(leader: &Leader, published: &Published, now: Instant) -> u16 {
     let settings = &leader.settings;
-    let runs = published.merging.rest_of(runs(published), now);
+    let runs = runs(published);
     let chunks = published.compacting.rest_of(chunks(published), now);
     let waiting =
         between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings));
@@ -103,11 +103,6 @@ pub fn resting(leader: &Leader, published: &Published) -> u64 {
     if leader.treasury.is_pinned() { 0 } else { published.state.accounts.resting.len() as u64 }
 }
 
-/// The part of it that merging relieves, unsmoothed.
-pub fn of_runs(published: &Published, settings: &Settings) -> u16 {
-    between(runs(published), run_limit(settings), settings)
-}
-
 /// The part of it that compacting relieves, unsmoothed.
 pub fn of_chunks(published: &Published, settings: &Settings) -> u16 {
     between(chunks(published), chunk_limit(settings), settings)
@@ -119,7 +114,7 @@ pub fn refuses_searches(published: &Published, settings: &Settings) -> bool {
 }
 
 fn runs(published: &Published) -> Load {
-    Load { count: published.state.catalog.runs.len() as u64, size: published.run_bytes }
+    Load { count: published.state.catalog.runs.len() as u64, size: published.state.catalog.unmerged_bytes }
 }
 
 fn chunks(published: &Published) -> Load {

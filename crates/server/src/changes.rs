@@ -14,6 +14,10 @@ use crate::leader::Leader;
 pub async fn obey(leader: &Leader, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(leader, who).await,
+        Order::GiveUp(blocks) => {
+            leader.merger.give_up(&blocks).await;
+            Ok(())
+        }
         Order::AddDisk { address, serial } => leader.offers.make(address, serial).await,
     }
 }

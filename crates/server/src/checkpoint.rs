@@ -63,10 +63,10 @@ async fn note(leader: &Leader, under_way: bool) {
 }
 
 async fn grow(leader: &Arc<Leader>, area: usize, old: &ExtentSet, bytes: u64) -> Result<()> {
-    let loan = Loan::new(leader, Need::Checkpoint);
+    let loan = Loan::new(&leader.treasury, Need::Checkpoint);
     match loan.gather(bytes, usize::MAX).await {
         Ok(used) if used.bytes() >= bytes / 2 => {
-            let space = Turnover { used: used.clone(), freed: old.clone() };
+            let space = Turnover::from_pool(used.clone(), old.clone());
             Ok(loan.spend(&used, Record::CheckpointGrown { area, space }).await?)
         }
         Ok(_) | Err(Error::NoSpace) => {

@@ -43,7 +43,7 @@ fn add(sum: &mut Committed, Commit { run, chunk, data, inodes, .. }: &Commit) {
     sum.commits += 1;
     sum.inodes = sum.inodes.wrapping_add(*inodes);
     sum.tag_entries = sum.tag_entries.wrapping_add(chunk.as_ref().map_or(0, |chunk| chunk.segment.entries));
-    sum.item_bytes = sum.item_bytes.wrapping_add(run.as_ref().map_or(0, |run| run.item_bytes));
+    sum.item_bytes = sum.item_bytes.wrapping_add(run.as_ref().map_or(0, |run| run.item_bytes()));
     sum.data_bytes = sum.data_bytes.wrapping_add(data.bytes());
 }
 

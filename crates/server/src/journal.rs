@@ -1,7 +1,8 @@
 //! Group commit. Records queue here in the order in which they were judged, and go to the disk in
 //! batches, one batch at a time.
 //!
-//! Invariants: a record is published only after both copies of its batch, and any spare, are flushed; the ring never
+//! Invariants: a record is queued only if the whole state accepts it, so the journal can always be replayed; it
+//! is published only after both copies of its batch, and any spare, are flushed; the ring never
 //! runs into the batches that the last checkpoint needs; no batch reaches the horizon that is on the disk.
 
 use std::collections::VecDeque;
@@ -13,9 +14,11 @@ use parking_lot::Mutex;
 use shoal_disk::{Result, Volume, Writes};
 use shoal_env::{Mark, Signal};
 use shoal_format::accounts::Accounts;
+use shoal_format::catalog::Catalog;
 use shoal_format::journal::{self, BATCH_HEADER, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Refusal};
+use shoal_format::state::State;
 use shoal_format::superblock;
 use shoal_format::{DiskAddr, codec};
 
@@ -33,7 +36,7 @@ pub struct Journal {
 
 struct Queue {
     /// With every queued record applied.
-    ahead: Accounts,
+    ahead: State,
     /// Each with its bytes, and the room that was promised to it.
     records: VecDeque<(Record, Vec<u8>, u64)>,
     /// The most that the records not yet written can take in the ring.
@@ -71,7 +74,7 @@ fn extents_moved(record: &Record) -> usize {
 }
 
 impl Journal {
-    pub fn new(volume: &Volume, ahead: Accounts, start: JournalPos, end: JournalPos) -> Self {
+    pub fn new(volume: &Volume, ahead: State, start: JournalPos, end: JournalPos) -> Self {
         let (records, promised, appended, durable, extents, wanted_start, is_closed) = Default::default();
         let queue = Queue {
             ahead,
@@ -102,7 +105,12 @@ impl Journal {
     /// Looks at the accounts as they will be, and gives the ticket after which they are so.
     pub fn ahead<T>(&self, look: impl FnOnce(&Accounts) -> T) -> (T, Ticket) {
         let queue = self.queue.lock();
-        (look(&queue.ahead), queue.appended)
+        (look(&queue.ahead.accounts), queue.appended)
+    }
+
+    /// Looks at the catalog as it will be.
+    pub fn catalog_ahead<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        look(&self.queue.lock().ahead.catalog)
     }
 
     /// Queues a record, and looks at the accounts just after it. If this future is dropped, the
@@ -136,7 +144,7 @@ impl Journal {
                 queue.records.push_back((record, encoded, needed));
                 queue.promised += needed;
                 queue.appended.0 += 1;
-                (look(&queue.ahead), queue.appended)
+                (look(&queue.ahead.accounts), queue.appended)
             }))
         });
         let queued = queued.await;
@@ -174,8 +182,9 @@ impl Journal {
         self.queue.lock().wanted_start = wanted;
         self.advanced.raise();
         // Its end is noted too, or the checker would excuse a damaged superblock.
-        let ended =
-            |queue: &Queue| (queue.start >= wanted && !queue.ahead.checkpointing).then_some(queue.appended);
+        let ended = |queue: &Queue| {
+            (queue.start >= wanted && !queue.ahead.accounts.checkpointing).then_some(queue.appended)
+        };
         self.durable(self.advanced.until(|| ended(&self.queue.lock())).await).await;
     }
 

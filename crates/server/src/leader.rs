@@ -25,6 +25,7 @@ use crate::diary::Diary;
 use crate::election::Pulse;
 use crate::journal::Journal;
 use crate::locks::{self, Locks};
+use crate::merge::Merger;
 use crate::notes::{self, Notes};
 use crate::notices::Notices;
 use crate::published::Published;
@@ -32,7 +33,9 @@ use crate::reindex::{self, Reindexer};
 use crate::roster::Roster;
 use crate::sketches::Sketches;
 use crate::space::Treasury;
-use crate::{Server, checkpoint, compacting, members, merging, purge, session, space};
+use crate::workers::Workers;
+use crate::workers::hiring::Hiring;
+use crate::{Server, checkpoint, compacting, members, merge, purge, session, space};
 
 pub struct Leader {
     pub server: Server,
@@ -48,14 +51,17 @@ pub struct Leader {
     pub term: Term,
     pub address: String,
     pub pulse: Arc<Pulse>,
-    pub journal: Journal,
-    pub notes: Notes,
+    pub journal: Arc<Journal>,
+    pub notes: Arc<Notes>,
     pub published: Arc<RwLock<Published>>,
     pub roster: Mutex<Roster>,
     pub locks: Arc<Locks>,
     pub notices: Notices,
     pub offers: Offers,
-    pub treasury: Treasury,
+    pub treasury: Arc<Treasury>,
+    pub workers: Arc<Workers>,
+    pub hiring: Arc<Hiring>,
+    pub merger: Arc<Merger>,
     pub reindexer: Reindexer,
     pub purge_wish: purge::Wish,
     pub sketches: Sketches,
@@ -108,10 +114,10 @@ impl Leader {
         try_join_all(repairs.into_iter().map(|(addr, bytes)| volume.write(addr, bytes))).await?;
         volume.flush().await?;
         // We are about to act on the last batch and on our term, so no copy of a disk that lacks them may pass.
-        let notes = Notes::new(&volume, notes.serials);
+        let notes = Arc::new(Notes::new(&volume, notes.serials));
         notes.write(journal_end).await?;
 
-        let (members, took) = (state.accounts.members.len(), env.now() - took_lead);
+        let (members, took) = (state.accounts.open_nodes().count(), env.now() - took_lead);
         info!(
             event = "leading",
             term = term.0,
@@ -122,17 +128,35 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
-        let treasury = Treasury::new(&state.accounts, settings, env.now());
         let beside = || volume.open_beside(Access::Leader(term));
         let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
         // The first commit must not wait for the disk of the spares to be opened.
         journal_volume.reach(SPARE_DISK.min(volume.disks().count() - 1)).await?;
         let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
-        let recovering = state.accounts.open_members().next().is_some();
-        let journal = Journal::new(&volume, state.accounts.clone(), superblock.journal, journal_end);
+        let recovering = state.accounts.open_nodes().next().is_some();
+        let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
+        let treasury = Arc::new(Treasury::new(env, journal.clone(), &state.accounts, settings));
         let published = Arc::new(RwLock::new(Published::new(state, journal_end, env.now())));
         let locks =
             Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
+        let workers = Arc::new(Workers::new(env, settings, address));
+        let hiring = Arc::new(Hiring {
+            volume: volume.clone(),
+            journal: journal.clone(),
+            notes: notes.clone(),
+            treasury: treasury.clone(),
+            workers: workers.clone(),
+        });
+        let merger = Arc::new(Merger::new(merge::Tools {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            holds: server.held.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            treasury: treasury.clone(),
+            workers: workers.clone(),
+        }));
         let leader = Leader {
             server: server.clone(),
             env: env.clone(),
@@ -148,6 +172,9 @@ impl Leader {
             notices: Notices::default(),
             offers: Offers::default(),
             treasury,
+            workers,
+            hiring,
+            merger,
             reindexer: Reindexer::default(),
             purge_wish: purge::Wish::default(),
             sketches: Sketches::default(),
@@ -179,7 +206,9 @@ impl Elect {
             env.start(Lane::Prompt, adding::run(leader.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
             env.start(Lane::Bulk, space::settle(leader.clone())),
-            env.start(Lane::Bulk, merging::run(leader.clone())),
+            env.start(Lane::Bulk, merge::run(leader.merger.clone())),
+            env.start(Lane::Bulk, merge::try_again(leader.merger.clone())),
+            env.start(Lane::Prompt, leader.hiring.clone().close_former_helpers()),
             env.start(Lane::Bulk, purge::run(leader.clone())),
             env.start(Lane::Bulk, leader.locks.clone().take_censuses()),
             env.start(Lane::Bulk, reindex::run(leader.clone())),

@@ -1,9 +1,10 @@
 //! The server. Any number run; the disk decides which one leads.
 //!
 //! The leader handles pointers and does nothing per file. It orders commits (`journal`), hands out
-//! locks (`locks`) and space (`space`), merges runs into the main tree (`merging`), compacts the tag
+//! locks (`locks`) and space (`space`), merges runs into the main tree (`merge`), compacts the tag
 //! index (`compacting`) and fences nodes that have gone silent (`members`). All that it must
-//! remember is on the disk, so a standby holds nothing and any one server is enough.
+//! remember is on the disk, so any one server is enough. A standby holds nothing, but takes merges and
+//! compactions off the leader's hands (`workers`).
 
 mod adding;
 mod backlog;
@@ -17,7 +18,7 @@ mod leader;
 mod leases;
 mod locks;
 mod members;
-mod merging;
+mod merge;
 mod mkfs;
 mod notes;
 mod notices;
@@ -34,6 +35,7 @@ mod slices;
 mod snapshot;
 mod space;
 mod status;
+mod workers;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -59,12 +61,22 @@ pub enum Work {
     Compacting,
 }
 
+/// Which [`Work`] is held back. Clones share it.
+#[derive(Clone, Default)]
+struct Holds(Arc<[AtomicBool; 2]>);
+
+impl Holds {
+    fn holds(&self, work: Work) -> bool {
+        self.0[work as usize].load(Ordering::Relaxed)
+    }
+}
+
 #[derive(Clone)]
 pub struct Server {
     env: Env,
     devices: Vec<Arc<dyn Device>>,
     settings: Settings,
-    held: Arc<[AtomicBool; 2]>,
+    held: Holds,
     /// The term in which it leads, if it does.
     leading: Arc<(Mutex<Option<Term>>, Signal)>,
     leader: Arc<Mutex<Weak<Leader>>>,
@@ -85,11 +97,11 @@ impl Server {
 
     /// Stops `work` after its present step, or lets it go on.
     pub fn hold(&self, work: Work, held: bool) {
-        self.held[work as usize].store(held, Ordering::Relaxed);
+        self.held.0[work as usize].store(held, Ordering::Relaxed);
     }
 
     pub fn holds(&self, work: Work) -> bool {
-        self.held[work as usize].load(Ordering::Relaxed)
+        self.held.holds(work)
     }
 
     /// The term in which this server believes that it leads, once that differs from `known`.
@@ -128,7 +140,11 @@ impl Server {
         loop {
             let elected = async {
                 self.env.sleep(patience).await;
-                let term = election::win(self, &observer, &address).await?;
+                let term = tokio::select! {
+                    biased;
+                    won = election::win(self, &observer, &address) => won?,
+                    never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
+                };
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 Leader::take_over(self, &observer, term, &address)
                     .await

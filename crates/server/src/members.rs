@@ -96,7 +96,7 @@ fn judge(
 ) -> Verdict {
     let settings = &leader.settings;
     // A node whose connection broke while it was joining is a member that we have never heard.
-    for (who, _) in leader.published.read().state.accounts.open_members() {
+    for (who, _) in leader.published.read().state.accounts.open_nodes() {
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
     }
     let silence = |seat: &Seat| outages.silence(seat.last_heard, now);

@@ -7,10 +7,12 @@ use shoal_disk::{Access, Area, BlockWriter, Caching, Device, Error, Packing, Res
 use shoal_env::Env;
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::journal::JournalPos;
+use shoal_format::key::range;
 use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
+use shoal_format::shard::{MainTree, Shard};
 use shoal_format::state::State;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
-use shoal_format::{DiskAddr, ExtentSet, Ino, Key, Ledger, Settings, VolumeId, codec};
+use shoal_format::{CommitNo, DiskAddr, ExtentSet, Ino, Key, Ledger, Settings, TreeVersion, VolumeId, codec};
 use shoal_tree::Builder;
 
 use crate::checkpoint;
@@ -39,8 +41,13 @@ pub async fn mkfs_for(
     let (key, root) = (Key::inode(Ino::ROOT).encode(), root.encode());
     let mut tree = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
     tree.push(&key, Some(&root)).await?;
-    state.catalog.main.root = tree.finish().await?;
-    state.catalog.main.end = Ino::ROOT.next();
+    let (root_page, end) = (tree.finish().await?, Ino::ROOT.next());
+    state.catalog.main = MainTree::of(Shard {
+        root: root_page,
+        end,
+        version: TreeVersion(1),
+        ..Shard::empty(range::all(), CommitNo(0))
+    });
     writer.finish().await?;
     state.catalog.ledgers.items = Ledger::of_item(&key, &root);
     state.catalog.ledgers.inodes = 1;

@@ -1,52 +1,87 @@
 //! The durable state, and what is derived from it to answer nodes quickly.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use shoal_disk::Volume;
 use shoal_env::{Instant, Milestone};
 use shoal_format::accounts::Standing;
 use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
+use shoal_format::lock::{LeafRef, RunRef};
 use shoal_format::record::Record;
+use shoal_format::shard::{MainTree, TreeUpdate};
 use shoal_format::state::State;
 use shoal_format::wire::{News, View};
-use shoal_format::{CommitNo, Incarnation};
+use shoal_format::{CommitNo, Incarnation, KeyRange};
 
 use crate::backlog::{self, Drain};
 use crate::diary::Tally;
 use crate::leader::Leader;
 use crate::run_index::RunIndex;
 
+/// For so long after a main tree is replaced, a search that began in it can go on. Reading paths takes a few round trips.
+const VIEWS_LAST: Duration = Duration::from_secs(2);
+
 pub struct Published {
     pub state: State,
     /// Where the journal goes on from `state`.
     pub journal_end: JournalPos,
     pub run_index: RunIndex,
-    /// The bytes of items in the unmerged runs.
-    pub run_bytes: u64,
+    /// The main trees that were replaced lately, oldest first, and when.
+    earlier_trees: VecDeque<(MainTree, Instant)>,
     /// The entries in the waiting chunks.
     pub chunk_entries: u64,
-    pub merging: Drain,
     pub compacting: Drain,
     pub tally: Tally,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
 }
 
+/// Where the items are, as of one commit.
+pub struct Items {
+    pub main: MainTree,
+    pub upto: CommitNo,
+    index: RunIndex,
+}
+
+impl Items {
+    /// The runs that a reader of `keys` must lay over the main tree, oldest first. If the keys are in several
+    /// shards, some of those may have merged a run already.
+    pub fn runs(&self, keys: &KeyRange) -> impl Iterator<Item = RunRef> + use<> {
+        let after = self.main.shards_of(keys).iter().map(|shard| self.main.merge_point(shard)).min();
+        self.index.touching(keys, after.unwrap_or(self.upto), self.upto)
+    }
+
+    /// The first leaves that hold `keys`, up to `most`, as far as the pages in `volume`'s cache tell.
+    pub fn leaves(&self, volume: &Volume, keys: &KeyRange, most: usize) -> Vec<LeafRef> {
+        shoal_tree::cached_leaves(volume, self.main.shard_of(&keys.start), keys, most)
+    }
+}
+
 impl Published {
     pub fn new(state: State, journal_end: JournalPos, now: Instant) -> Self {
         let catalog = &state.catalog;
-        let run_index = RunIndex::new(catalog.main.through)
+        let run_index = RunIndex::new(catalog.main.floor)
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
-        let run_bytes = catalog.runs.iter().map(|(_, run)| run.item_bytes).sum();
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
-        let (merging, compacting, tally) = Default::default();
-        Self { run_index, run_bytes, chunk_entries, merging, compacting, tally, arrivals, journal_end, state }
+        let (earlier_trees, compacting, tally) = Default::default();
+        Self { run_index, earlier_trees, chunk_entries, compacting, tally, arrivals, journal_end, state }
     }
 
-    /// The items as they are now, and the index of their runs.
-    pub fn view(&self) -> (View, RunIndex) {
-        let catalog = &self.state.catalog;
-        (View { main: catalog.main.clone(), upto: catalog.last_commit }, self.run_index.clone())
+    /// As they are now.
+    pub fn items(&self) -> Items {
+        let Catalog { main, last_commit, .. } = &self.state.catalog;
+        Items { main: main.clone(), upto: *last_commit, index: self.run_index.clone() }
+    }
+
+    /// `None` if the view is too old, or another leader's.
+    pub fn items_in(&self, view: View) -> Option<Items> {
+        let mut trees = self.earlier_trees.iter().map(|(main, _)| main).chain([&self.state.catalog.main]);
+        let main = trees
+            .rfind(|main| main.version == view.main)
+            .filter(|main| self.run_index.reaches(main.floor))?;
+        Some(Items { main: main.clone(), upto: view.upto, index: self.run_index.clone() })
     }
 
     /// How many chunks are waiting. They are the last of the catalog's files.
@@ -64,20 +99,19 @@ impl Published {
         self.arrival(files.get(files.len() - self.chunks())?.first)
     }
 
-    fn arrival(&self, commit: CommitNo) -> Option<Instant> {
+    pub fn arrival(&self, commit: CommitNo) -> Option<Instant> {
         self.arrivals.get(self.arrivals.partition_point(|(last, _)| *last < commit)).map(|(_, at)| *at)
     }
 
-    fn apply(&mut self, record: &Record) {
-        if let Record::Merged { main, .. } = record {
-            let merged = self.state.catalog.runs.iter().take_while(|(number, _)| *number <= main.through);
-            self.run_bytes -= merged.map(|(_, run)| run.item_bytes).sum::<u64>();
+    fn apply(&mut self, record: &Record, now: Instant) {
+        if let Record::Merged { .. } = record {
+            while self.earlier_trees.pop_front_if(|(_, replaced)| now - *replaced > VIEWS_LAST).is_some() {}
+            self.earlier_trees.push_back((self.state.catalog.main.clone(), now));
         }
         self.state.apply(record).expect("the record was judged when it was queued");
         self.tally.count(record);
         match record {
             Record::Committed { commit, .. } => {
-                self.run_bytes += commit.run.as_ref().map_or(0, |run| run.item_bytes);
                 self.chunk_entries += commit.chunk.as_ref().map_or(0, |chunk| chunk.segment.entries);
             }
             Record::Compacted { .. } | Record::IndexFrozen { .. } => {
@@ -88,8 +122,7 @@ impl Published {
     }
 
     fn note_arrivals(&mut self, now: Instant) {
-        let Catalog { last_commit: last, ref runs, ref files, .. } = self.state.catalog;
-        self.merging.observe(runs.front().map(|(number, _)| *number), now);
+        let Catalog { last_commit: last, ref files, .. } = self.state.catalog;
         self.compacting.observe(files.get(files.len() - self.chunks()).map(|file| file.first), now);
         if self.arrivals.back().is_none_or(|(noted, _)| *noted < last) {
             self.arrivals.push_back((last, now));
@@ -112,7 +145,7 @@ impl Leader {
             let mut published = self.published.write();
             // The old one is dropped once the lock is free.
             std::mem::swap(&mut published.run_index, &mut run_index);
-            records.iter().for_each(|record| published.apply(record));
+            records.iter().for_each(|record| published.apply(record, now));
             published.note_arrivals(now);
             published.journal_end = journal_end;
         }
@@ -125,10 +158,11 @@ impl Leader {
     /// Only the journal's writer publishes, so nothing changes between this and the batch.
     fn next_run_index(&self, records: &[Record]) -> RunIndex {
         let (mut index, last_commit, merged) = {
-            let Published { run_index, state, .. } = &*self.published.read();
-            (run_index.clone(), state.catalog.last_commit, state.catalog.main.through)
+            let Published { run_index, state, earlier_trees, .. } = &*self.published.read();
+            let oldest = earlier_trees.front().map_or(&state.catalog.main, |(main, _)| main);
+            (run_index.clone(), state.catalog.last_commit, oldest.floor)
         };
-        // A round's runs stay indexed until the next round, for searches that began before it.
+        // Merged runs stay indexed for as long as a view can need them.
         if records.iter().any(|record| matches!(record, Record::Merged { .. })) {
             index = index.after(merged);
         }
@@ -153,17 +187,12 @@ impl Leader {
         self.published.read().state.accounts.evicted.contains(&who)
     }
 
-    /// The items as they are now, and the index of their runs.
-    pub fn view(&self) -> (View, RunIndex) {
-        self.published.read().view()
-    }
-
     pub fn news(&self) -> News {
         let published = self.published.read();
         let State { accounts, catalog } = &published.state;
         let reserve = self.treasury.reserve();
         News {
-            main: catalog.main.clone(),
+            main: TreeUpdate(catalog.main.clone()),
             last_commit: catalog.last_commit,
             pressure: backlog::pressure(self, &published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),

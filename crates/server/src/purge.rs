@@ -70,7 +70,11 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
             continue;
         }
         if let Some(job) = everything(&leader) {
+            let (first, last) = (job.first, job.last);
+            let is_there = || leader.published.read().state.catalog.files_of(first, last).len() > 1;
             match compact(&leader, &[job], &settings, Duration::ZERO).await {
+                // A helping server's slice was refused.
+                Ok(()) if is_there() => continue,
                 Ok(()) => env.mark(Mark::IndexPurged),
                 Err(Error::NoSpace) => continue,
                 Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => reindexer.report_damage(),

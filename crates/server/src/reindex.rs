@@ -5,11 +5,14 @@
 //! hold exactly the tags as of one commit, and so do the items as of that commit. Those are scanned
 //! while freed space is kept from reuse, and what comes of them must have the frozen files' ledger.
 //!
-//! If items are lost too, the index stays frozen: a new one would silently leave their files out.
+//! While items are damaged too, the index stays frozen: a new one would silently leave their files out.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
+use futures::future::select;
 use shoal_disk::{BlockWriter, Error, Packing, Result};
 use shoal_env::{Mark, Signal};
 use shoal_format::catalog::{Catalog, Segment, SortedFile};
@@ -55,35 +58,39 @@ pub fn examine(leader: &Leader, ptr: Ptr) {
 
 pub async fn run(leader: Arc<Leader>) -> Result<()> {
     let Leader { env, reindexer, .. } = &*leader;
-    let mut pause = leader.settings.damage_patience;
-    let mut retry_in = Some(Default::default());
+    let first_pause = 8 * leader.settings.lease;
+    let mut pause = first_pause;
+    let mut retry_in = Duration::ZERO;
     loop {
-        let can_rebuild = {
+        let can_rebuild = || {
             let catalog = &leader.published.read().state.catalog;
-            catalog.frozen().next().is_some() && catalog.main.lost.is_empty()
+            catalog.frozen().next().is_some() && catalog.main.is_healthy()
         };
         let reported = reindexer.reported.when(|| reindexer.damaged.load(SeqCst));
-        match retry_in.take().filter(|_| can_rebuild) {
-            Some(time) => _ = env.timeout(time, reported).await,
-            None => reported.await,
-        }
+        let retrying = async {
+            env.sleep(std::mem::take(&mut retry_in)).await;
+            while !can_rebuild() {
+                env.sleep(leader.settings.lease).await;
+            }
+        };
+        select(pin!(reported), pin!(retrying)).await;
 
         let _pin = leader.treasury.pin();
         let catalog = freeze(&leader).await?;
-        if !catalog.main.lost.is_empty() {
-            error!("the tag index is damaged, and can't be rebuilt because items are lost too");
+        if !catalog.main.is_healthy() {
+            error!("the tag index is damaged, and can't be rebuilt while items are damaged too");
             continue;
         }
-        let loan = Arc::new(Loan::new(&leader, Need::Compacting));
+        let loan = Arc::new(Loan::new(&leader.treasury, Need::Compacting));
         let rebuilt = rebuild(&leader, &loan, &catalog).await;
         // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
         leader.volume.flush().await?;
         match rebuilt {
-            Ok(()) => pause = leader.settings.damage_patience,
+            Ok(()) => pause = first_pause,
             Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
                 error!("the tag index can't be rebuilt yet: {why}");
                 // Each try freezes more files, which every search must read.
-                (retry_in, pause) = (Some(pause), pause.saturating_mul(4));
+                (retry_in, pause) = (pause, pause.saturating_mul(4));
             }
             Err(error) => return Err(error),
         }
@@ -116,7 +123,7 @@ async fn rebuild(leader: &Arc<Leader>, loan: &Arc<Loan>, catalog: &Catalog) -> R
     let used: ExtentSet = segments.iter().flat_map(|segment| segment.space.iter()).collect();
     let freed =
         catalog.files.iter().flat_map(SortedFile::segments).flat_map(|old| old.space.iter()).collect();
-    let record = Record::Reindexed { segments, space: Turnover { used: used.clone(), freed } };
+    let record = Record::Reindexed { segments, space: Turnover::from_pool(used.clone(), freed) };
     loan.spend(&used, record).await?;
     leader.env.mark(Mark::IndexRebuilt);
     leader.compacted.raise();

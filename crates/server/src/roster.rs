@@ -50,7 +50,7 @@ impl Seat {
 impl Roster {
     pub fn new(accounts: &Accounts, settings: &Settings, took_lead: Instant) -> Self {
         let seat = |(who, _)| (who, Seat { undeclared: true, ..Seat::new(took_lead) });
-        let seats: BTreeMap<_, _> = accounts.open_members().map(seat).collect();
+        let seats: BTreeMap<_, _> = accounts.open_nodes().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
         Self { seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new() }
     }

@@ -88,10 +88,10 @@ impl RunIndex {
         while runs.peek().is_some() {
             let mut touches = Vec::new();
             while let Some((commit, run)) = runs.next_if(|_| touches.len() < MAX_TABLE) {
-                touches.extend(run.touches.iter().map(|keys| RunRef {
+                touches.extend(run.touches.iter().map(|touch| RunRef {
                     commit,
                     root: run.root,
-                    range: keys.clone(),
+                    range: touch.keys.clone(),
                 }));
             }
             while let Some(older) = tables.pop_if(|older| {

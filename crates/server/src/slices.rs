@@ -1,5 +1,8 @@
 //! Carries out compactions: writes their slices, and publishes them.
 //!
+//! Any of the [workers](crate::workers) writes a slice. If a helping server's is wrong, the lane just starts again
+//! from what is published.
+//!
 //! Publishing takes two flushes, one after the other. The next slice is written meanwhile, which is safe
 //! because it reads nothing that the last one frees. Slices that gather in that time share their flushes.
 //!
@@ -13,22 +16,23 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{join, join_all};
 use shoal_disk::{Error, Result};
-use shoal_env::{Lane, Mark};
+use shoal_env::Mark;
 use shoal_format::catalog::{Body, Segment, SortedFile, clip};
 use shoal_format::record::{Record, Refusal, Slice, Turnover};
-use shoal_format::{CommitNo, Ledger, Settings};
-use shoal_tags::{Sliced, compact_slice};
+use shoal_format::work::{self, CompactJob, Product, Sliced};
+use shoal_format::{CommitNo, ExtentSet, Ledger, Settings};
 
 use crate::Work;
 use crate::leader::Leader;
 use crate::pace::keep_to;
 use crate::space::{Loan, Need};
+use crate::workers::{Done, Receipt};
 
 /// The most slices that share a flush.
 const GROUP: usize = 64;
 
 /// A slice that has yet to be flushed and published.
-type Written = (Slice, Turnover);
+type Written = (Slice, Turnover, Receipt);
 
 /// What is left to do of one compaction.
 #[derive(Clone)]
@@ -59,7 +63,7 @@ impl Job {
     }
 
     /// Moves on past a slice, as the catalog will when that is published.
-    fn pass(&mut self, sliced: Sliced) -> Written {
+    fn pass(&mut self, sliced: Sliced, receipt: Receipt) -> Written {
         let Sliced { output, resume, moved, .. } = sliced;
         let is_passed = |input: &&Segment| resume.as_ref().is_none_or(|resume| input.part.last < *resume);
         let freed =
@@ -70,7 +74,8 @@ impl Job {
             None => self.inputs.clear(),
         }
         self.unmoved -= moved;
-        (Slice { first: self.first, last: self.last, output, resume, moved }, Turnover { used, freed })
+        let space = Turnover { used, helper: receipt.helper(), freed };
+        (Slice { first: self.first, last: self.last, output, resume, moved }, space, receipt)
     }
 }
 
@@ -81,14 +86,12 @@ pub async fn compact(
     settings: &Settings,
     stretch: Duration,
 ) -> Result<()> {
-    let loan = Arc::new(Loan::new(leader, Need::Compacting));
+    let loan = Arc::new(Loan::new(&leader.treasury, Need::Compacting));
     let (sender, receiver) = unbounded();
     let writing = write(leader, &loan, jobs.to_vec(), settings, stretch, sender);
     let (written, published) = join(writing, publish(leader, &loan, receiver)).await;
-    if written.is_err() || published.is_err() {
-        // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
-        leader.index_volume.flush().await?;
-    }
+    // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
+    leader.index_volume.flush().await?;
     published.and(written)
 }
 
@@ -106,20 +109,32 @@ async fn write(
         let started = env.now();
         let start = |job: &Job| {
             env.mark(Mark::CompactionBegun);
-            let (volume, loan, inputs, settings) =
-                (volume.clone(), loan.clone(), job.inputs.clone(), settings.clone());
-            env.start(Lane::Bulk, async move { compact_slice(&volume, loan, &inputs, &settings).await })
+            let (workers, entries) = (&leader.workers, settings.compact_slice_entries);
+            let mut slot = if leader.treasury.is_short() {
+                workers.take_leader()
+            } else {
+                workers.take_least_busy(None)
+            };
+            let job = work::Job::Compact(CompactJob { inputs: job.inputs.clone(), entries });
+            async move {
+                let Done { product, receipt } = slot.run(job, volume, loan).await?;
+                Ok(if let Product::Sliced(sliced) = product { Some((sliced, receipt)) } else { None })
+            }
         };
-        let slices = join_all(jobs.iter().map(start).collect::<Vec<_>>()).await;
-        let read = slices.iter().flatten().map(|sliced| sliced.read).sum();
+        let slices: Vec<Result<_>> = join_all(jobs.iter().map(start).collect::<Vec<_>>()).await;
+        let read = slices.iter().flatten().flatten().map(|(sliced, _)| sliced.read).sum();
         keep_to(env, settings.compact_entries_per_s, read, started).await;
         for (job, sliced) in jobs.iter_mut().zip(slices) {
-            let sliced = sliced?;
+            let Some((sliced, receipt)) = sliced? else { return Ok(()) };
             if sliced.resume.is_none() && sliced.moved != job.unmoved {
+                if receipt.helper().is_some() {
+                    receipt.reject("its compaction's ledger doesn't balance");
+                    return Ok(());
+                }
                 env.mark(Mark::Unbalanced);
                 return Err(Error::Volume("the ledger doesn't balance".into()));
             }
-            if written.unbounded_send(job.pass(sliced)).is_err() {
+            if written.unbounded_send(job.pass(sliced, receipt)).is_err() {
                 return Ok(());
             }
         }
@@ -138,10 +153,19 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
         leader.index_volume.flush().await?;
         let mut tickets = Vec::new();
         let queued = async {
-            for (slice, space) in group {
-                tickets.push(loan.pledge(&space.used.clone(), Record::Compacted { slice, space }).await?);
+            for (slice, space, receipt) in group {
+                let borrowed = if space.helper.is_none() { space.used.clone() } else { ExtentSet::default() };
+                match loan.pledge(&borrowed, Record::Compacted { slice, space }).await {
+                    Ok(ticket) => tickets.push(ticket),
+                    Err(Refusal(why)) if receipt.helper().is_some() => {
+                        receipt.reject(&why);
+                        return Ok(false);
+                    }
+                    Err(Refusal(why)) => return Err(Error::Volume(why)),
+                }
+                receipt.accept();
             }
-            Ok(())
+            Ok(true)
         }
         .await;
         for ticket in tickets {
@@ -149,7 +173,9 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
             leader.env.mark(Mark::CompactionSlice);
             leader.compacted.raise();
         }
-        queued.map_err(|Refusal(why)| Error::Volume(why))?;
+        if !queued? {
+            break;
+        }
     }
     Ok(())
 }

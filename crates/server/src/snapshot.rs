@@ -1,12 +1,13 @@
 //! What a search asks of the server: pointers, and never a lock or a pin.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use shoal_env::Mark;
 use shoal_format::KeyRange;
 use shoal_format::catalog::Part;
 use shoal_format::wire::{Reply, Sought, Sources, View};
 use shoal_tags::{entries_of, parts_for};
-use shoal_tree::cached_leaves;
 
 use crate::backlog;
 use crate::leader::Leader;
@@ -61,20 +62,20 @@ pub async fn take(leader: &Leader, sought: &[Sought]) -> Reply {
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.
 pub async fn locate(leader: &Leader, ranges: &[KeyRange], view: Option<View>) -> Reply {
-    let (latest, index) = leader.view();
-    let view = view.unwrap_or(latest);
-    if !index.reaches(view.main.through) {
-        return Reply::Busy;
-    }
-    let (mut runs, mut leaves) = (Vec::new(), Vec::new());
+    let items = {
+        let published = leader.published.read();
+        view.map_or_else(|| Some(published.items()), |view| published.items_in(view))
+    };
+    let Some(items) = items else { return Reply::Busy };
+    let (mut places, mut runs, mut leaves) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (done, keys) in (1..).zip(ranges.iter().filter(|keys| !keys.is_empty())) {
-        runs.extend(index.touching(keys, view.main.through, view.upto));
-        leaves.extend(
-            view.main.root.into_iter().flat_map(|root| cached_leaves(&leader.volume, root, keys, MAX_LEAVES)),
-        );
+        places.extend(items.main.places_of(keys));
+        runs.extend(items.runs(keys));
+        leaves.extend(items.leaves(&leader.volume, keys, MAX_LEAVES));
         if done % TURN == 0 {
             shoal_env::yield_now().await;
         }
     }
-    Reply::Located { view, runs, leaves }
+    let shards = places.into_iter().map(|place| items.main.shards[place].clone()).collect();
+    Reply::Located { view: View { main: items.main.version, upto: items.upto }, shards, runs, leaves }
 }

@@ -12,7 +12,7 @@ use crate::leader::Leader;
 use crate::locks::Waiting;
 use crate::published::Published;
 use crate::roster::Roster;
-use crate::{Work, backlog, compacting};
+use crate::{Work, backlog, compacting, merge};
 
 /// The waits that are told of, and the holders that are named for each.
 const WAITS: usize = 32;
@@ -34,21 +34,23 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
     let published = leader.published.read();
     let catalog = &published.state.catalog;
 
-    let members = published.state.accounts.members.iter().map(|(who, member)| {
-        let seat = roster.seats.get(who);
-        MemberStatus {
-            name: member.name.clone(),
-            incarnation: *who,
-            standing: member.standing,
-            connected: seat
-                .and_then(|seat| seat.holder)
-                .is_some_and(|holder| roster.outboxes.contains_key(&holder)),
-            silent_s: seat.map_or(0.0, |seat| (now - seat.last_heard).as_secs_f64()),
-            has_unsafe_sendfile: seat.is_some_and(|seat| seat.has_unsafe_sendfile),
-            commits: member.counter,
-            committed: published.tally.by_member.get(who).copied().unwrap_or_default(),
-        }
-    });
+    let members = published.state.accounts.members.iter().filter(|(_, member)| !member.is_helper).map(
+        |(who, member)| {
+            let seat = roster.seats.get(who);
+            MemberStatus {
+                name: member.name.clone(),
+                incarnation: *who,
+                standing: member.standing,
+                connected: seat
+                    .and_then(|seat| seat.holder)
+                    .is_some_and(|holder| roster.outboxes.contains_key(&holder)),
+                silent_s: seat.map_or(0.0, |seat| (now - seat.last_heard).as_secs_f64()),
+                has_unsafe_sendfile: seat.is_some_and(|seat| seat.has_unsafe_sendfile),
+                commits: member.counter,
+                committed: published.tally.by_member.get(who).copied().unwrap_or_default(),
+            }
+        },
+    );
     // Frozen files count as one more tier.
     let frozen = catalog.frozen().count();
     let top = catalog.files.get(frozen).map_or(0, |file| usize::from(file.tier)) + frozen.min(1);
@@ -70,7 +72,10 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         fences: leader.diary.fences(now),
         committed: published.tally.all,
         last_commit: catalog.last_commit,
-        merged_through: catalog.main.through,
+        merged_through: catalog.main.floor,
+        servers: leader.workers.report(),
+        shards: leader.merger.shards(now),
+        damage: merge::damage_report(&catalog.main),
         backlog: backlog(leader, &published, now),
         tiers,
         inodes: news.inodes,
@@ -101,14 +106,19 @@ pub fn backlog(leader: &Leader, published: &Published, now: Instant) -> Backlog 
     let age = |arrival: Option<Instant>| arrival.map_or(0.0, |at| (now - at).as_secs_f64());
     Backlog {
         runs,
-        run_bytes: published.run_bytes,
+        run_bytes: published.state.catalog.unmerged_bytes,
         chunks,
         merge_lag_s: age(published.oldest_run()),
         compact_lag_s: age(published.oldest_chunk()),
         pressure: f64::from(backlog::pressure(leader, published, now)) / f64::from(News::STOP),
         limits: vec![
             limit("backlog_runs", runs, settings.backlog_runs, Work::Merging),
-            limit("backlog_bytes", published.run_bytes, settings.backlog_bytes, Work::Merging),
+            limit(
+                "backlog_bytes",
+                published.state.catalog.unmerged_bytes,
+                settings.backlog_bytes,
+                Work::Merging,
+            ),
             limit("backlog_chunks", chunks, settings.backlog_chunks, Work::Compacting),
             limit("backlog_entries", published.chunk_entries, settings.backlog_entries, Work::Compacting),
             Limit {

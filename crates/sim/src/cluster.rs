@@ -28,7 +28,8 @@ pub const PATIENCE: Duration = Duration::from_secs(180);
 const LOOK: Duration = Duration::from_millis(50);
 
 /// Each of these is a bug, whatever the faults.
-const FORBIDDEN: [Mark; 4] = [Mark::LocksClashed, Mark::Unbalanced, Mark::DoubleFreeRefused, Mark::RunLost];
+const FORBIDDEN: [Mark; 4] =
+    [Mark::LocksClashed, Mark::Unbalanced, Mark::DoubleFreeRefused, Mark::DamageFound];
 
 #[derive(Debug, Clone)]
 pub struct Shape {

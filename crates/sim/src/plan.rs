@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_format::Settings;
+use shoal_format::settings::Deferral;
 use strum::IntoEnumIterator;
 
 use crate::cluster::Shape;
@@ -128,8 +129,8 @@ fn other_settings(seed: u64) -> Vec<Settings> {
 fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
     if seed >= MIDDLE_SEEDS {
         settings.page_bytes = one_of(random, &[256, KIB, KIB]);
-        settings.scatter_leaves = one_of(random, &[0, 0, 2]);
-        settings.middle_bytes = one_of(random, &[KIB, 384 * MIB]);
+        settings.deferral = one_of(random, &[Deferral::Always, Deferral::Always, Deferral::ByCost]);
+        settings.shard_bytes = one_of(random, &[KIB, 32 * MIB]);
     }
     if QUERY_SEEDS.contains(&seed) {
         settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);
@@ -167,8 +168,8 @@ fn settings(random: &mut Random) -> Settings {
         search_restarts: one_of(random, &[1, 16]),
         server_cache_bytes: one_of(random, &[0, 64 * KIB, 16 * MIB]),
         merge_delay: millis(random, &[0, 100, 2000]),
-        merge_round_bytes: one_of(random, &[1, 8 * KIB, 384 * MIB]),
-        merge_parts: one_of(random, &[1, 3, 16]),
+        shard_bytes: one_of(random, &[1, 8 * KIB, 32 * MIB]),
+        server_threads: one_of(random, &[1, 3, 16]),
         backlog_runs: one_of(random, &[2, 20, 12_000]),
         backlog_bytes: one_of(random, &[16 * KIB, 1024 * MIB, 1024 * MIB]),
         backlog_chunks: one_of(random, &[2, 20, 3000]),

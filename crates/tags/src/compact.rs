@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use shoal_disk::{BlockWriter, Packing, Result, Space, Volume};
-use shoal_format::catalog::{Body, Position, Segment};
+use shoal_format::catalog::{Body, Position};
 use shoal_format::postings::{self, Posting};
+use shoal_format::work::Sliced;
 use shoal_format::{Ino, Ledger, Malformed, Settings};
 
 use crate::lists::{Lists, Scope};
@@ -30,19 +31,8 @@ const ENTRY_BYTES: usize = 8;
 /// But that cuts no slice below this. Each costs flushes, and must move something for them.
 const FEWEST_ENTRIES: u64 = 32;
 
-#[derive(Debug, Clone)]
-pub struct Sliced {
-    /// `None` if all the entries cancelled. It is written, but not yet flushed.
-    pub output: Option<Segment>,
-    /// Where the next slice starts. `None` if the inputs are used up.
-    pub resume: Option<Position>,
-    /// The ledger of the entries that were read, and so of the output.
-    pub moved: Ledger,
-    /// How many those were.
-    pub read: u64,
-}
-
-/// Does the next slice. `inputs` are as the catalog left them after the one before.
+/// Does the next slice. `inputs` are as the catalog left them after the one before. What it writes is not
+/// yet flushed.
 pub async fn compact_slice(
     volume: &Volume,
     space: Arc<dyn Space>,

@@ -18,7 +18,7 @@ mod tournament;
 mod write;
 
 pub use clause::Clause;
-pub use compact::{Sliced, compact_slice};
+pub use compact::compact_slice;
 pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};
 pub use terms::{Piece, Terms, is_wide};

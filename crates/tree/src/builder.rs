@@ -3,18 +3,25 @@
 //! It holds at most two pages for each level. Every page that it writes is at least a quarter full,
 //! and an inner one has two children or more, except at the tree's right edge and beside damage.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use shoal_disk::{BlockWriter, Caching, Error, Result};
+use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
 use shoal_format::Ptr;
 use shoal_format::page::{Page, encode_child};
 
 use crate::level::{Age, Cut, Level};
 use crate::pages;
 
+/// The inner pages of a tree that is changed in place. With the remainder that a page may take on, this fits a
+/// sector. In a vast tree each scattered change rewrites the page above its leaf too, so that should be small.
+const SMALL_INNER_BYTES: usize = 3200;
+
 pub struct Builder<'a> {
     writer: &'a mut BlockWriter,
-    page_bytes: usize,
+    /// For the pages above the leaves.
+    inner_bytes: usize,
     /// For pages that are hot, and for the others.
     hot: Caching,
     cold: Caching,
@@ -24,18 +31,24 @@ pub struct Builder<'a> {
     replaced: Vec<Ptr>,
     /// The subtree that was last taken over whole.
     last_graft: Option<Ptr>,
+    /// Pages that are never taken apart.
+    untouchable: Arc<[Ptr]>,
+    inner_pages: Vec<Ptr>,
+}
+
+pub(crate) struct Built {
+    /// `None` if there were no items.
+    pub root: Option<Ptr>,
+    pub replaced: Vec<Ptr>,
+    /// Those that were written.
+    pub inner_pages: Vec<Ptr>,
 }
 
 /// What a builder had not yet written, in key order, for another to carry on from.
 pub(crate) struct Unfinished {
     cuts: Vec<Cut>,
     replaced: Vec<Ptr>,
-}
-
-impl Unfinished {
-    pub fn replaced(&self) -> &[Ptr] {
-        &self.replaced
-    }
+    inner_pages: Vec<Ptr>,
 }
 
 impl<'a> Builder<'a> {
@@ -44,32 +57,59 @@ impl<'a> Builder<'a> {
         let levels = vec![Level::new(0, page_bytes)];
         Self {
             writer,
-            page_bytes,
+            inner_bytes: page_bytes,
             hot: caching,
             cold: caching,
             levels,
             replaced: Vec::new(),
             last_graft: None,
+            untouchable: Arc::default(),
+            inner_pages: Vec::new(),
         }
     }
 
     /// One that caches the pages that the next change is likely to need, and no others.
-    pub(crate) fn for_rewriting(writer: &'a mut BlockWriter, page_bytes: u64) -> Self {
-        Self { hot: Caching::Keep, ..Self::new(writer, page_bytes, Caching::Skip) }
+    pub(crate) fn for_rewriting(
+        writer: &'a mut BlockWriter,
+        page_bytes: u64,
+        untouchable: Arc<[Ptr]>,
+    ) -> Self {
+        let inner_bytes = SMALL_INNER_BYTES.min(page_bytes as usize);
+        Self { hot: Caching::Keep, inner_bytes, untouchable, ..Self::new(writer, page_bytes, Caching::Skip) }
+    }
+
+    pub(crate) fn volume(&self) -> &Volume {
+        self.writer.volume()
     }
 
     /// Adds an item, whose key must be above the last.
     pub async fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        self.push_aged(key, value, Age::New).await
+        self.push_aged(key, value, None, Age::New).await
+    }
+
+    /// The same, for a run or a middle level: with the hash of the item that this one replaces.
+    pub async fn push_change(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+        replaces: Option<u64>,
+    ) -> Result<()> {
+        self.push_aged(key, value, replaces, Age::New).await
     }
 
     /// Gives the root, or `None` if there were no items.
     pub async fn finish(self) -> Result<Option<Ptr>> {
-        Ok(self.finish_rewriting().await?.0)
+        Ok(self.finish_rewriting().await?.root)
     }
 
-    pub(crate) async fn push_aged(&mut self, key: &[u8], value: Option<&[u8]>, age: Age) -> Result<()> {
-        match self.levels[0].push(key, value, age) {
+    pub(crate) async fn push_aged(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+        replaces: Option<u64>,
+        age: Age,
+    ) -> Result<()> {
+        match self.levels[0].push(key, value, replaces, age) {
             Some(cut) => self.write(cut).await,
             None => Ok(()),
         }
@@ -96,7 +136,7 @@ impl<'a> Builder<'a> {
         }
         self.levels[0].set_bound(None);
         self.last_graft = Some(ptr);
-        match self.level(level + 1).push(low, Some(&encode_child(ptr)), Age::Old) {
+        match self.level(level + 1).push(low, Some(&encode_child(ptr)), None, Age::Old) {
             Some(cut) => self.write(cut).await,
             None => Ok(()),
         }
@@ -105,6 +145,9 @@ impl<'a> Builder<'a> {
     /// Adds what a page holds in place of the page, unless it is damaged.
     fn take_apart<'b>(&'b mut self, level: u8, low: &'b [u8], ptr: Ptr) -> BoxFuture<'b, Result<bool>> {
         async move {
+            if self.untouchable.contains(&ptr) {
+                return Ok(false);
+            }
             match pages::read(self.writer.volume(), ptr, Some(level), Caching::Skip).await {
                 Err(Error::Mismatch(_)) => return Ok(false),
                 page => self.add_entries(low, page?, 0).await?,
@@ -124,7 +167,10 @@ impl<'a> Builder<'a> {
                 Some(level) => {
                     self.graft(level, if key.is_empty() { low } else { key }, reader.child()?).await?
                 }
-                None => self.push_aged(key, value, if new > 0 { Age::New } else { Age::Old }).await?,
+                None => {
+                    self.push_aged(key, value, reader.replaces(), if new > 0 { Age::New } else { Age::Old })
+                        .await?
+                }
             }
             new = new.saturating_sub(1);
             reader.advance()?;
@@ -136,39 +182,44 @@ impl<'a> Builder<'a> {
         Unfinished {
             cuts: self.levels.iter_mut().rev().flat_map(Level::drain).collect(),
             replaced: self.replaced,
+            inner_pages: self.inner_pages,
         }
     }
 
     /// Adds all that another builder was given. What that one wrote must be readable by now.
     pub(crate) async fn append(&mut self, other: Unfinished) -> Result<()> {
         self.replaced.extend(other.replaced);
+        self.inner_pages.extend(other.inner_pages);
         for cut in other.cuts {
             self.add_entries(&cut.low, cut.page, cut.new_end).await?;
         }
         Ok(())
     }
 
-    /// Gives the root, and the pages that were replaced.
-    pub(crate) async fn finish_rewriting(mut self) -> Result<(Option<Ptr>, Vec<Ptr>)> {
+    pub(crate) async fn finish_rewriting(mut self) -> Result<Built> {
         let mut level = 0;
         while let Some(top) = self.levels.iter().rposition(|level| !level.is_empty()) {
             if level > 0 && top == usize::from(level) && self.levels[top].is_single() {
                 let root = self.levels[top].drain().remove(0).page.read()?.child()?;
                 let root =
                     if self.last_graft == Some(root) { self.lower(root, level - 1).await? } else { root };
-                return Ok((Some(root), self.replaced));
+                return Ok(self.built(Some(root)));
             }
             self.close(level).await?;
             level += 1;
         }
-        Ok((None, self.replaced))
+        Ok(self.built(None))
+    }
+
+    fn built(self, root: Option<Ptr>) -> Built {
+        Built { root, replaced: self.replaced, inner_pages: self.inner_pages }
     }
 
     /// Drops roots that have one child, as what was the right edge of an old tree may.
     async fn lower(&mut self, mut root: Ptr, level: u8) -> Result<Ptr> {
         for level in (1..=level).rev() {
             match pages::read(self.writer.volume(), root, Some(level), Caching::Keep).await {
-                Ok(page) if page.count() == 1 => {
+                Ok(page) if page.count() == 1 && !self.untouchable.contains(&root) => {
                     self.replace(std::mem::replace(&mut root, page.read()?.child()?))
                 }
                 Ok(_) | Err(Error::Mismatch(_)) => break,
@@ -180,7 +231,7 @@ impl<'a> Builder<'a> {
 
     fn level(&mut self, number: u8) -> &mut Level {
         while self.levels.len() <= number.into() {
-            self.levels.push(Level::new(self.levels.len() as u8, self.page_bytes));
+            self.levels.push(Level::new(self.levels.len() as u8, self.inner_bytes));
         }
         &mut self.levels[usize::from(number)]
     }
@@ -201,7 +252,8 @@ impl<'a> Builder<'a> {
             while let Some(Cut { low, page, hot, .. }) = next {
                 let ptr =
                     self.writer.put(page.bytes().clone(), if hot { self.hot } else { self.cold }).await?;
-                next = self.level(page.level() + 1).push(&low, Some(&encode_child(ptr)), Age::New);
+                self.inner_pages.extend((page.level() > 0).then_some(ptr));
+                next = self.level(page.level() + 1).push(&low, Some(&encode_child(ptr)), None, Age::New);
             }
             Ok(())
         }

@@ -1,21 +1,22 @@
 //! Reads committed items from the disk: the main tree, with its middle level and some runs laid over it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use shoal_disk::Error::Mismatch;
 use shoal_disk::{Caching, Error, Result, Volume};
-use shoal_format::catalog::MainTree;
 use shoal_format::key::range;
 use shoal_format::lock::{LeafRef, RunRef};
-use shoal_format::{CommitNo, Key, KeyRange, Ptr};
+use shoal_format::shard::Shard;
+use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr};
 use smallvec::SmallVec;
 
 use crate::Cursor;
 use crate::lookup::{get_in_leaves, get_many};
 
-type Value = std::sync::Arc<[u8]>;
+type Value = Arc<[u8]>;
 
 /// How far ahead a read goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,10 +33,11 @@ impl Reach {
 }
 
 pub struct Layers {
-    pub main: MainTree,
-    /// All the runs after `main` that touch the keys to be read, in any order.
+    /// Those that hold the keys to be read, in order.
+    pub shards: Vec<Arc<Shard>>,
+    /// All the runs after their merge points that touch those keys, in any order. Earlier ones are passed over.
     pub runs: Vec<RunRef>,
-    /// Any of the leaves of `main`, in order.
+    /// Any of the shards' leaves, in order.
     pub leaves: Vec<LeafRef>,
 }
 
@@ -43,20 +45,22 @@ pub struct Layers {
 type Page = (Vec<(Key, Option<Value>)>, Key);
 
 impl Layers {
-    /// Shortens `window` so that few runs are read only for the sake of reading ahead.
+    /// Shortens `window` to one shard, and so that few runs are read only for the sake of reading ahead.
     pub fn within_reach(
-        main: MainTree,
+        shard: &Arc<Shard>,
         mut runs: Vec<RunRef>,
         leaves: Vec<LeafRef>,
         window: &mut KeyRange,
         reach: Reach,
     ) -> Self {
+        *window = range::clip(window, &shard.keys);
+        runs.retain(|run| run.commit > shard.through && range::overlap(&run.range, window));
         runs.sort_by(|a, b| a.range.start.cmp(&b.range.start));
         let needed = runs.partition_point(|run| run.range.start <= window.start);
         if let Some(too_far) = runs.get(needed + reach.runs) {
             window.end = too_far.range.start.clone();
         }
-        Self { main, runs, leaves }
+        Self { shards: vec![shard.clone()], runs, leaves }
     }
 
     /// The items at the start of `window`, and the part of it that they cover, which is never empty.
@@ -69,8 +73,9 @@ impl Layers {
         enough: &Key,
         most: usize,
     ) -> Result<(KeyRange, Vec<(Key, Value)>)> {
-        let mut window = window.clone();
-        for lost in &self.main.lost {
+        let shard = self.shard_of(&window.start)?;
+        let mut window = range::clip(window, &shard.keys);
+        for lost in shard.unreadable() {
             if lost.contains(&window.start) {
                 return Err(Error::Lost);
             } else if range::overlap(lost, &window) {
@@ -99,16 +104,17 @@ impl Layers {
         enough: &Key,
         most: usize,
     ) -> Result<(KeyRange, Vec<(Key, Value)>)> {
+        let shard = self.shard_of(&window.start)?;
         // A leaf is a tree by itself.
-        let main = self.leaf_of(&window.start).map(|leaf| leaf.page).or(self.main.root);
+        let main = self.leaf_of(&window.start).map(|leaf| leaf.page).or(shard.root);
         let runs: BTreeMap<CommitNo, Ptr> = self
             .runs
             .iter()
-            .filter(|run| range::overlap(&run.range, window))
+            .filter(|run| run.commit > shard.through && range::overlap(&run.range, window))
             .map(|run| (run.commit, run.root))
             .collect();
-        let merged = main.into_iter().chain(self.main.middle.root);
-        let oldest_first = merged.filter(|_| window.start.ino < self.main.end).chain(runs.into_values());
+        let merged = main.into_iter().chain(shard.middle_for(window));
+        let oldest_first = merged.filter(|_| window.start.ino < shard.end).chain(runs.into_values());
         let pages =
             try_join_all(oldest_first.map(|root| read_page(volume, root, window, enough, most))).await?;
 
@@ -123,14 +129,16 @@ impl Layers {
 
     /// The values of `keys`, which are sorted.
     pub async fn get_many(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
-        if self.main.lost.iter().any(|lost| keys.iter().any(|key| lost.contains(key))) {
+        let shards = keys.iter().map(|key| self.shard_of(key)).collect::<Result<Vec<_>>>()?;
+        if keys.iter().zip(&shards).any(|(key, shard)| shard.unreadable().any(|lost| lost.contains(key))) {
             return Err(Error::Lost);
         }
         // For each key, the runs that may hold it, oldest first.
         let mut runs = vec![SmallVec::<[&RunRef; 2]>::new(); keys.len()];
         for run in &self.runs {
             let place = |bound: &Key| keys.partition_point(|key| key < bound);
-            runs[place(&run.range.start)..place(&run.range.end)].iter_mut().for_each(|runs| runs.push(run));
+            let places = place(&run.range.start)..place(&run.range.end);
+            places.filter(|at| run.commit > shards[*at].through).for_each(|at| runs[at].push(run));
         }
         runs.iter_mut().for_each(|runs| runs.sort_by_key(|run| run.commit));
 
@@ -159,12 +167,14 @@ impl Layers {
     ) -> Result<()> {
         let (mut in_leaves, mut trees) = (Vec::new(), BTreeMap::<(CommitNo, Ptr), Vec<usize>>::new());
         for (place, run) in looks {
-            if let (None, Some(middle)) = (run, self.main.middle.root) {
-                trees.entry((self.main.through, middle)).or_default().push(place);
+            let (key, shard) = (&keys[place], self.shard_of(&keys[place])?);
+            let middle = shard.middle.filter(|middle| !middle.has_only_names || key.kind == Kind::Entry);
+            if let (None, Some(middle)) = (run, middle) {
+                trees.entry((shard.through, middle.root)).or_default().push(place);
             }
-            match (run, self.leaf_of(&keys[place]), self.main.root) {
+            match (run, self.leaf_of(key), shard.root) {
                 (Some(run), ..) => trees.entry((run.commit, run.root)).or_default().push(place),
-                _ if keys[place].ino >= self.main.end => {}
+                _ if key.ino >= shard.end => {}
                 (None, Some(leaf), _) => in_leaves.push((leaf.page, place)),
                 (None, None, Some(root)) => trees.entry((CommitNo(0), root)).or_default().push(place),
                 (None, None, None) => {}
@@ -189,6 +199,11 @@ impl Layers {
             found[place] = item;
         }
         Ok(())
+    }
+
+    fn shard_of(&self, key: &Key) -> Result<&Shard> {
+        let shard = self.shards.get(self.shards.partition_point(|shard| shard.keys.end <= *key));
+        Ok(shard.filter(|shard| shard.keys.contains(key)).ok_or(Malformed("view: no shard holds a key"))?)
     }
 
     fn leaf_of(&self, key: &Key) -> Option<&LeafRef> {

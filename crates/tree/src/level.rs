@@ -67,9 +67,9 @@ impl Level {
 
     /// Adds an item, or a child by its lower bound. It may give a page to write.
     #[inline]
-    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>, age: Age) -> Option<Cut> {
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>, replaces: Option<u64>, age: Age) -> Option<Cut> {
         let ready = if self.reaches(self.page_bytes) { self.cut_before(key) } else { None };
-        self.append(key, value);
+        self.append(key, value, replaces);
         match age {
             Age::New => self.new_end = self.open.count(),
             Age::Old => self.has_old = true,
@@ -97,7 +97,7 @@ impl Level {
                     if is_due && !is_tiny && self.held.is_none() {
                         self.cut_before(key);
                     }
-                    self.append(key, value);
+                    self.append(key, value, reader.replaces());
                     reader.advance()?;
                 }
             }
@@ -118,12 +118,12 @@ impl Level {
     }
 
     #[inline]
-    fn append(&mut self, key: &[u8], value: Option<&[u8]>) {
+    fn append(&mut self, key: &[u8], value: Option<&[u8]>, replaces: Option<u64>) {
         let is_first = self.is_empty();
         if is_first && self.low.is_none() {
             self.low = Some(key.to_vec());
         }
-        self.open.push(if is_first && self.number > 0 { &[] } else { key }, value);
+        self.open.push_change(if is_first && self.number > 0 { &[] } else { key }, value, replaces);
     }
 
     /// Holds the open page back, and gives the one that was held before.

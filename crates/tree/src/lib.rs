@@ -9,20 +9,21 @@
 mod builder;
 mod changes;
 mod cursor;
+mod deferral;
 mod layers;
 mod level;
+mod load;
 mod lookup;
 mod merge;
-mod middle;
 mod pages;
 mod rewrite;
-mod runs;
 mod scan;
 
 pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach};
 pub use lookup::{cached_leaves, get, get_many};
-pub use merge::{Merged, merge};
+pub use merge::{able_to_catch_up, give_up, may_join, merge};
+pub use pages::fetch_pages;
 pub use rewrite::{Updated, update};
 pub use scan::Scan;

@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{Caching, Result, Volume};
 use shoal_format::lock::LeafRef;
 use shoal_format::page::{Page, Reader};
+use shoal_format::shard::Shard;
 use shoal_format::{Key, KeyRange, Ptr};
 
 use crate::pages;
@@ -42,12 +43,12 @@ pub async fn get_in_leaves(
     Ok(found.into_iter().flatten().collect())
 }
 
-/// The leaves that hold `keys`, from the first, as far as cached pages tell and up to `most`.
-pub fn cached_leaves(volume: &Volume, root: Ptr, keys: &KeyRange, most: usize) -> Vec<LeafRef> {
+/// The leaves that hold `keys`, from the first, which is in `shard`, as far as cached pages tell and up to `most`.
+pub fn cached_leaves(volume: &Volume, shard: &Shard, keys: &KeyRange, most: usize) -> Vec<LeafRef> {
     let mut leaves = Vec::new();
     let mut walk = || {
-        let (start, mut end) = (keys.start.encode(), keys.end.clone());
-        let mut reader = Page::decode(volume.cached(root)?).ok()?.read().ok()?;
+        let (start, mut end) = (keys.start.encode(), (&keys.end).min(&shard.keys.end).clone());
+        let mut reader = Page::decode(volume.cached(shard.root?)?).ok()?.read().ok()?;
         while let Some(level @ 1..) = reader.page().child_level() {
             let child = reader.pass_child_for(&start).ok()?;
             end = reader.key().map_or(end.clone(), |next| end.min(Key::least_from(next)));

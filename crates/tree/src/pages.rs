@@ -51,7 +51,18 @@ pub async fn read_many(
     blocks.into_iter().flatten().map(|block| Ok(Page::decode(block?)?.at_level(level)?)).collect()
 }
 
-/// Gives a page that didn't match a second chance, before it is given up as damaged with `None`.
+/// Brings pages into the cache. Fails if any of them can't be read.
+pub async fn fetch_pages(volume: &Volume, ptrs: &[Ptr]) -> Result<()> {
+    for batch in ptrs.chunks(8 * BATCH) {
+        read_many(volume, batch, None, Caching::Keep)
+            .await
+            .into_iter()
+            .try_for_each(|page| page.map(drop))?;
+    }
+    Ok(())
+}
+
+/// Gives a page that didn't match a second chance, before it is called damaged with `None`.
 pub async fn insist(volume: &Volume, first_try: Result<Page>, level: Option<u8>) -> Result<Option<Page>> {
     let Err(Error::Mismatch(ptr)) = first_try else { return first_try.map(Some) };
     match read(volume, ptr, level, Caching::Skip).await {

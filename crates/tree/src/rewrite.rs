@@ -9,14 +9,13 @@ use std::ops::Range;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
-use shoal_format::catalog::Scatter;
 use shoal_format::page::{Page, Reader};
-use shoal_format::{ExtentSet, Ledger, Malformed, Ptr};
+use shoal_format::{ExtentSet, KeyRange, Ledger, Malformed, Ptr};
 
 use crate::builder::Builder;
-use crate::changes::Changes;
+use crate::changes::{Change, Changes};
+use crate::deferral::{Candidate, Policy};
 use crate::level::Age;
-use crate::middle::Thrift;
 use crate::pages;
 
 #[derive(Debug)]
@@ -40,16 +39,19 @@ pub async fn update(
     let mut packed = Changes::default();
     changes.iter().for_each(|(key, value)| packed.push(key, value.as_deref()));
     let root = match root {
-        Some(ptr) => Some((ptr, pages::read(&volume, ptr, None, Caching::Skip).await?)),
+        Some(ptr) => {
+            let page = pages::read(&volume, ptr, None, Caching::Skip).await?;
+            Some(Root { ptr, page, bounds: Bounds::default() })
+        }
         None => None,
     };
-    let mut builder = Builder::for_rewriting(writer, page_bytes);
-    let outcome = rewrite(&volume, &mut builder, root, &Bounds::default(), &packed, None).await?;
+    let mut builder = Builder::for_rewriting(writer, page_bytes, Default::default());
+    let outcome = rewrite(&mut builder, root, &Bounds::default(), &packed, None).await?;
     if let Some((ptr, _)) = outcome.damaged.first() {
         return Err(Error::Mismatch(*ptr));
     }
-    let (root, replaced) = builder.finish_rewriting().await?;
-    Ok(Updated { root, freed: retire(&volume, replaced) })
+    let built = builder.finish_rewriting().await?;
+    Ok(Updated { root: built.root, freed: retire(&volume, built.replaced) })
 }
 
 /// The space of replaced pages, which are dropped from the cache.
@@ -65,11 +67,19 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    pub fn of(keys: &KeyRange) -> Self {
+        Self { low: keys.start.encode(), high: Some(keys.end.encode()) }
+    }
+
+    pub fn overlaps(&self, other: &Bounds) -> bool {
+        self.ends_above(&other.low) && other.ends_above(&self.low)
+    }
+
     pub fn ends_above(&self, key: &[u8]) -> bool {
         self.high.as_deref().is_none_or(|high| key < high)
     }
 
-    fn holds(&self, key: &[u8]) -> bool {
+    pub fn holds(&self, key: &[u8]) -> bool {
         &self.low[..] <= key && self.ends_above(key)
     }
 
@@ -82,37 +92,34 @@ impl Bounds {
 pub struct Outcome {
     /// Items put in, less items taken out.
     pub ledger: Ledger,
-    /// Pages that don't match, and the keys that they may have held. They leave the tree, but aren't
-    /// freed, and the changes to those keys are dropped.
+    /// Pages that don't match, and the keys that they may hold. If there are any, what was built is useless.
     pub damaged: Vec<(Ptr, Bounds)>,
-    /// How many changes were made, and in order those that were not, because their leaves are to wait.
-    pub applied: usize,
+    /// For each leaf that was left alone, in order, the changes that are to wait.
     pub deferred: Vec<Range<usize>>,
-    pub scatter: Scatter,
+    pub leaves_rewritten: u64,
 }
 
-/// What is special about the main tree.
-pub struct Main {
-    /// The old tree has no key from here on.
-    pub end: Vec<u8>,
-    pub thrift: Thrift,
+/// The top of the old tree.
+pub struct Root {
+    pub ptr: Ptr,
+    pub page: Page,
+    pub bounds: Bounds,
 }
 
-/// `changes` are all within `stretch`.
+/// `changes` are all within `stretch`. Without a `policy`, none waits.
 pub async fn rewrite(
-    volume: &Volume,
     builder: &mut Builder<'_>,
-    root: Option<(Ptr, Page)>,
+    root: Option<Root>,
     stretch: &Bounds,
     changes: &Changes,
-    main: Option<&Main>,
+    policy: Option<&Policy>,
 ) -> Result<Outcome> {
-    let mut walk = Walk { volume, builder, stretch, changes, main, outcome: Outcome::default() };
+    let volume = &builder.volume().clone();
+    let mut walk = Walk { volume, builder, stretch, changes, policy, outcome: Outcome::default() };
     match root {
-        Some((ptr, page)) => {
+        Some(Root { ptr, page, bounds }) => {
             let (mut steps, level) = (Vec::new(), page.child_level());
-            let visit = Visit { ptr, bounds: Bounds::default(), changes: changes.all() };
-            walk.open(visit, page, &mut steps).await?;
+            walk.open(Visit { ptr, bounds, changes: changes.all() }, page, &mut steps).await?;
             walk.take(steps, level).await?;
         }
         None => walk.apply(changes.all()).await?,
@@ -135,8 +142,6 @@ enum Step {
         low: Vec<u8>,
         count: usize,
     },
-    /// Add these changes, in place of a page that can't be opened.
-    Add(Range<usize>),
 }
 
 struct Walk<'a, 'w> {
@@ -144,7 +149,7 @@ struct Walk<'a, 'w> {
     builder: &'a mut Builder<'w>,
     stretch: &'a Bounds,
     changes: &'a Changes,
-    main: Option<&'a Main>,
+    policy: Option<&'a Policy>,
     outcome: Outcome,
 }
 
@@ -169,7 +174,7 @@ impl Walk<'_, '_> {
                         let first_try = read.next().expect("one for each pointer");
                         match pages::insist(self.volume, first_try, level).await? {
                             Some(page) => self.open(visit, page, &mut below).await?,
-                            None => below.push(self.give_up(visit)),
+                            None => self.outcome.damaged.push((visit.ptr, visit.bounds)),
                         }
                     } else {
                         below.push(step);
@@ -191,33 +196,29 @@ impl Walk<'_, '_> {
         if page.level() == 0 { self.rewrite_leaf(visit, page).await } else { self.plan(visit, page, steps) }
     }
 
-    /// The last page stands for all keys to come, but can't have held them.
-    fn give_up(&mut self, Visit { ptr, mut bounds, mut changes }: Visit) -> Step {
-        bounds.high = bounds.high.or_else(|| self.main.map(|main| main.end.clone()));
-        self.changes.split_below(&mut changes, bounds.high.as_deref());
-        self.outcome.damaged.push((ptr, bounds));
-        Step::Add(changes)
-    }
-
     /// The places, in order, of the page's leaves whose changes are to wait.
     fn leaves_to_spare(&mut self, visit: &Visit, page: &Page) -> Result<Vec<usize>> {
-        let Some(Main { thrift, .. }) = self.main.filter(|_| page.level() == 1) else {
-            return Ok(Vec::new());
-        };
-        let (mut reader, mut changes, mut leaves) = (page.clone().read()?, visit.changes.clone(), Vec::new());
+        let Some(policy) = self.policy.filter(|_| page.level() == 1) else { return Ok(Vec::new()) };
+        let (mut reader, mut rest, mut candidates) =
+            (page.clone().read()?, visit.changes.clone(), Vec::new());
         for place in 0..page.count() {
-            if changes.is_empty() {
+            if rest.is_empty() {
                 break;
             }
             reader.advance()?;
-            let bytes = self.changes.bytes(&self.changes.split_below(&mut changes, reader.key()));
-            if thrift.is_little(bytes) {
-                leaves.push((bytes, place));
-                self.outcome.scatter.leaves += 1;
-                self.outcome.scatter.bytes += bytes as u64;
+            let changes = self.changes.split_below(&mut rest, reader.key());
+            let bytes = self.changes.bytes(&changes);
+            if policy.is_little(bytes) {
+                let mut leaf = Candidate { place, bytes, has_only_names: true, ..Candidate::default() };
+                for change in changes.map(|index| self.changes.get(index)) {
+                    leaf.has_only_names &= change.is_name();
+                    leaf.new_count += usize::from(change.is_new);
+                    leaf.new_bytes += if change.is_new { change.bytes() } else { 0 };
+                }
+                candidates.push(leaf);
             }
         }
-        Ok(thrift.choose(visit.ptr, leaves))
+        Ok(policy.choose(visit.ptr, page.count(), &candidates))
     }
 
     fn plan(&mut self, visit: Visit, page: Page, steps: &mut Vec<Step>) -> Result<()> {
@@ -266,13 +267,13 @@ impl Walk<'_, '_> {
                 }
                 Ok(())
             }
-            Some(Step::Add(changes)) => self.apply(changes).await,
             Some(Step::Open(_)) => unreachable!("nothing is below a leaf"),
             None => Ok(()),
         }
     }
 
     async fn rewrite_leaf(&mut self, Visit { bounds, mut changes, .. }: Visit, page: Page) -> Result<()> {
+        self.outcome.leaves_rewritten += 1;
         let mut old = page.read()?;
         old.skip_to(&self.stretch.low)?;
         self.builder.bound((&bounds.low).max(&self.stretch.low));
@@ -286,7 +287,7 @@ impl Walk<'_, '_> {
                 // The change itself is applied with those before the next item.
                 self.outcome.ledger -= Ledger::of_item(key, value);
             } else {
-                self.builder.push_aged(key, Some(value), Age::Old).await?;
+                self.builder.push_aged(key, Some(value), None, Age::Old).await?;
             }
             old.advance()?;
         }
@@ -294,9 +295,8 @@ impl Walk<'_, '_> {
     }
 
     async fn apply(&mut self, changes: Range<usize>) -> Result<()> {
-        self.outcome.applied += changes.len();
         for index in changes {
-            if let (key, Some(value)) = (self.changes.key(index), self.changes.value(index)) {
+            if let Change { key, value: Some(value), .. } = self.changes.get(index) {
                 self.outcome.ledger += Ledger::of_item(key, value);
                 self.builder.push(key, Some(value)).await?;
             }

@@ -1,16 +1,18 @@
 //! One pass over all of a volume's items: the main tree with the unmerged runs laid over it.
 //!
-//! It is for working out again what was derived from them, so any damage fails it. The runs are held
+//! It is for working out again what was derived from them, so any damage that hasn't been given up fails it. The runs are held
 //! in memory, and the caller sees to it that no block is reused meanwhile.
 
 use std::collections::BTreeMap;
 
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::catalog::Catalog;
-use shoal_format::page::Page;
+use shoal_format::shard::Place;
 use shoal_format::{ExtentSet, Key, Ptr};
 
-use crate::{middle, pages, runs};
+use crate::load::{Scrutiny, load};
+use crate::pages;
+use crate::rewrite::Bounds;
 
 pub struct Scan {
     volume: Volume,
@@ -18,32 +20,39 @@ pub struct Scan {
     changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     /// The pages still to be read, each with its level. The next is last.
     pending: Vec<(Ptr, Option<u8>)>,
+    /// Pages that have been given up, which are passed over.
+    lost: Vec<Ptr>,
     /// The pages of the main tree and its middle level so far.
     pub pages: ExtentSet,
 }
 
 impl Scan {
     pub async fn new(volume: &Volume, catalog: &Catalog) -> Result<Self> {
-        let mut changes = BTreeMap::new();
-        let mut lay_over = |leaves: Vec<Page>| -> Result<()> {
-            for leaf in leaves {
+        let main = &catalog.main;
+        let damage = || main.shards.iter().flat_map(|shard| &shard.damage);
+        if damage().any(|it| !it.is_given_up) || main.shards.iter().any(|shard| !shard.behind.is_empty()) {
+            return Err(Error::Lost);
+        }
+        let (mut changes, mut pages, all) = (BTreeMap::new(), ExtentSet::default(), Bounds::default());
+        let middles = main.shards.iter().filter_map(|shard| Some((None, shard.middle?.root)));
+        let runs = catalog.runs.iter().map(|(number, run)| (Some(*number), run.root));
+        for (commit, root) in middles.chain(runs).collect::<Vec<_>>() {
+            let loaded = load(volume, root, all.clone(), &all, Scrutiny::Checksum).await?;
+            loaded.damaged.iter().try_for_each(|(ptr, _)| Err(Error::Mismatch(*ptr)))?;
+            pages.extend(loaded.pages.into_iter().filter(|_| commit.is_none()).map(Ptr::extent));
+            for leaf in loaded.leaves {
                 let mut reader = leaf.read()?;
                 while let Some((key, value)) = reader.item() {
-                    changes.insert(key.to_vec(), value.map(Vec::from));
+                    if commit.is_none_or(|commit| commit > main.shard_of(&Key::least_from(key)).through) {
+                        changes.insert(key.to_vec(), value.map(Vec::from));
+                    }
                     reader.advance()?;
                 }
             }
-            Ok(())
-        };
-        let middle = middle::load(volume, catalog.main.middle.root).await?;
-        middle.damaged.iter().try_for_each(|(ptr, _)| Err(Error::Mismatch(*ptr)))?;
-        lay_over(middle.leaves)?;
-        for (_, run) in &catalog.runs {
-            lay_over(runs::load(volume, run).await?.ok_or(Error::Mismatch(run.root))?)?;
         }
-        let pages = middle.pages.into_iter().map(Ptr::extent).collect();
-        let pending = catalog.main.root.map(|root| (root, None)).into_iter().collect();
-        Ok(Self { volume: volume.clone(), changes, pending, pages })
+        let lost = damage().filter(|damage| damage.place == Place::Tree).map(|damage| damage.block).collect();
+        let pending = main.shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
+        Ok(Self { volume: volume.clone(), changes, pending, lost, pages })
     }
 
     /// The next items in order, which may be none. `None` at the end.
@@ -68,6 +77,8 @@ impl Scan {
         let from = self.pending.len() - leaves.count().max(1);
         let ptrs: Vec<Ptr> = self.pending.drain(from..).rev().map(|(ptr, _)| ptr).collect();
         self.pages.extend(ptrs.iter().map(|ptr| ptr.extent()));
+
+        let ptrs = Vec::from_iter(ptrs.into_iter().filter(|ptr| !self.lost.contains(ptr)));
 
         let mut items = Vec::new();
         for page in pages::read_many(&self.volume, &ptrs, level, Caching::Skip).await {

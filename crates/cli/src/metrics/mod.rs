@@ -77,7 +77,13 @@ pub fn server(page: &mut Page, server: &Server) {
     for (name, help, mark) in [
         ("shoal_takeovers", "Times that this server took the lead", Mark::TookLead),
         ("shoal_commits", "Commits taken", Mark::Commit),
-        ("shoal_merge_rounds", "Merge rounds published", Mark::MergeRound),
+        ("shoal_merge_rounds", "Merges of shards published", Mark::MergeRound),
+        ("shoal_merged_bytes", "Bytes that those wrote", Mark::BytesMerged),
+        (
+            "shoal_helpers_dismissed",
+            "Helping servers that broke off, or were silent, slow or wrong",
+            Mark::HelperDismissed,
+        ),
         ("shoal_compaction_slices", "Slices of compactions published", Mark::CompactionSlice),
         ("shoal_lock_grants", "Locks granted", Mark::LockGranted),
         ("shoal_lock_recalls", "Locks recalled", Mark::LockRecalled),
@@ -89,7 +95,7 @@ pub fn server(page: &mut Page, server: &Server) {
         page.mark(name, help, mark);
     }
     let damage = [
-        ("keys_lost", Mark::RunLost),
+        ("items", Mark::DamageFound),
         ("index", Mark::IndexFrozen),
         ("free_tree", Mark::FreeTreeRebuilt),
         ("double_free", Mark::DoubleFreeRefused),
@@ -128,6 +134,30 @@ fn leader(page: &mut Page, status: &Status) {
     page.gauges("shoal_backlog_soft_limit", "Where writers begin to be slowed", "limit", soft);
     let lags = [("merging", backlog.merge_lag_s), ("compaction", backlog.compact_lag_s)];
     page.gauges("shoal_backlog_age_seconds", "The oldest commit that waits for each work", "work", lags);
+
+    let damaged = [("waiting", false), ("given_up", true)].map(|(state, is_given_up)| {
+        (state, status.damage.iter().filter(|damage| damage.is_given_up == is_given_up).count() as u64)
+    });
+    page.gauges("shoal_damaged_blocks", "Blocks of items that don't read right", "state", damaged);
+    let shards_of = |server: &str| {
+        let server = Some(server.to_owned());
+        status.shards.iter().filter(move |shard| shard.server == server)
+    };
+    let servers = || status.servers.iter().map(|server| (&server.address, server));
+    let counts = servers().map(|(address, _)| (address, shards_of(address).count() as u64));
+    page.gauges("shoal_server_shards", "The shards that each server merged last", "server", counts);
+    let lags =
+        servers().map(|(address, _)| (address, shards_of(address).map(|it| it.lag_s).fold(0.0, f64::max)));
+    page.gauges("shoal_server_lag_seconds", "The oldest commit that waits for one of those", "server", lags);
+    let jobs = servers().map(|(address, server)| (address, server.jobs));
+    page.gauges("shoal_server_jobs", "The merges and compactions that each server is doing", "server", jobs);
+    let lags = status.shards.iter().map(|shard| shard.lag_s).enumerate();
+    page.gauges(
+        "shoal_shard_lag_seconds",
+        "The oldest commit that waits for each shard, in order of key",
+        "shard",
+        lags,
+    );
 
     let tiers = |size: fn(&Tier) -> u64| status.tiers.iter().map(size).enumerate();
     page.gauges("shoal_tier_files", "The index's files; tier 0 is the chunks", "tier", tiers(|it| it.files));

@@ -95,6 +95,31 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
         writeln!(text, "{:16} {waiting:>10} {soft:>10} {hard:>10}  {work}", limit.setting)?;
     }
 
+    let width = status.servers.iter().map(|server| server.address.len()).fold(16, usize::max);
+    writeln!(
+        text,
+        "\n{:width$} {:>10} {:>10} {:>10} {:>10}",
+        "SERVER", "SHARDS", "THEIR LAG", "JOBS NOW", "JOBS DONE"
+    )?;
+    for status::ServerStatus { address, jobs, jobs_done, .. } in &status.servers {
+        let shards = || status.shards.iter().filter(|shard| shard.server.as_ref() == Some(address));
+        let (count, lag) = (shards().count(), time(shards().map(|shard| shard.lag_s).fold(0.0, f64::max)));
+        writeln!(text, "{address:width$} {count:>10} {lag:>10} {jobs:>10} {jobs_done:>10}")?;
+    }
+    if all {
+        writeln!(
+            text,
+            "\n{:16} {:>10} {:>10} {:>10}  SERVER",
+            "SHARD FROM INODE", "LAG", "LAST MERGE", "DEFERRED"
+        )?;
+    }
+    for shard in status.shards.iter().filter(|_| all) {
+        let (lag, work, deferred) = (time(shard.lag_s), bytes(shard.work_bytes), bytes(shard.middle_bytes));
+        let (server, note) =
+            (shard.server.as_deref().unwrap_or("none yet"), if shard.is_merging { ", merging" } else { "" });
+        writeln!(text, "{:<16} {lag:>10} {work:>10} {deferred:>10}  {server}{note}", shard.first_ino.0)?;
+    }
+
     writeln!(text, "\n{:16} {:>10} {:>10} {:>10}", "INDEX TIER", "FILES", "ENTRIES", "SIZE")?;
     for (number, tier) in status.tiers.iter().enumerate() {
         let (entries, size) = (count(tier.entries as f64), bytes(tier.bytes));

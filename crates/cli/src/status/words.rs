@@ -1,12 +1,17 @@
 //! How `status` and `top` put things.
 
 use bytesize::ByteSize;
+use shoal_format::Ino;
 use shoal_format::accounts::Standing;
-use shoal_format::status::{Backlog, Fence, Limit, MemberStatus, Status, Wait, Wanted};
+use shoal_format::shard::Place;
+use shoal_format::status::{Backlog, DamageStatus, Fence, Limit, MemberStatus, Status, Wait, Wanted};
 use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Several heartbeats at the usual settings. A paused node stays connected, so that tells nothing.
 const SILENCE_S: f64 = 1.5;
+
+/// Those that a line about damage names. `shoal give-up --dry-run` has them all.
+const INODE_RANGES: usize = 4;
 
 /// The worst last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumIter, IntoStaticStr)]
@@ -126,10 +131,33 @@ pub fn troubles(status: &Status) -> Vec<String> {
     if free_share(status) < 0.1 {
         all.push(format!("the volume has only {} left", bytes(status.free_bytes)));
     }
-    let damage = ["run_lost", "index_frozen", "free_tree_rebuilt", "double_free_refused", "unbalanced"];
+    let damage = ["index_frozen", "free_tree_rebuilt", "double_free_refused", "unbalanced"];
     let met = damage.into_iter().filter(|mark| status.marks.contains_key(*mark));
     all.extend(met.map(|mark| format!("the leader has met damage ({mark}); see its log")));
+    all.extend(status.damage.iter().map(|damage| {
+        let fate =
+            if damage.is_given_up { "was given up, and took" } else { "doesn't read right, and holds up" };
+        format!("{} {fate} {}", damaged_block(damage), inodes(&damage.inodes, INODE_RANGES))
+    }));
     all
+}
+
+pub fn damaged_block(damage: &DamageStatus) -> String {
+    let whose = match damage.place {
+        Place::Tree => "the main tree".into(),
+        Place::Middle => "a middle level".into(),
+        Place::Run(commit) => format!("the run of commit {commit}"),
+    };
+    format!("the block at {:?} of {whose}", damage.block)
+}
+
+/// The first few of these ranges.
+pub fn inodes(ranges: &[(Ino, Ino)], most: usize) -> String {
+    let one = |(first, last): &(Ino, Ino)| {
+        if first == last { first.to_string() } else { format!("{first} to {last}") }
+    };
+    let listed = ranges.iter().take(most).map(one).collect::<Vec<_>>().join(", ");
+    format!("inodes {listed}{}", if ranges.len() > most { " and more" } else { "" })
 }
 
 pub fn wait(wait: &Wait) -> String {

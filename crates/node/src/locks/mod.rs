@@ -18,8 +18,10 @@ use std::sync::Arc;
 
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
+use shoal_format::limits::SHARD_ALIGNMENT;
 use shoal_format::lock::{Granted, Intent, LeafRef, Mode, Need, RunRef};
-use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind};
+use shoal_format::shard::MainTree;
+use shoal_format::{Ino, Key, KeyRange, Kind, TreeVersion};
 use smallvec::SmallVec;
 
 use self::counters::Counters;
@@ -57,8 +59,8 @@ pub struct Lock {
 pub struct Whereabouts {
     pub runs: Vec<RunRef>,
     pub leaves: Vec<LeafRef>,
-    /// The main tree that the leaves belong to, by its last commit.
-    pub leaves_of: CommitNo,
+    /// The main tree that the leaves belong to.
+    pub leaves_of: TreeVersion,
 }
 
 #[derive(Default)]
@@ -174,15 +176,18 @@ impl Locks {
     /// Ranges that hold all of `keys`, which are sorted: one for each series of inodes within
     /// one lock. So a run is said to touch no range that another node could have been writing, and
     /// hardly an inode that it doesn't hold. A directory's entries start a new range, since its inode is
-    /// in every run that adds to it, and any one name is not.
-    pub fn ranges_of<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<KeyRange> {
+    /// in every run that adds to it, and any one name is not. No range crosses a shard's border, or a
+    /// place that is likely to become one.
+    pub fn ranges_of<'a>(&self, keys: impl Iterator<Item = &'a Key>, main: &MainTree) -> Vec<KeyRange> {
         let (mut ranges, mut keys) = (Vec::new(), keys.peekable());
         while let Some(first) = keys.next() {
             let end = &self.at(first).expect("changes are under a lock").end;
+            let end = end.min(&main.shard_of(first).keys.end);
             let mut last = first;
             let follows = |last: &Key, key: &Key| {
                 key < end
                     && key.ino <= last.ino.next()
+                    && key.ino.0 / SHARD_ALIGNMENT == last.ino.0 / SHARD_ALIGNMENT
                     && (key.kind != Kind::Entry || last.kind == Kind::Entry)
             };
             while let Some(key) = keys.next_if(|key| follows(last, key)) {
@@ -242,7 +247,7 @@ impl State {
     pub fn take_locks(
         &mut self,
         granted: Vec<Granted>,
-        leaves_of: CommitNo,
+        leaves_of: TreeVersion,
         is_fresh: bool,
         op: Option<OpId>,
         needs: &[Need],

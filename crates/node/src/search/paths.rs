@@ -114,7 +114,7 @@ pub struct Batch<'a> {
     core: &'a Core,
     sifter: &'a Sifter<'a>,
     /// Fixed by the first read.
-    pub view: Option<View>,
+    view: Option<View>,
     inodes: Inodes,
     /// `None` for a directory that the caller's `find` wouldn't get into.
     ways: std::collections::HashMap<Ino, Option<Way>, FixedState>,
@@ -383,9 +383,10 @@ impl<'a> Batch<'a> {
     }
 
     async fn locate(&mut self, ranges: Vec<KeyRange>) -> Result<Layers> {
-        match self.core.call(Call::Locate { ranges, view: self.view.clone() }).await? {
-            Reply::Located { view, runs, leaves } => {
-                Ok(Layers { main: self.view.insert(view).main.clone(), runs, leaves })
+        match self.core.call(Call::Locate { ranges, view: self.view }).await? {
+            Reply::Located { view, shards, runs, leaves } => {
+                self.view = Some(view);
+                Ok(Layers { shards, runs, leaves })
             }
             Reply::Busy => Err(Error::Retry),
             _ => Err(Error::unexpected()),

@@ -70,7 +70,7 @@ impl Sifter<'_> {
 /// The hits that still exist, and that the caller may know of, among the first so many of `inos`.
 async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
     let mut patching = true;
-    let mut suspect = None;
+    let mut suspects = Vec::new();
     for _ in 0..=core.settings.search_restarts {
         // Taken before the view, so that whatever has left the open set by then is in the view.
         let patched = if patching { core.with(|state| uncommitted(state, inos, sifter)) } else { Ok(None) }?;
@@ -88,13 +88,13 @@ async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Foun
             // A directory that our patch leads to is no longer in the view.
             Err(Error::Stale) if is_patched => patching = false,
             Err(Error::Stale) => return Err(Malformed("chain of directories").into()),
-            // Only a merge frees pages.
+            // A page that was reused is in no later view.
             Err(Error::Disk(Mismatch(ptr))) => {
-                let main = batch.view.map(|view| view.main.through);
-                if suspect.replace(main) == Some(main) {
+                if suspects.contains(&ptr) {
                     error!("the page at {ptr:?} is damaged; run `shoal check`");
                     return Err(Mismatch(ptr).into());
                 }
+                suspects.push(ptr);
                 core.refresh().await?;
             }
             Err(Error::Retry) => {}

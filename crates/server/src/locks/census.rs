@@ -16,10 +16,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rangemap::RangeSet;
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_env::{Instant, Mark};
-use shoal_format::catalog::MainTree;
 use shoal_format::key::range;
 use shoal_format::lock::Mode;
-use shoal_format::wire::View;
+use shoal_format::shard::Shard;
 use shoal_format::{Ino, Key, KeyRange, Kind, Ptr, Settings};
 use shoal_tree::Cursor;
 use xxhash_rust::xxh3::xxh3_64;
@@ -221,18 +220,26 @@ impl Locks {
             });
             shoal_env::yield_now().await;
         }
-        let (View { main, upto }, index) = self.published.read().view();
-        // Taken apart, because a tree that is left out here would have its names made twice.
-        let MainTree { root, through, lost, middle, end: _ } = main;
-        let trees: Vec<Ptr> = index
-            .touching(&names, through, upto)
-            .map(|run| run.root)
-            .chain(root)
-            .chain(middle.root)
-            .collect();
+        let items = self.published.read().items();
+        let merged = items.main.shards_of(&names).iter().flat_map(|shard| {
+            // Taken apart, because a tree that is left out here would have its names made twice.
+            let Shard {
+                root,
+                middle,
+                keys: _,
+                version: _,
+                through: _,
+                end: _,
+                work: _,
+                damage: _,
+                behind: _,
+            } = **shard;
+            root.into_iter().chain(middle.map(|middle| middle.root))
+        });
+        let trees: Vec<Ptr> = items.runs(&names).map(|run| run.root).chain(merged).collect();
         let (mut found, mut count) = (Census::new(room), 0);
         let is_whole = match count_names(&self.volume, &trees, &names, &mut found, &mut count).await {
-            Ok(()) => count <= room && !lost.iter().any(|lost| range::overlap(lost, &names)),
+            Ok(()) => count <= room && items.main.can_read(&names),
             // A merge has overtaken us, or there is damage, which a node that reads will report.
             Err(Error::Mismatch(_) | Error::Malformed(_)) => false,
             Err(error) => return Err(error),

@@ -11,7 +11,7 @@ use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode, Need};
-use shoal_format::wire::{Found, View};
+use shoal_format::wire::Found;
 use shoal_format::{KeyRange, Kind};
 use shoal_tree::{Layers, Reach};
 use tokio::sync::oneshot;
@@ -55,9 +55,9 @@ impl Locks {
 
     async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {
         let mut window = mode.readable(keys);
-        let (View { main, upto }, index) = self.published.read().view();
-        let runs = index.touching(&window, main.through, upto).collect();
-        let layers = Layers::within_reach(main, runs, Vec::new(), &mut window, Reach::POINT);
+        let items = self.published.read().items();
+        let (shard, runs) = (items.main.shard_of(&window.start), items.runs(&window).collect());
+        let layers = Layers::within_reach(shard, runs, Vec::new(), &mut window, Reach::POINT);
         let (keys, items) =
             layers.scan(&self.prompt_volume, &window, &window.end, Reach::POINT.items).await.ok()?;
         // Large attributes aren't worth a place in the queue of everybody's locks.

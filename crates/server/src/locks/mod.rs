@@ -25,10 +25,10 @@ use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::file_lock::LockCall;
 use shoal_format::key::range;
 use shoal_format::lock::{Granted, Mode, Need, Release};
+use shoal_format::shard::TreeUpdate;
 use shoal_format::status::Wanted;
-use shoal_format::wire::{Grant, Ticket, ToNode, View};
+use shoal_format::wire::{Grant, Ticket, ToNode};
 use shoal_format::{Ino, KeyRange, Settings};
-use shoal_tree::cached_leaves;
 use tokio::sync::oneshot;
 
 use self::census::Censuses;
@@ -264,9 +264,9 @@ impl Locks {
         fresh: Option<Range<Ino>>,
     ) {
         self.env.mark(Mark::LockGranted);
-        let ((View { main, upto }, index), volume) = (self.published.read().view(), self.volume.clone());
+        let (items, volume) = (self.published.read().items(), self.volume.clone());
         let bare = |(range, mode)| {
-            let is_vacant = state.censuses.grant(&range, mode, self.env.now()) && main.lost.is_empty();
+            let is_vacant = state.censuses.grant(&range, mode, self.env.now()) && items.main.can_read(&range);
             self.env.marks().add(Mark::VacancyGranted, is_vacant.into());
             Granted { range, mode, is_vacant, runs: Vec::new(), leaves: Vec::new() }
         };
@@ -274,13 +274,16 @@ impl Locks {
         let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
         let Ok(connection) = state.connection(to) else { return };
         // This is most of a grant's cost, and needs no mutex.
-        connection.outbox.draft(move || {
+        connection.outbox.draft(move |told| {
             for Granted { range, runs, leaves, .. } in ranges.iter_mut().filter(|granted| !granted.is_vacant)
             {
-                runs.extend(index.touching(range, main.through, upto));
-                let root = main.root.filter(|_| fresh.is_none());
-                leaves.extend(root.into_iter().flat_map(|root| cached_leaves(&volume, root, range, LEAVES)));
+                runs.extend(items.runs(range));
+                if fresh.is_none() {
+                    *leaves = items.leaves(&volume, range, LEAVES);
+                }
             }
+            let mut main = TreeUpdate(items.main);
+            main.trim(told);
             ToNode::Grant(Grant { id, serial, ranges, fresh, main })
         });
         match connection.looks.remove(&id) {

@@ -53,6 +53,10 @@ impl Session<'_> {
                 reindex::examine(leader, ptr);
                 Ok(Reply::Done)
             }
+            Call::Recheck(key) => {
+                leader.merger.recheck(key).await.map_err(broken)?;
+                Ok(Reply::News(leader.news()))
+            }
             Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
             Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
             Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),

@@ -21,12 +21,18 @@ use crate::{changes, status};
 /// What the record adds to a commit, and more.
 const COMMIT_OVERHEAD: u64 = 64;
 
-/// Answers a hello, and gives the member that it leaves connected.
-pub async fn greet(
-    leader: &Arc<Leader>,
-    hello: &[u8],
-    outbox: &Outbox,
-) -> io::Result<Option<(Incarnation, Holder)>> {
+/// Whom a hello leaves connected.
+pub enum Peer {
+    Node(Incarnation, Holder),
+    /// A standby, which has yet to be answered.
+    Helper {
+        name: String,
+        threads: u64,
+    },
+}
+
+/// Answers a hello.
+pub async fn greet(leader: &Arc<Leader>, hello: &[u8], outbox: &Outbox) -> io::Result<Option<Peer>> {
     let greeting = if codec::decode_front::<u32>(hello, "hello").map_err(broken)?.0 != PROTOCOL_VERSION {
         Greeting::WrongVersion { server: PROTOCOL_VERSION }
     } else {
@@ -35,6 +41,9 @@ pub async fn greet(
             Hello { purpose: Purpose::Status, .. } => {
                 let (traffic, ()) = futures::join!(status::traffic(leader), leader.pulse.confirm());
                 Greeting::Status(Box::new(status::report(leader, traffic)))
+            }
+            Hello { purpose: Purpose::Help { name, threads }, .. } => {
+                return Ok(Some(Peer::Helper { name, threads }));
             }
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(leader, order).await)
@@ -87,7 +96,7 @@ async fn welcome(
     mut declared: Declared<'_>,
     attempt: u64,
     outbox: &Outbox,
-) -> io::Result<Option<(Incarnation, Holder)>> {
+) -> io::Result<Option<Peer>> {
     // Unused numbers are granted on the assumption that nobody holds them.
     let unused = Key::inode(leader.published.read().state.accounts.next_ino);
     if declared.locks.iter().any(|(keys, _)| keys.end > unused) {
@@ -123,6 +132,6 @@ async fn welcome(
         if roster.have_all_declared() {
             leader.locks.end_recovery();
         }
-        Ok(Some((who, holder)))
+        Ok(Some(Peer::Node(who, holder)))
     })
 }

@@ -20,7 +20,7 @@ use shoal_format::{Incarnation, Ino, KeyRange};
 use tokio::sync::{mpsc, oneshot};
 use tracing::debug;
 
-use self::greeting::greet;
+use self::greeting::{Peer, greet};
 use crate::leader::Leader;
 use crate::locks::{Disconnected, Holder};
 use crate::notices::Posted;
@@ -48,7 +48,8 @@ async fn converse(leader: &Arc<Leader>, stream: Stream) -> io::Result<()> {
     let reading = async move {
         let hello = env.timeout(patience, reader.read_bytes()).await??;
         match greet(leader, &hello, &outbox).await? {
-            Some((who, holder)) => Session { leader, who, holder, outbox }.run(reader).await,
+            Some(Peer::Node(who, holder)) => Session { leader, who, holder, outbox }.run(reader).await,
+            Some(Peer::Helper { name, threads }) => leader.hiring.employ(name, threads, reader, outbox).await,
             None => Ok(()),
         }
     };
@@ -146,7 +147,19 @@ impl Session<'_> {
                 Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
             }
         };
-        reply.into_iter().for_each(|reply| self.outbox.send(&ToNode::Reply { id, reply }));
+        match reply {
+            Some(mut reply @ (Reply::News(_) | Reply::Committed { .. })) => {
+                self.outbox.draft(move |told| {
+                    if let Reply::News(news) | Reply::Committed { news, .. } = &mut reply {
+                        news.main.trim(told);
+                    }
+                    ToNode::Reply { id, reply }
+                });
+                self.outbox.flush();
+            }
+            Some(reply) => self.outbox.send(&ToNode::Reply { id, reply }),
+            None => {}
+        }
         Ok(())
     }
 

@@ -86,7 +86,7 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
         };
 
         let more_is_ripe = rested.len() >= limit;
-        let loan = Arc::new(Loan::new(&leader, Need::FreeTree));
+        let loan = Arc::new(Loan::new(&leader.treasury, Need::FreeTree));
         loan.taken.lock().insert_all(&spilled);
         let mut settled = settle_once(&leader, &loan, &rested, spilled, appetite).await;
         if let Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) = &settled {
@@ -100,7 +100,13 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
         }
         hurry = match settled {
             Ok(()) => false,
-            Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
+            Err(
+                why @ (Error::NoSpace
+                | Error::Mismatch(_)
+                | Error::Malformed(_)
+                | Error::Volume(_)
+                | Error::Lost),
+            ) => {
                 warn!("can't update the free tree: {why}");
                 treasury.vault.lock().resting.push_front((env.now(), rested));
                 env.sleep(settings.heartbeat).await;
@@ -158,7 +164,7 @@ async fn settle_once(
     let mut writer = BlockWriter::new(volume, loan.clone(), Packing::Aligned);
     let updated =
         shoal_tree::update(&mut writer, root, &difference(&old, &new), leader.settings.page_bytes).await?;
-    let space = Turnover { used: writer.finish().await?, freed: updated.freed };
+    let space = Turnover::from_pool(writer.finish().await?, updated.freed);
     volume.flush().await?;
 
     for extent in refused.iter() {

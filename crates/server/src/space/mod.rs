@@ -16,19 +16,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
-use shoal_env::{Instant, Mark, Signal};
+use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::accounts::Accounts;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
 
 pub use self::free_tree::settle;
-pub use self::grants::grant;
+pub use self::grants::{class_lengths, grant, restock};
 use self::litter::Litter;
-pub use self::pool::Need;
-use self::pool::{Pool, Resort};
-use crate::journal::Ticket;
-use crate::leader::Leader;
+pub use self::pool::{Need, Pool, Resort};
+use crate::journal::{Journal, Ticket};
 
 /// Enough for a few nodes to delete, and for that to be merged, on the smallest volume.
 const MIN_RESERVE: u64 = 8 << 20;
@@ -36,6 +34,8 @@ const MIN_RESERVE: u64 = 8 << 20;
 const TRIES: u64 = 3;
 
 pub struct Treasury {
+    env: Env,
+    journal: Arc<Journal>,
     vault: Mutex<Vault>,
     /// The bytes of large extents that the pool should have.
     target: u64,
@@ -60,7 +60,8 @@ struct Vault {
 }
 
 impl Treasury {
-    pub fn new(accounts: &Accounts, settings: &Settings, now: Instant) -> Self {
+    pub fn new(env: &Env, journal: Arc<Journal>, accounts: &Accounts, settings: &Settings) -> Self {
+        let now = env.now();
         let target = settings.pool_bytes.max(4 * MIN_RESERVE);
         let reserve = (accounts.extent.bytes() / 12).clamp(MIN_RESERVE, target / 4);
         let resting = [(now, accounts.resting.clone())].into();
@@ -74,6 +75,8 @@ impl Treasury {
             refills: 0,
         };
         Self {
+            env: env.clone(),
+            journal,
             vault: Mutex::new(vault),
             target,
             reserve,
@@ -89,6 +92,11 @@ impl Treasury {
 
     pub fn is_low(&self) -> bool {
         self.vault.lock().pool.bytes() < self.reserve + self.reserve / 2
+    }
+
+    /// Whether the pool is low because the volume is nearly full, and not just until its next refill.
+    pub fn is_short(&self) -> bool {
+        self.is_low() && self.journal.ahead(|accounts| accounts.free_tree_bytes).0 < self.target
     }
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.
@@ -125,31 +133,32 @@ impl Drop for Pin<'_> {
 /// Space borrowed from the pool. What isn't spent goes back when the loan is dropped, so anything
 /// written there must be flushed by then.
 pub struct Loan {
-    leader: Arc<Leader>,
+    treasury: Arc<Treasury>,
     need: Need,
     taken: Mutex<ExtentSet>,
 }
 
 impl Loan {
-    pub fn new(leader: &Arc<Leader>, need: Need) -> Self {
-        Self { leader: leader.clone(), need, taken: Mutex::default() }
+    pub fn new(treasury: &Arc<Treasury>, need: Need) -> Self {
+        Self { treasury: treasury.clone(), need, taken: Mutex::default() }
     }
 
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {
-        let treasury = &self.leader.treasury;
-        let (extent, running_low) = {
+        self.borrow(|pool| pool.take(self.need, resort, least, most))
+    }
+
+    fn borrow<T: IntoIterator<Item = Extent> + Clone>(&self, take: impl FnOnce(&mut Pool) -> T) -> T {
+        let treasury = &self.treasury;
+        let (taken, running_low) = {
             let pool = &mut treasury.vault.lock().pool;
             let had_plenty = pool.large_bytes() >= treasury.target / 2;
-            (
-                pool.take(self.need, resort, least, most)?,
-                had_plenty && pool.large_bytes() < treasury.target / 2,
-            )
+            (take(pool), had_plenty && pool.large_bytes() < treasury.target / 2)
         };
         if running_low {
             treasury.wanted.raise();
         }
-        self.taken.lock().insert(extent);
-        Some(extent)
+        self.taken.lock().extend(taken.clone());
+        taken
     }
 
     /// Borrows about `bytes`, or less if no more is at hand, in at most so many extents.
@@ -174,13 +183,13 @@ impl Loan {
 
     /// Journals `record`, which takes `used` out of the pool for good.
     pub async fn spend(&self, used: &ExtentSet, record: Record) -> Result<(), Refusal> {
-        self.leader.journal.durable(self.pledge(used, record).await?).await;
+        self.treasury.journal.durable(self.pledge(used, record).await?).await;
         Ok(())
     }
 
     /// The same, but the record is only queued.
     pub async fn pledge(&self, used: &ExtentSet, record: Record) -> Result<Ticket, Refusal> {
-        let Leader { env, journal, treasury, .. } = &*self.leader;
+        let treasury @ Treasury { env, journal, .. } = &*self.treasury;
         let ((), ticket) = journal.enqueue(record, |_| ()).await?;
         self.taken.lock().remove_all(used);
         env.marks().add(Mark::BytesReused, treasury.vault.lock().pool.count_reuse(used));
@@ -192,7 +201,7 @@ impl Loan {
 #[async_trait]
 impl Space for Loan {
     async fn take(&self, least: u64, most: u64) -> Result<Extent> {
-        let treasury = &self.leader.treasury;
+        let treasury = &self.treasury;
         // A settlement can't wait for itself. Nor can a checkpoint wait for one, whose record may
         // be waiting for the room in the journal that the checkpoint will make.
         let mut tries = if matches!(self.need, Need::FreeTree | Need::Checkpoint) { 0 } else { TRIES };
@@ -224,13 +233,13 @@ impl Space for Loan {
 
     fn give_back(&self, extent: Extent) {
         self.taken.lock().remove(extent);
-        self.leader.treasury.vault.lock().pool.insert(extent);
+        self.treasury.vault.lock().pool.insert(extent);
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let pool = &mut self.leader.treasury.vault.lock().pool;
+        let pool = &mut self.treasury.vault.lock().pool;
         self.taken.get_mut().iter().for_each(|extent| pool.insert(extent));
     }
 }

@@ -1,6 +1,7 @@
 //! The free space at hand that nobody has borrowed, and who may have how much of it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use shoal_format::free::is_large;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
@@ -12,6 +13,8 @@ use shoal_format::{DiskAddr, Extent, ExtentSet};
 pub enum Need {
     Data,
     Log,
+    /// For a helping server, which may sit on it.
+    Helping,
     Deleting,
     Compacting,
     Merging,
@@ -23,7 +26,7 @@ impl Need {
     /// The sixteenths of the reserve that it must leave: in all, and in large extents.
     fn leaves(self) -> (u64, u64) {
         match self {
-            Need::Data => (16, 16),
+            Need::Data | Need::Helping => (16, 16),
             Need::Log => (16, 10),
             Need::Deleting => (8, 6),
             Need::Compacting => (5, 4),
@@ -117,6 +120,37 @@ impl Pool {
         Some(taken)
     }
 
+    /// The bytes in extents of these lengths.
+    pub fn bytes_between(&self, lengths: &Range<u64>) -> u64 {
+        self.by_size.iter().flat_map(|disk| between(disk, lengths)).map(|extent| extent.len).sum()
+    }
+
+    /// About so many `bytes` in extents of these lengths, from each disk in turn, and the smallest first.
+    pub fn take_between(
+        &mut self,
+        need: Need,
+        lengths: &Range<u64>,
+        bytes: u64,
+        most_extents: usize,
+    ) -> Vec<Extent> {
+        let (mut taken, mut left, disks) = (Vec::new(), bytes, self.by_size.len());
+        let share = (bytes / disks.max(1) as u64).next_multiple_of(SECTOR).max(lengths.start);
+        while left >= lengths.start && taken.len() < most_extents {
+            let fits = |i| between(&self.by_size[(self.turn + i) % disks], lengths).next();
+            let Some(mut whole) = (0..disks).find_map(fits) else { break };
+            let (is_large, (in_all, in_large)) = (is_large(whole), need.leaves());
+            let piece = if is_large { whole.split_front(share) } else { whole };
+            let can_spare = |have: u64, sixteenths| have >= piece.len + self.reserve / 16 * sixteenths;
+            if !can_spare(self.bytes(), in_all) || is_large && !can_spare(self.large_bytes, in_large) {
+                break;
+            }
+            self.remove(piece);
+            (self.turn, left) = (piece.start.disk() + 1, left.saturating_sub(piece.len));
+            taken.push(piece);
+        }
+        taken
+    }
+
     /// Takes out the smallest extents beyond `most_extents`, and the ends of the largest beyond
     /// `most_bytes`, in at most `limit` pieces.
     pub fn take_excess(&mut self, most_extents: usize, most_bytes: u64, limit: usize) -> ExtentSet {
@@ -183,4 +217,9 @@ impl Pool {
         self.by_size[extent.start.disk()].remove(&(extent.len, extent.start));
         self.large_bytes -= if is_large(extent) { extent.len } else { 0 };
     }
+}
+
+fn between(by_size: &BTreeSet<(u64, DiskAddr)>, lengths: &Range<u64>) -> impl Iterator<Item = Extent> {
+    let extents = by_size.range((lengths.start, DiskAddr(0))..(lengths.end, DiskAddr(0)));
+    extents.map(|&(len, start)| Extent { start, len })
 }

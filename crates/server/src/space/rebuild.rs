@@ -57,7 +57,7 @@ async fn claims(volume: &Volume, State { accounts, catalog }: &State, most: usiz
     claimed.remove_all(&accounts.extent);
     let booked =
         [&accounts.pool, &accounts.resting, &accounts.granted].into_iter().chain(&accounts.checkpoint_areas);
-    let runs = catalog.runs.iter().map(|(_, run)| &run.space);
+    let runs = catalog.all_runs().map(|(_, run)| &run.space);
     let segments = catalog.files.iter().flat_map(|file| file.segments()).map(|segment| &segment.space);
     booked.chain(runs).chain(segments).for_each(|claim| claimed.insert_all(claim));
 

@@ -1,8 +1,9 @@
 //! Where the items and the tag index are.
 //!
-//! The items are the main tree, with its middle level and then the unmerged runs laid over it, oldest
-//! first. The index is the sum of the entries of all sorted files.
-//! A commit's chunk is a sorted file of tier 0.
+//! The items are the main tree with the unmerged runs laid over it, oldest first: see [`crate::shard`]. The
+//! index is the sum of the entries of all sorted files. A commit's chunk is a sorted file of tier 0.
+
+mod merges;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,54 +11,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Commit, Record, Refusal, Run, Slice, require};
-use crate::{CommitNo, ExtentSet, Ino, KeyRange, Ledger, Ledgers, Ptr, Tag};
+pub use self::merges::Effect;
+use crate::record::{Commit, Record, Refusal, Run, Slice, Turnover, require};
+use crate::shard::MainTree;
+use crate::{CommitNo, ExtentSet, Ino, Ledger, Ledgers, Ptr, Tag};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     pub last_commit: CommitNo,
     pub main: MainTree,
-    /// The runs of the commits after `main.through`, oldest first.
+    /// The runs of the commits after `main.floor`, oldest first.
     pub runs: VecDeque<(CommitNo, Arc<Run>)>,
+    /// The bytes of the items in those that their shards have yet to merge.
+    pub unmerged_bytes: u64,
+    /// Older runs, which are kept for keys that damage has left [behind](crate::shard::Shard::behind).
+    pub kept: Vec<(CommitNo, Arc<Run>)>,
+    /// What those keys' changes will add to the main tree's ledger.
+    pub held_back: Ledger,
     /// Oldest first, and so highest tier first. No two hold the same commit.
     pub files: VecDeque<SortedFile>,
     pub ledgers: Ledgers,
-}
-
-/// The main tree, with its middle level, is exactly the commits up to `through`.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MainTree {
-    pub root: Option<Ptr>,
-    pub through: CommitNo,
-    /// It has never held a key of this inode, or of a later one. So no damage to it can take those.
-    pub end: Ino,
-    /// Keys that a damaged run or page took with it. Reading them fails.
-    pub lost: Vec<KeyRange>,
-    pub middle: Middle,
-}
-
-/// Merged changes that have yet to reach their leaves. There are none unless rounds are scattered widely.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Middle {
-    /// Like a run's, but its pages have sectors of their own. It has no key from [`MainTree::end`] on.
-    pub root: Option<Ptr>,
-    /// What it will add to the ledger of the leaves.
-    pub owed: Ledger,
-    /// That of the last round, by which the next is planned.
-    pub scatter: Scatter,
-}
-
-/// The leaves for which a round had less than a page of changes, and the bytes of those changes.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scatter {
-    pub leaves: u64,
-    pub bytes: u64,
-}
-
-impl MainTree {
-    pub fn is_sound(&self) -> bool {
-        self.lost.iter().all(|keys| !keys.is_empty())
-    }
 }
 
 /// A place in the index's order: a tag's bytes, then an inode number (8 bytes, big-endian).
@@ -143,25 +116,49 @@ impl SortedFile {
 }
 
 impl Catalog {
-    /// Applies a record that [`crate::accounts::Accounts`] has accepted.
-    pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
+    /// Refuses a record that doesn't fit the catalog. It changes nothing, so that the accounts can be asked too.
+    pub fn judge(&self, record: &Record) -> Result<Option<Effect>, Refusal> {
+        match record {
+            Record::Merged { merge, space } => {
+                let effect = self.effect_of(merge)?;
+                require!(effect.freed.iter().all(|run| space.freed.contains(run)), "a merge leaks a run");
+                return Ok(Some(effect));
+            }
+            Record::Compacted { slice, space } => self.judge_slice(slice, space)?,
+            Record::Reindexed { segments, space } => {
+                require!(self.frozen().next().is_some(), "no sorted file is frozen");
+                let frozen = space_of(self.frozen().flat_map(SortedFile::segments));
+                require!(space.freed == frozen, "a new index frees something other than the old one");
+                require!(space.used == space_of(segments), "a new index isn't in the space that it takes");
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Applies a record that [`Catalog::judge`] has just accepted, with what that gave.
+    pub fn apply(&mut self, record: &Record, effect: Option<Effect>) {
         match record {
             Record::Committed { commit, .. } => self.commit(commit),
-            Record::Merged { main, .. } => {
-                let in_order = (self.main.through..=self.last_commit).contains(&main.through);
-                require!(in_order, "a merge through commit {} is out of order", main.through);
-                self.runs.drain(..self.runs.partition_point(|(number, _)| *number <= main.through));
-                self.main = main.clone();
-            }
-            Record::Compacted { slice, .. } => self.compact(slice)?,
+            Record::Merged { .. } => self.take_effect(effect.expect("a merge has an effect")),
+            Record::Compacted { slice, .. } => self.compact(slice),
             Record::IndexFrozen { through } => {
                 let files = self.files.iter_mut().take_while(|file| file.last <= *through);
                 files.for_each(|file| file.tier = SortedFile::FROZEN);
             }
-            Record::Reindexed { segments, .. } => self.reindex(segments)?,
+            Record::Reindexed { segments, .. } => self.reindex(segments),
             _ => {}
         }
-        Ok(())
+    }
+
+    /// Oldest first.
+    pub fn runs_after(&self, commit: CommitNo) -> impl Iterator<Item = &(CommitNo, Arc<Run>)> {
+        self.runs.range(self.runs.partition_point(|(number, _)| *number <= commit)..)
+    }
+
+    /// Every run that takes space, oldest first.
+    pub fn all_runs(&self) -> impl Iterator<Item = &(CommitNo, Arc<Run>)> {
+        self.kept.iter().chain(&self.runs)
     }
 
     /// They are the oldest.
@@ -170,9 +167,8 @@ impl Catalog {
     }
 
     /// The segments become the inputs of an unfinished file, for compaction to finish.
-    fn reindex(&mut self, segments: &[Segment]) -> Result<(), Refusal> {
+    fn reindex(&mut self, segments: &[Segment]) {
         let count = self.frozen().count();
-        require!(count > 0, "no sorted file is frozen");
         let (first, last) = (self.files[0].first, self.files[count - 1].last);
         let ledger = self.files.drain(..count).map(|file| file.ledger).sum();
         // Above whatever a compaction that is under way will make.
@@ -182,7 +178,6 @@ impl Catalog {
         if file.is_unfinished() {
             self.files.push_front(file);
         }
-        Ok(())
     }
 
     fn commit(&mut self, commit: &Commit) {
@@ -190,7 +185,8 @@ impl Catalog {
         self.last_commit = number;
         self.ledgers.inodes = self.ledgers.inodes.wrapping_add(commit.inodes);
         if let Some(run) = &commit.run {
-            self.ledgers.items += run.ledger;
+            self.ledgers.items += run.ledger();
+            self.unmerged_bytes += run.item_bytes();
             self.runs.push_back((number, run.clone()));
         }
         if let Some(chunk) = &commit.chunk {
@@ -213,12 +209,40 @@ impl Catalog {
             ..self.files.partition_point(|file| file.last <= last)
     }
 
-    fn compact(&mut self, slice: &Slice) -> Result<(), Refusal> {
+    fn judge_slice(&self, slice: &Slice, space: &Turnover) -> Result<(), Refusal> {
+        let Slice { first, last, output, resume, moved } = slice;
+        let places = self.files_of(*first, *last);
+        require!(!places.is_empty(), "commits {first} to {last} are in no sorted file");
+        let (files, oldest) = (self.files.range(places.clone()), &self.files[places.start]);
+        require!((oldest.first, self.files[places.end - 1].last) == (*first, *last), "a slice cuts a file");
+        require!(oldest.tier != SortedFile::FROZEN, "a slice is of frozen files");
+        let is_begun = oldest.is_unfinished();
+        require!(places.len() == 1 || files.clone().all(|file| !file.is_unfinished()), "compactions overlap");
+
+        let (inputs, unmoved, written): (Vec<_>, _, _) = if is_begun {
+            (oldest.inputs.iter().flatten().collect(), oldest.unmoved, oldest.body.last())
+        } else {
+            (files.clone().flat_map(|file| &file.body).collect(), files.map(|file| file.ledger).sum(), None)
+        };
+        require!(resume.is_some() || *moved == unmoved, "a compaction's ledger doesn't balance");
+        let is_before_resume = |segment: &Segment| resume.as_ref().is_none_or(|at| segment.part.last < *at);
+        let is_in_order = |new: &Segment| {
+            written.is_none_or(|last| last.part.last < new.part.first)
+                && new.part.first <= new.part.last
+                && is_before_resume(new)
+                && new.space.contains(new.part.root.extent())
+        };
+        require!(output.iter().all(is_in_order), "a slice is out of order");
+        let passed = space_of(inputs.into_iter().filter(|input| is_before_resume(input)));
+        require!(space.freed == passed, "a slice frees something other than the inputs that it has read");
+        require!(space.used == space_of(output), "a slice isn't in the space that it takes");
+        Ok(())
+    }
+
+    fn compact(&mut self, slice: &Slice) {
         let places = self.files_of(slice.first, slice.last);
-        require!(!places.is_empty(), "commits {} to {} are in no sorted file", slice.first, slice.last);
         let at = places.start;
         if !self.files[at].is_unfinished() {
-            require!(self.files.range(places.clone()).all(|f| !f.is_unfinished()), "compactions overlap");
             let inputs: Vec<SortedFile> = self.files.drain(places).collect();
             let ledger = inputs.iter().map(|file| file.ledger).sum();
             let tier = inputs[0].tier.max(inputs[inputs.len() - 1].tier.saturating_add(1));
@@ -238,6 +262,9 @@ impl Catalog {
             None if file.body.is_empty() => drop(self.files.remove(at)),
             None => file.inputs.clear(),
         }
-        Ok(())
     }
+}
+
+pub fn space_of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> ExtentSet {
+    segments.into_iter().flat_map(|segment| segment.space.iter()).collect()
 }

@@ -1,0 +1,72 @@
+//! `give-up`: the only way in which Shoal lets go of damaged data. It says what would go, and asks.
+
+use std::fmt::Write as _;
+use std::io::{BufRead, IsTerminal};
+
+use anyhow::{Result, bail};
+use clap::Args;
+use futures::executor::block_on;
+use shoal_env::Threads;
+use shoal_format::wire::Order;
+
+use crate::change::PATIENCE;
+use crate::print;
+use crate::reach::Running;
+use crate::status::words;
+
+#[derive(Args)]
+#[command(
+    after_help = "A damaged block may be a loose cable or the wrong disk, and its files come back by themselves \
+                        once it reads right. Giving it up can't be undone: those files fail for good. All that it \
+                        gains is the space of the changes that are waiting for them, and an end to the alert."
+)]
+pub struct GiveUp {
+    /// Only list what would go
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    /// Don't ask
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    cluster: Running,
+}
+
+impl GiveUp {
+    pub fn run(self) -> Result<()> {
+        let config = self.cluster.config()?;
+        let (env, devices) = config.connect(Threads::NODE)?;
+        let mut damage = block_on(shoal_cluster::status(&env, &devices, &config.settings))?.damage;
+        damage.retain(|damage| !damage.is_given_up);
+        if damage.is_empty() {
+            return print("No block is known to be damaged, so there is nothing to give up.\n");
+        }
+        let mut list =
+            String::from("These would be lost for good. Of a directory, that may be only some names.\n");
+        for damage in &damage {
+            writeln!(
+                list,
+                "  {}: {}",
+                words::damaged_block(damage),
+                words::inodes(&damage.inodes, usize::MAX)
+            )?;
+        }
+        print(&list)?;
+        if self.dry_run {
+            return Ok(());
+        }
+        if !self.yes && !is_confirmed()? {
+            bail!("nothing was given up; answer `yes`, or give --yes");
+        }
+        let order = Order::GiveUp(damage.iter().map(|damage| damage.block).collect());
+        block_on(shoal_node::order(&env, &devices, order, PATIENCE))?;
+        print("Given up. `shoal check` names what is lost; restore it under new names.\n")
+    }
+}
+
+fn is_confirmed() -> Result<bool> {
+    if std::io::stdin().is_terminal() {
+        print("Give them up? Type yes: ")?;
+    }
+    let answer = std::io::stdin().lock().lines().next().transpose()?;
+    Ok(answer.is_some_and(|answer| answer.trim() == "yes"))
+}

@@ -1,0 +1,140 @@
+//! What the leader does about blocks that a merge couldn't read: it says so, and keeps trying them.
+//!
+//! A block that reads wrongly may be a loose cable, or the wrong disk plugged in. So nothing here gives a key up,
+//! except at an operator's order.
+
+use std::sync::Arc;
+
+use shoal_disk::Result;
+use shoal_env::{Env, Mark};
+use shoal_format::shard::{Damage, MainTree, Shard};
+use shoal_format::status::DamageStatus;
+use shoal_format::{Ino, Key, KeyRange, Ptr};
+use tracing::{error, warn};
+
+use super::Merger;
+
+/// Readers' reports beyond this many are dropped. Whoever reads that key again reports it again.
+const MOST_REPORTS: usize = 64;
+
+/// What the scheduler is asked to do, besides merging.
+#[derive(Default)]
+pub struct Requests {
+    /// Damaged blocks that have since read right.
+    pub retry: Vec<Ptr>,
+    /// Keys at which readers have met a bad page.
+    pub examine: Vec<Key>,
+    pub give_up: Vec<Ptr>,
+}
+
+fn all_damage(shards: &[Arc<Shard>]) -> impl Iterator<Item = &Damage> {
+    shards.iter().flat_map(|shard| &shard.damage)
+}
+
+/// Reads the damaged blocks again and again, for as long as this server leads.
+pub async fn try_again(merger: Arc<Merger>) -> Result<()> {
+    loop {
+        merger.probe(&merger.main_tree().shards).await?;
+        merger.tools.env.sleep(4 * merger.tools.settings.heartbeat).await;
+    }
+}
+
+impl Merger {
+    fn main_tree(&self) -> MainTree {
+        self.tools.published.read().state.catalog.main.clone()
+    }
+
+    /// Asks for a merge of whatever now reads right, and gives the keys that are still blocked.
+    async fn probe(&self, shards: &[Arc<Shard>]) -> Result<Vec<KeyRange>> {
+        let (volume, mut blocked) = (&self.tools.volume, Vec::new());
+        for Damage { block, keys, is_given_up, .. } in all_damage(shards) {
+            if !is_given_up
+                && volume.id().verifies(*block, &volume.read_raw(block.addr, block.len as usize).await?)
+            {
+                let retry = &mut self.requests.lock().retry;
+                retry.extend(Some(*block).filter(|block| !retry.contains(block)));
+                self.requested.raise();
+            } else {
+                blocked.extend_from_slice(keys);
+            }
+        }
+        Ok(blocked)
+    }
+
+    /// A node has failed to read `key`. If the damage has passed, this returns once the key can be read, so that
+    /// nobody gets an error from a disk that works.
+    pub async fn recheck(&self, key: Key) -> Result<()> {
+        let (env, settings) = (&self.tools.env, &self.tools.settings);
+        let (main, keys) = (self.main_tree(), key.only());
+        if main.can_read(&keys) {
+            let examine = &mut self.requests.lock().examine;
+            examine.extend(Some(key).filter(|key| examine.len() < MOST_REPORTS && !examine.contains(key)));
+            self.requested.raise();
+        } else if !self.probe(main.shards_of(&keys)).await?.iter().any(|blocked| blocked.contains(&key)) {
+            let until = env.now() + settings.lease;
+            while env.now() < until && !self.main_tree().can_read(&keys) {
+                env.sleep(settings.heartbeat / 16).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// An operator's order. Returns once it is durable. A block that has come back meanwhile is left alone.
+    pub async fn give_up(&self, blocks: &[Ptr]) {
+        loop {
+            let main = self.main_tree();
+            let standing =
+                all_damage(&main.shards).filter(|it| !it.is_given_up && blocks.contains(&it.block));
+            let standing: Vec<Ptr> = standing.map(|damage| damage.block).collect();
+            if standing.is_empty() {
+                return;
+            }
+            self.requests.lock().give_up.extend(standing);
+            self.requested.raise();
+            self.tools.env.sleep(self.tools.settings.heartbeat).await;
+        }
+    }
+}
+
+/// Logs and counts what a merge has found, or mended.
+pub fn announce(env: &Env, old: &[Arc<Shard>], new: &[Arc<Shard>]) {
+    let is_in =
+        |shards: &[Arc<Shard>], damage: &Damage| all_damage(shards).any(|it| it.block == damage.block);
+    for Damage { block, place, keys, .. } in all_damage(new).filter(|damage| !is_in(old, damage)) {
+        let first = &keys[0];
+        error!(
+            event = "damage_found",
+            ?block,
+            ?place,
+            ?first,
+            "a block is damaged; its keys fail until it reads right"
+        );
+        env.mark(Mark::DamageFound);
+    }
+    for Damage { block, .. } in all_damage(old).filter(|damage| !is_in(new, damage)) {
+        warn!(event = "damage_mended", ?block, "a damaged block reads right again");
+        env.mark(Mark::DamageMended);
+    }
+}
+
+/// One entry for each block, though a run's may block keys in many shards.
+pub fn report(main: &MainTree) -> Vec<DamageStatus> {
+    let mut all: Vec<DamageStatus> = Vec::new();
+    for Damage { block, place, keys, is_given_up } in all_damage(&main.shards).cloned() {
+        let known = all.iter().position(|it| (it.block, it.is_given_up) == (block, is_given_up));
+        let at = known.unwrap_or_else(|| {
+            all.push(DamageStatus { block, place, inodes: Vec::new(), is_given_up });
+            all.len() - 1
+        });
+        for KeyRange { start, end } in keys {
+            let last = if end == Key::inode(end.ino) { Ino(end.ino.0 - 1) } else { end.ino };
+            match all[at].inodes.last_mut() {
+                Some((first, before)) if (*first..=before.next()).contains(&start.ino) => {
+                    *before = last.max(*before)
+                }
+                _ => all[at].inodes.push((start.ino, last)),
+            }
+        }
+    }
+    all
+}

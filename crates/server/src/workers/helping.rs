@@ -1,0 +1,135 @@
+//! A standby's work: it does the leader's jobs for as long as the leader will have it.
+//!
+//! Any trouble ends the connection, and with it the incarnation and all its unfinished jobs. Nothing needs
+//! tidying here, since the leader takes the space back.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_disk::{Access, Volume};
+use shoal_env::{Env, FrameReader, Lane, Outbox, Side};
+use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
+use shoal_format::work::{FromHelper, Job, Product, ToHelper};
+use shoal_format::{Settings, Term};
+use tracing::debug;
+
+use super::stock::{Borrowed, Stock};
+use super::{do_job, threads};
+use crate::space::Need;
+
+/// A server that one leader keeps dismissing waits twice as long each time, up to so many heartbeats. Each of its
+/// attempts may hold a few shards up.
+const LONGEST_PAUSE: u32 = 256;
+
+/// Helps whoever leads, until it is dropped.
+pub async fn help(env: &Env, settings: &Settings, observer: &Volume, address: &str) -> Infallible {
+    let (mut term, mut pause, mut beats_left) = (Term::default(), 1, 0);
+    loop {
+        let lead = observer.arbiter().lead().await.unwrap_or_default();
+        if std::mem::replace(&mut term, lead.term) != lead.term {
+            (pause, beats_left) = (1, 0);
+        }
+        if let Some(leader) = lead.address.filter(|leader| leader != address && beats_left == 0) {
+            let (began, mut was_hired) = (env.now(), false);
+            let Err(why) = offer(env, settings, observer, &leader, address, &mut was_hired).await;
+            debug!("not helping {leader}: {why}");
+            let has_lasted = env.now() - began > settings.heartbeat * LONGEST_PAUSE;
+            pause = if has_lasted { 1 } else { (pause << u32::from(was_hired)).min(LONGEST_PAUSE) };
+            beats_left = pause;
+        }
+        env.sleep(settings.heartbeat).await;
+        beats_left = beats_left.saturating_sub(1);
+    }
+}
+
+async fn offer(
+    env: &Env,
+    settings: &Settings,
+    observer: &Volume,
+    leader: &str,
+    address: &str,
+    was_hired: &mut bool,
+) -> io::Result<Infallible> {
+    let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
+    let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+    let working = async {
+        let hiring = async {
+            let Invitation = reader.read().await?;
+            let purpose = Purpose::Help { name: address.into(), threads: threads(settings) };
+            outbox.send(&Hello { version: PROTOCOL_VERSION, volume: observer.id(), purpose });
+            let Greeting::Hired(who) = reader.read().await? else {
+                return Err(io::Error::other("it declined"));
+            };
+            // Readers ask only the leader. What a job caches is the inner pages and the last leaves of its shards.
+            observer
+                .reopen(Access::Node(who), settings.server_cache_bytes / 4)
+                .await
+                .map_err(io::Error::other)
+        };
+        let volume = env.timeout(settings.lease, hiring).await??;
+        *was_hired = true;
+        work(env, settings, &volume, reader, &outbox).await
+    };
+    tokio::select! {
+        biased;
+        ended = working => ended,
+        written = writing => written.and(Err(io::ErrorKind::ConnectionAborted.into())),
+    }
+}
+
+async fn work(
+    env: &Env,
+    settings: &Settings,
+    volume: &Volume,
+    reader: FrameReader,
+    outbox: &Outbox,
+) -> io::Result<Infallible> {
+    let (stock, mut jobs) = (Arc::new(Stock::new(settings, outbox.clone())), FuturesUnordered::new());
+    // A read must not be dropped half way, so it lives in a stream.
+    let messages = futures::stream::unfold(reader, async |mut reader| {
+        Some((env.timeout(settings.leader_timeout.max(settings.lease), reader.read()).await, reader))
+    });
+    let mut messages = std::pin::pin!(messages);
+    loop {
+        tokio::select! {
+            biased;
+            Some(ended) = jobs.next() => ended?,
+            Some(message) = messages.next() => match message?? {
+                ToHelper::Beat => outbox.send(&FromHelper::Beat),
+                ToHelper::Space(space) => stock.receive(&space),
+                ToHelper::Job { id, job } => {
+                    let space = stock.lend(if let Job::Merge(_) = *job { Need::Merging } else { Need::Compacting });
+                    let doing = answer(env.clone(), settings.clone(), volume.clone(), space, outbox.clone(), id, job);
+                    jobs.push(env.start(Lane::Bulk, doing));
+                }
+            },
+        }
+    }
+}
+
+async fn answer(
+    env: Env,
+    settings: Settings,
+    volume: Volume,
+    space: Arc<Borrowed>,
+    outbox: Outbox,
+    id: u64,
+    job: Arc<Job>,
+) -> io::Result<()> {
+    let product = match do_job(&env, &volume, space.clone(), &job, &settings).await {
+        // The fault may be in our own path to the disk, so the leader looks for itself.
+        Ok(Product::Merged(merged)) if merged.shards.iter().any(|it| !it.is_healthy()) => {
+            Err("it met damage".into())
+        }
+        product => product.map_err(|error| error.to_string()),
+    };
+    // Also before any space is used again: a write that isn't flushed may yet be sent again.
+    volume.flush().await.map_err(io::Error::other)?;
+    space.settle(&product.as_ref().map(Product::used).unwrap_or_default());
+    outbox.send(&FromHelper::Done { id, product, progress: volume.progress() });
+    Ok(())
+}
