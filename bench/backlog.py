@@ -27,17 +27,17 @@ RETAGS = f"{OWN} --change-percent 5 --delete-percent 0"
 # The same for a machine of 16 cores or more.
 FAST = ("--nodes 240 --writers 1 --payload 0 --shared-percent 0 --change-percent 0 --no-searches --no-scan --no-reads "
         "--rate 400000 --set compact_entries_per_s=667000")
-STRAIGHT, MIDDLE = "--set scatter_leaves=1TB", "--set scatter_leaves=1024"
+STRAIGHT, MIDDLE = "--set deferral=never", "--set deferral=by_cost"
 BENCHMARKS = {
     "hold-merging": f"{HOLD} --hold merging",
     "hold-compaction": f"{HOLD} --hold compaction --set backlog_chunks=15000",
-    "overload-merging": f"{OVER} --set merge_bytes_per_s=2500KB --set backlog_bytes=16MiB --set merge_round_bytes=6MiB",
+    "overload-merging": f"{OVER} --set merge_bytes_per_s=2500KB --set backlog_bytes=16MiB --set shard_bytes=3MiB",
     "overload-few": "--nodes 4 --writers 1 --no-scan --shared-percent 0 --change-percent 0 --rate 100000 --secs 30 "
-    "--set merge_bytes_per_s=12MB --set backlog_bytes=64MiB --set merge_round_bytes=24MiB",
+    "--set merge_bytes_per_s=12MB --set backlog_bytes=64MiB --set shard_bytes=12MiB",
     "overload-compaction": f"{OVER} --set compact_entries_per_s=34000 --set backlog_entries=100000",
     "overload-fast-compaction": f"{FAST} --secs 60 --set backlog_entries=2000000",
     "overload-unscaled-compaction": f"{FAST} --secs 70",
-    "policy-little": f"{POLICY} --set merge_delay=0s --set merge_round_bytes=256KiB",
+    "policy-little": f"{POLICY} --set merge_delay=0s --set shard_bytes=128KiB",
     "policy-much": f"{POLICY} --set merge_delay=12s",
     "policy-clocked": f"{POLICY} --set merge_delay=0s",
     "policy-default": POLICY,

@@ -234,6 +234,7 @@ pub struct Ticket {
 
 /// A call may be sent again on a new connection, so each is safe to repeat.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "few calls are in memory at once")]
 pub enum Call {
     /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.

@@ -15,7 +15,6 @@ use parking_lot::{Mutex, RwLock};
 use shoal_disk::recover::{Recovered, recover_to_horizon};
 use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Signal, Task};
-use shoal_format::note::SPARE_DISK;
 use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};

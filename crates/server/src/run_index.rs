@@ -144,19 +144,19 @@ impl RunIndex {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use shoal_format::{DiskAddr, Key, Ptr, Slot};
+    use shoal_format::{DiskAddr, Key, Ptr, Slot, record};
 
     use super::*;
 
     fn run(bounds: &std::collections::BTreeSet<u64>) -> Run {
         let bounds: Vec<u64> = bounds.iter().copied().collect();
-        Run {
-            root: Ptr { addr: DiskAddr(0), len: 1, sum: 0 },
-            touches: bounds.chunks_exact(2).map(|pair| range::inodes(Ino(pair[0])..Ino(pair[1]))).collect(),
-            space: Default::default(),
-            item_bytes: 0,
-            ledger: Default::default(),
-        }
+        run_of(bounds.chunks_exact(2).map(|pair| range::inodes(Ino(pair[0])..Ino(pair[1]))))
+    }
+
+    fn run_of(ranges: impl IntoIterator<Item = KeyRange>) -> Run {
+        let touch = |keys| record::Touch { keys, bytes: 0, ledger: Default::default() };
+        let touches = ranges.into_iter().map(touch).collect();
+        Run { root: Ptr { addr: DiskAddr(0), len: 1, sum: 0 }, touches, space: Default::default() }
     }
 
     #[test]
@@ -170,7 +170,7 @@ mod tests {
             stamp(1).only(),
             inode.only(),
         ];
-        let runs = touches.map(|keys| Run { touches: vec![keys], ..run(&Default::default()) });
+        let runs = touches.map(|keys| run_of([keys]));
         let index = RunIndex::new(CommitNo(0)).with((1..).map(CommitNo).zip(&runs));
         let named = |keys, upto| {
             Vec::from_iter(index.touching(&keys, CommitNo(0), CommitNo(upto)).map(|run| run.commit.0))
@@ -191,7 +191,7 @@ mod tests {
             let keys = range::inodes(Ino(start)..Ino(start + len));
 
             let expected = runs.iter().filter(|(number, _)| (after + 1..=60).contains(&number.0)).filter_map(|(number, run)| {
-                let mut parts = run.touches.iter().filter(|touch| range::overlap(touch, &keys));
+                let mut parts = run.touches.iter().map(|touch| &touch.keys).filter(|touch| range::overlap(touch, &keys));
                 let first = parts.next()?;
                 Some((*number, range::clip(&(first.start.clone()..parts.next_back().unwrap_or(first).end.clone()), &keys)))
             });

@@ -9,9 +9,10 @@ use shoal_disk::{Caching, Packing};
 use shoal_format::item::Span;
 use shoal_format::journal;
 use shoal_format::page::{Page, PageWriter, encode_child};
-use shoal_format::record::Record;
+use shoal_format::record::{Record, Touch};
+use shoal_format::shard::Middle;
 use shoal_format::superblock::{LABEL_OFFSETS, SUPERBLOCK_OFFSETS};
-use shoal_format::{DiskAddr, Ino, Key, Ptr, Term, codec};
+use shoal_format::{DiskAddr, Ino, Key, Ledger, Ptr, Term, codec};
 
 use crate::forge::Forge;
 use crate::sample::{BIG, TRIMMED, sample, tight_limits};
@@ -32,7 +33,7 @@ fn a_flipped_bit_in_any_page_or_sector_is_named_once() {
     forge.publish();
     let catalog = &forge.state.catalog;
     let trees = [
-        (catalog.main.root.unwrap(), "the main tree"),
+        (catalog.main.shards[0].root.unwrap(), "the main tree"),
         (catalog.runs[0].1.root, "the run of commit 2"),
         (catalog.files[0].body[0].part.root, "the sorted file of commits 5 to 6"),
         (catalog.files[0].inputs[0][0].part.root, "the sorted file of commits 5 to 6"),
@@ -70,11 +71,12 @@ fn the_middle_level_counts_and_its_pages_are_checked() {
     page.push(&key, Some(&value));
     let middle = put(&mut forge, page.finish(0));
     // The item is now there alone.
-    forge.state.catalog.main.root = forge.update(forge.state.catalog.main.root, &[(key, None)]);
-    forge.state.catalog.main.middle.root = Some(middle);
+    let owed = Ledger::of_item(&key, &value);
+    forge.update_shard(0, &[(key, None)]);
+    forge.shard(0).middle = Some(Middle { root: middle, owed, bytes: 0, leaves: 1, has_only_names: false });
     assert_names(&forge.check(), &[]);
 
-    forge.state.catalog.main.end = BIG;
+    forge.shard(0).end = BIG;
     assert_names(&forge.check(), &[(Structure, "the middle level has a key that readers miss")]);
     forge.flip(middle.addr);
     assert_mentions(&forge.check(), &[(Checksum, &format!("the page at {middle:?} of the middle level"))]);
@@ -84,9 +86,9 @@ fn the_middle_level_counts_and_its_pages_are_checked() {
 fn the_main_tree_has_no_key_beyond_its_end() {
     let mut forge = sample();
     forge.merge();
-    forge.state.catalog.main.end = TRIMMED.next();
+    forge.shard(0).end = TRIMMED.next();
     assert_names(&forge.check(), &[]);
-    forge.state.catalog.main.end = TRIMMED;
+    forge.shard(0).end = TRIMMED;
     assert_names(&forge.check(), &[(Structure, "the main tree has 903/Inode/ beyond its end")]);
 }
 
@@ -121,11 +123,11 @@ fn one_bad_copy_is_reported_and_two_are_the_end() {
 
 /// Puts a new root above the main tree's, with these further children.
 fn graft(forge: &mut Forge, levels_up: u8, children: &[(Key, Ptr)]) {
-    let root = forge.state.catalog.main.root.unwrap();
+    let root = forge.shard(0).root.unwrap();
     let (mut page, height) = (PageWriter::default(), left_edge(forge, root).len() as u8);
     page.push(b"", Some(&encode_child(root)));
     children.iter().for_each(|(key, child)| page.push(&key.encode(), Some(&encode_child(*child))));
-    forge.state.catalog.main.root = Some(put(forge, page.finish(height - 1 + levels_up)));
+    forge.shard(0).root = Some(put(forge, page.finish(height - 1 + levels_up)));
 }
 
 fn put(forge: &mut Forge, page: Page) -> Ptr {
@@ -146,7 +148,7 @@ fn pages_that_are_not_what_their_parent_says() {
 
     for separator in [Ino(2), Ino(903)] {
         let mut forge = sample();
-        let root = forge.state.catalog.main.root.unwrap();
+        let root = forge.shard(0).root.unwrap();
         graft(&mut forge, 1, &[(Key::inode(separator), root)]);
         assert_mentions(&forge.check(), &[(Structure, "outside its parent's separators")]);
     }
@@ -159,7 +161,7 @@ fn a_tombstone_or_a_bad_key_in_the_main_tree() {
     page.push(b"", Some(b""));
     page.push(&Key::inode(Ino(5)).encode(), None);
     page.push(&[255; 9], Some(b""));
-    forge.state.catalog.main.root = Some(put(&mut forge, page.finish(0)));
+    forge.shard(0).root = Some(put(&mut forge, page.finish(0)));
     let expected = ["a tombstone for 5/Inode/", "a malformed key: \\xff"];
     assert_mentions(&forge.check(), &expected.map(|says| (Structure, says)));
 }
@@ -180,6 +182,7 @@ fn a_run_that_is_described_wrongly() {
 #[test]
 fn a_run_that_claims_a_single_key_and_lacks_it() {
     let mut forge = sample();
-    Arc::make_mut(&mut forge.state.catalog.runs[0].1).touches.push(Key::inode(Ino(99_999)).only());
+    let touch = Touch { keys: Key::inode(Ino(99_999)).only(), bytes: 0, ledger: Ledger::default() };
+    Arc::make_mut(&mut forge.state.catalog.runs[0].1).touches.push(touch);
     assert_mentions(&forge.check(), &[(Structure, "claims 99999/Inode/ but lacks it")]);
 }

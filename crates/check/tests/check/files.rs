@@ -5,6 +5,7 @@ use shoal_format::inode::FileType::{Directory, Regular, Symlink};
 use shoal_format::item::Span;
 use shoal_format::limits::SECTOR;
 use shoal_format::record::Record;
+use shoal_format::shard::{self, Place};
 use shoal_format::{Ino, Key, Slot, key};
 
 use crate::assert_names;
@@ -22,7 +23,7 @@ fn plant(damage: impl FnOnce(&mut Forge), expected: &[(Damage, &str)]) {
 
 /// Changes the main tree behind the ledger's back.
 fn merge_wrongly(forge: &mut Forge, key: Key, value: Option<Vec<u8>>) {
-    forge.state.catalog.main.root = forge.update(forge.state.catalog.main.root, &[(key.encode(), value)]);
+    forge.update_shard(0, &[(key.encode(), value)]);
 }
 
 #[test]
@@ -55,8 +56,15 @@ fn an_update_dropped_by_a_merge() {
 }
 
 #[test]
-fn keys_that_the_server_gave_up_on() {
-    plant(|forge| forge.state.catalog.main.lost.push(key::range::whole(FILE)), &[(Lost, "301/Inode/")]);
+fn keys_that_wait_for_a_damaged_block_or_were_given_up() {
+    for (is_given_up, fate) in [(false, "are waiting for"), (true, "were lost to")] {
+        let note = |forge: &mut Forge| {
+            let (number, run) = forge.state.catalog.runs[0].clone();
+            let (place, keys) = (Place::Run(number), vec![key::range::whole(FILE)]);
+            forge.shard(0).damage.push(shard::Damage { block: run.root, place, keys, is_given_up });
+        };
+        plant(note, &[(Lost, "301/Inode/"), (Lost, fate)]);
+    }
 }
 
 #[test]

@@ -15,11 +15,15 @@ use shoal_env::Env;
 use shoal_format::catalog::SortedFile;
 use shoal_format::inode::Inode;
 use shoal_format::journal::JournalPos;
+use shoal_format::ledger::item_hash;
 use shoal_format::limits::SECTOR;
-use shoal_format::record::{Chunk, Commit, Record, Run, Slice, Turnover};
+use shoal_format::record::{Chunk, Commit, Merge, Record, Run, Slice, Touch, Turnover};
+use shoal_format::settings::Deferral;
+use shoal_format::shard::Shard;
 use shoal_format::state::State;
 use shoal_format::superblock::{self, SUPERBLOCK_OFFSETS, Superblock};
 use shoal_format::tag::Change;
+use shoal_format::work::{MergeJob, MergeLimits, Merged, RunShare, Sliced};
 use shoal_format::{
     DiskAddr, Extent, ExtentSet, Incarnation, Ino, Key, Kind, Ledger, Ptr, Settings, Tag, codec,
 };
@@ -143,7 +147,7 @@ impl Forge {
         Arc::new(Pool(self.state.accounts.pool.clone().into()))
     }
 
-    fn turn_over(&mut self, Turnover { used, freed }: &Turnover) {
+    fn turn_over(&mut self, Turnover { used, freed, .. }: &Turnover) {
         self.state.accounts.pool.remove_all(used);
         self.state.accounts.resting.insert_all(freed);
     }
@@ -171,10 +175,22 @@ impl Forge {
         updated.root
     }
 
+    pub fn shard(&mut self, place: usize) -> &mut Shard {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.state.catalog.main.shards)[place])
+    }
+
+    /// Changes a shard's leaves, and tells no ledger.
+    pub fn update_shard(&mut self, place: usize, changes: &[(Vec<u8>, Option<Vec<u8>>)]) {
+        let root = self.shard(place).root;
+        self.shard(place).root = self.update(root, changes);
+    }
+
     /// The current value of an item.
     pub fn get(&self, key: &Key) -> Option<Bytes> {
         let catalog = &self.state.catalog;
-        let mut roots = catalog.runs.iter().rev().map(|(_, run)| run.root).chain(catalog.main.root);
+        let shard = catalog.main.shard_of(key);
+        let runs = catalog.runs.iter().rev().filter(|(number, _)| *number > shard.through);
+        let mut roots = runs.map(|(_, run)| run.root).chain(shard.middle.map(|it| it.root)).chain(shard.root);
         let key = key.encode();
         roots.find_map(|root| block_on(shoal_tree::get(&self.volume, root, &key, Caching::Skip)).unwrap())?
     }
@@ -182,23 +198,23 @@ impl Forge {
     /// Commits a run, whose ledger is right whatever its items say.
     pub fn commit(&mut self, changes: impl IntoIterator<Item = (Key, Option<Vec<u8>>)>) {
         let changes = Changes::from_iter(changes);
-        let (mut ledger, mut inodes, page_bytes) = (Ledger::default(), 0, self.settings.page_bytes);
+        let (mut touches, mut replaced, mut inodes) = (Vec::new(), Vec::new(), 0);
         for (key, value) in &changes {
-            let of = |value: Option<&[u8]>| value.map(|value| Ledger::of_item(&key.encode(), value));
-            let change =
-                of(value.as_deref()).unwrap_or_default() - of(self.get(key).as_deref()).unwrap_or_default();
-            ledger += change;
-            inodes += if key.kind == Kind::Inode { change.count } else { 0 };
+            let replaces = self.get(key).map(|old| item_hash(&key.encode(), &old));
+            let ledger = Ledger::of_change(&key.encode(), value.as_deref(), replaces);
+            inodes += if key.kind == Kind::Inode { ledger.count } else { 0 };
+            touches.push(Touch { keys: key.only(), bytes: 0, ledger });
+            replaced.push(replaces);
         }
+        let page_bytes = self.settings.page_bytes;
         let (root, space) = self.write(Packing::Tight, async |writer| {
             let mut builder = Builder::new(writer, page_bytes, Caching::Skip);
-            for (key, value) in &changes {
-                builder.push(&key.encode(), value.as_deref()).await.unwrap();
+            for ((key, value), replaces) in changes.iter().zip(replaced) {
+                builder.push_change(&key.encode(), value.as_deref(), replaces).await.unwrap();
             }
             builder.finish().await.unwrap().unwrap()
         });
-        let touches = changes.keys().map(Key::only).collect();
-        self.catalogue(Some(Run { root, space, touches, item_bytes: 0, ledger }), None, inodes);
+        self.catalogue(Some(Run { root, space, touches }), None, inodes);
     }
 
     /// Commits a change to one inode.
@@ -226,20 +242,38 @@ impl Forge {
     fn catalogue(&mut self, run: Option<Run>, chunk: Option<Chunk>, inodes: i64) {
         let (data, freed) = Default::default();
         let commit = Commit { counter: 0, run: run.map(Arc::new), chunk, data, freed, inodes };
-        self.state.catalog.apply(&Record::Committed { by: Incarnation(0), commit }).unwrap();
+        self.state.catalog.apply(&Record::Committed { by: Incarnation(0), commit }, None);
         self.state.accounts.last_commit = self.state.catalog.last_commit;
     }
 
     /// Merges all the runs, rightly.
     pub fn merge(&mut self) {
-        let (pool, catalog) = (self.pool(), &mut self.state.catalog);
-        let runs: Vec<_> = catalog.runs.drain(..).map(|(_, run)| run).collect();
-        let merging = shoal_tree::merge(&self.env, &self.volume, pool, &catalog.main, &runs, &self.settings);
-        let mut merged = block_on(merging).unwrap();
-        (catalog.main.root, catalog.main.end) = (merged.root, merged.end);
-        catalog.main.through = catalog.last_commit;
-        runs.iter().for_each(|run| merged.space.freed.insert_all(&run.space));
-        self.turn_over(&merged.space);
+        (0..self.state.catalog.main.shards.len())
+            .for_each(|place| self.merge_shard(place, 0, Deferral::Never));
+    }
+
+    /// Merges all the runs into one shard, rightly, and splits off up to `more_shards`.
+    pub fn merge_shard(&mut self, place: usize, more_shards: u64, deferral: Deferral) {
+        let (pool, catalog, page_bytes) = (self.pool(), &mut self.state.catalog, self.settings.page_bytes);
+        let shard = catalog.main.shards[place].clone();
+        let runs = catalog.runs_after(shard.through).map(|(commit, run)| RunShare {
+            commit: *commit,
+            root: run.root,
+            touches: run.touches_within(&shard.keys).to_vec(),
+        });
+        let runs = runs.filter(|share| !share.touches.is_empty()).collect();
+        let (shard_bytes, middle_bytes, idle_leaves) = (4 * page_bytes, u64::MAX, u64::MAX);
+        let limits =
+            MergeLimits { page_bytes, shard_bytes, more_shards, deferral, middle_bytes, idle_leaves };
+        let (retry, examine) = Default::default();
+        let job = MergeJob { shards: vec![shard], runs, upto: catalog.last_commit, retry, examine, limits };
+        let merging = shoal_tree::merge(&self.env, &self.volume, pool, &job);
+        let Merged { shards, leaves, mut space, .. } = block_on(merging).unwrap();
+        let merge = Merge { based_on: catalog.main.version, shards, leaves };
+        let effect = catalog.effect_of(&merge).unwrap();
+        space.freed.insert_all(&effect.freed);
+        catalog.apply(&Record::Merged { merge, space: space.clone() }, Some(effect));
+        self.turn_over(&space);
     }
 
     /// Does one slice of compacting all the sorted files, rightly. Says whether more remain.
@@ -253,12 +287,12 @@ impl Forge {
             file => (file.first, files.back().unwrap().last, files.iter().map(|f| f.body.clone()).collect()),
         };
         let sliced = block_on(shoal_tags::compact_slice(&self.volume, self.pool(), &inputs, &self.settings));
-        let shoal_tags::Sliced { output, resume, moved, .. } = sliced.unwrap();
+        let Sliced { output, resume, moved, .. } = sliced.unwrap();
         let (more, used) = (resume.is_some(), output.iter().flat_map(|s| s.space.iter()).collect());
         let slice = Slice { first, last, output, resume, moved };
-        self.state.catalog.apply(&Record::Compacted { slice, space: Turnover::default() }).unwrap();
+        self.state.catalog.apply(&Record::Compacted { slice, space: Turnover::default() }, None);
         freed.remove_all(&space_of(&self.state));
-        self.turn_over(&Turnover { used, freed });
+        self.turn_over(&Turnover::from_pool(used, freed));
         more
     }
 }

@@ -157,7 +157,7 @@ fn damage_is_named_on_a_real_volume() {
 
     let mut forge = Forge::open(&env, &devices, settings());
     let dropped = [(Key::entry(Ino::ROOT, b"f7").encode(), None)];
-    forge.state.catalog.main.root = forge.update(forge.state.catalog.main.root, &dropped);
+    forge.update_shard(0, &dropped);
     let chunk = forge.state.catalog.files.pop_back().unwrap();
     forge.state.accounts.resting.insert_all(&chunk.body[0].space);
     forge.state.accounts.resting.insert_all(&forge.state.catalog.runs[0].1.space);

@@ -38,7 +38,7 @@ fn a_sector_in_two_files() {
 fn live_blocks_that_were_freed() {
     let mut forge = sample();
     let catalog = forge.state.catalog.clone();
-    change_free_tree(&mut forge, free_items(catalog.main.root.unwrap().extent()), SECTOR);
+    change_free_tree(&mut forge, free_items(catalog.main.shards[0].root.unwrap().extent()), SECTOR);
     forge.state.accounts.resting.insert_all(&catalog.runs[0].1.space);
     forge.state.accounts.resting.insert_all(&catalog.files[0].inputs[1][0].space);
     let expected = ["free space and the main tree", "and the run of commit 2", "and the sorted file"];

@@ -331,8 +331,7 @@ fn held_work_piles_up_commit_by_commit_and_drains_once_released() {
 fn a_run_holds_work_until_five_seconds_after_enough_is_waiting() {
     for (work, waiting, logged) in [("merging", "runs", "Merging"), ("compaction", "chunks", "Compacting")] {
         let scratch = Scratch::new();
-        let flags =
-            format!("--hold {work} --hold-at 1 --hold-until 1 --gauge --set scatter_leaves=0 {SMALL}");
+        let flags = format!("--hold {work} --hold-at 1 --hold-until 1 --gauge --set deferral=always {SMALL}");
         let report =
             ingest(&scratch, &format!("--dir D --nodes 4 --secs 12 --rate 2000 --via library {flags}"));
         let series = report["series"].as_array().unwrap();
@@ -349,7 +348,7 @@ fn a_run_holds_work_until_five_seconds_after_enough_is_waiting() {
 #[test]
 fn the_gauge_reads_while_work_is_held() {
     for work in ["merging", "compaction"] {
-        let flags = format!("--hold {work} --hold-at 1 --gauge --set scatter_leaves=0 {SMALL}");
+        let flags = format!("--hold {work} --hold-at 1 --gauge --set deferral=always {SMALL}");
         Scratch::new().ok(&format!(
             "touch log
             shoal bench ingest --dir D --nodes 4 --secs 200 --rate 2000 --via library {flags} 2> log &

@@ -29,7 +29,7 @@ async fn assert_has_everything(scratch: &Scratch) {
         ("a checkpoint of its own", superblock.generation > 1),
         ("a journal tail", journal_end > superblock.journal),
         ("unmerged runs", !catalog.runs.is_empty()),
-        ("a middle level", catalog.main.middle.root.is_some()),
+        ("a middle level", catalog.main.shards.iter().any(|shard| shard.middle.is_some())),
         ("chunks", catalog.files.iter().any(|file| file.tier == 0)),
         ("sorted files", catalog.files.iter().any(|file| file.tier > 1)),
         ("a free tree", accounts.free_root.is_some()),

@@ -26,7 +26,7 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
         let accounts = recovered.state.accounts;
         let below = |disk| accounts.pool.within(Extent { start: DiskAddr::new(disk, 0), len: DISK - LEFT });
         let used = ExtentSet::from_iter((0..devices.len()).flat_map(below));
-        let space = Turnover { used, freed: accounts.checkpoint_areas[1].clone() };
+        let space = Turnover { helper: None, used, freed: accounts.checkpoint_areas[1].clone() };
         let (record, at) =
             (codec::encode(&Record::CheckpointGrown { area: 1, space }), recovered.journal_end);
         let batch = journal::seal(volume.id(), at, term, &[], &record);

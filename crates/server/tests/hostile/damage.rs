@@ -134,11 +134,12 @@ impl Target {
         let (volume, recovered) = (rig.volume().await, rig.recovered().await);
         let (accounts, catalog) = (&recovered.state.accounts, &recovered.state.catalog);
         let page_over = async |key: Key, level| {
-            let mut ptr = catalog.main.root.unwrap();
+            let root = catalog.main.shard_of(&key).root;
+            let mut ptr = root.unwrap();
             loop {
                 let page = Page::decode(volume.read_block(ptr, Caching::Skip).await.unwrap()).unwrap();
                 if page.level() == level {
-                    assert_ne!(Some(ptr), catalog.main.root);
+                    assert_ne!(Some(ptr), root);
                     return ptr;
                 }
                 ptr = page.read().unwrap().pass_child_for(&key.encode()).unwrap();
@@ -156,13 +157,14 @@ impl Target {
             Target::FreeTree => accounts.free_root.unwrap(),
             Target::InnerPage => page_over(Key::inode(files[400].ino), 1).await,
             Target::Leaf => page_over(Key::inode(files[305].ino), 0).await,
-            Target::LastLeaf => page_over(Key::inode(Ino(u64::MAX)), 0).await,
+            Target::LastLeaf => page_over(Key::entry(files[599].ino, b"beyond"), 0).await,
             Target::Run => catalog.runs[0].1.root,
             Target::Chunk => catalog.files.back().unwrap().body[0].part.root,
             Target::SortedFile => catalog.files[0].segments().next().unwrap().part.root,
             Target::Data => {
-                let key = Key::span(files[100].ino, 0).encode();
-                let span = shoal_tree::get(&volume, catalog.main.root.unwrap(), &key, Caching::Skip).await;
+                let key = Key::span(files[100].ino, 0);
+                let (root, key) = (catalog.main.shard_of(&key).root.unwrap(), key.encode());
+                let span = shoal_tree::get(&volume, root, &key, Caching::Skip).await;
                 Span::decode(&span.unwrap().unwrap().unwrap()).unwrap().0[1].unwrap()
             }
         };
@@ -366,11 +368,11 @@ fn a_disk_whose_labels_cant_be_read_is_not_taken_for_blank() {
 fn read_errors_that_pass_cost_a_merge_nothing() {
     run(None, async |env| {
         let (sample, files) = sample(env).await;
-        let rig = copy_of(&sample, Settings { damage_patience: Duration::from_secs(40), ..settings() }).await;
+        let rig = copy_of(&sample, settings()).await;
         let (running, node) = (rig.serve(true, None).await, rig.join().await);
         rig.platter.harm(Target::Run.locate(&sample, &files).await.0, Harm::BadSector);
         running.hold(false);
-        rig.until(async || rig.marks(Mark::RunLost) > 0).await;
+        rig.until(async || rig.marks(Mark::DamageFound) > 0).await;
         rig.platter.bad.lock().clear();
         rig.drain(&node).await;
         assert_eq!(failures(&node, &files).await, (0, 0));
@@ -414,7 +416,7 @@ fn a_search_alone_gets_the_index_rebuilt() {
 }
 
 #[test]
-fn a_node_takes_no_change_to_keys_that_were_lost_under_its_cache() {
+fn a_node_takes_no_change_to_keys_that_were_damaged_under_its_cache() {
     run(None, async |env| {
         let (rig, files) = sample(env).await;
         // Giving up the lock would empty the cache too.

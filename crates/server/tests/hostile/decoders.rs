@@ -11,7 +11,7 @@ use shoal_format::record::Record;
 use shoal_format::state::State;
 use shoal_format::superblock::{self, Label, Superblock};
 use shoal_format::{Extent, Filter, Ino, Key, Malformed, Tag, Term, VolumeId};
-use shoal_format::{block, codec, free, nbd, postings, reservation, wire};
+use shoal_format::{block, codec, free, nbd, postings, reservation, wire, work};
 
 /// Gives how many decoders took the bytes.
 pub fn decode_all(bytes: &[u8]) -> usize {
@@ -22,6 +22,8 @@ pub fn decode_all(bytes: &[u8]) -> usize {
         both_ways::<wire::Greeting>(bytes).is_some(),
         both_ways::<wire::ToServer>(bytes).is_some(),
         both_ways::<wire::ToNode>(bytes).is_some_and(|message| message.is_sound()),
+        both_ways::<work::ToHelper>(bytes).is_some(),
+        both_ways::<work::FromHelper>(bytes).is_some(),
         both_ways::<State>(bytes).is_some(),
         both_ways::<reservation::Hello>(bytes).is_some(),
         both_ways::<reservation::Control>(bytes).is_some(),
@@ -93,16 +95,11 @@ fn replay(bytes: &[u8]) -> Result<(), Malformed> {
     Ok(())
 }
 
-/// The accounts are as they were if they refuse.
+/// The whole state is as it was if it refuses.
 pub fn apply(state: &mut State, record: &Record) -> bool {
-    let before = codec::encode(&state.accounts);
-    if state.accounts.apply(record).is_err() {
-        assert!(before == codec::encode(&state.accounts), "refusing {record:?} changed something");
-        return false;
-    }
-    let taken = state.catalog.apply(record).is_ok();
-    // Only the accounts judge what a node sends, so the catalog must take it.
-    assert!(taken || !matches!(record, Record::Committed { .. }));
+    let before = codec::encode(state);
+    let taken = state.apply(record).is_ok();
+    assert!(taken || before == codec::encode(state), "refusing {record:?} changed something");
     taken
 }
 

@@ -230,7 +230,8 @@ async fn samples(env: &Env) -> (Vec<Vec<u8>>, Vec<(State, Record)>) {
         at += batch.len;
     }
     let roots = state.catalog.files.iter().flat_map(|file| file.segments()).map(|segment| segment.part.root);
-    let mut pending: Vec<_> = roots.chain(state.catalog.main.root).chain(state.accounts.free_root).collect();
+    let shards = state.catalog.main.shards.iter().filter_map(|shard| shard.root);
+    let mut pending: Vec<_> = roots.chain(shards).chain(state.accounts.free_root).collect();
     while let Some(ptr) = pending.pop() {
         let contents = volume.read_block(ptr, Caching::Skip).await.unwrap();
         bytes.extend([volume.read_raw(ptr.addr, ptr.len as usize).await.unwrap().into(), contents.to_vec()]);

@@ -56,7 +56,6 @@ pub fn settings() -> Settings {
         merge_delay: quick,
         compact_delay: quick,
         rest_time: quick,
-        damage_patience: quick,
         heartbeat: quick * 2,
         ..Settings::default()
     }

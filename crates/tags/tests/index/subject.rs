@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use shoal_disk::{Packing, Result};
-use shoal_format::catalog::Catalog;
+use shoal_format::catalog::{Catalog, space_of};
 use shoal_format::filter::Condition;
 use shoal_format::record::{Chunk, Commit, Record, Slice, Turnover};
 use shoal_format::tag::Change;
@@ -55,7 +55,7 @@ impl Subject {
         let chunk = Some(Chunk { segment: written.into_segment(writer.finish().await.unwrap()), ledger });
         let (data, freed) = Default::default();
         let commit = Commit { counter: 0, run: None, chunk, data, freed, inodes: 0 };
-        self.catalog.apply(&Record::Committed { by: Incarnation(1), commit }).unwrap();
+        self.catalog.apply(&Record::Committed { by: Incarnation(1), commit }, None);
     }
 
     /// One slice of compacting the files at these places, or of the unfinished one at the first.
@@ -81,8 +81,13 @@ impl Subject {
             resume: sliced.resume,
             moved: sliced.moved,
         };
-        self.catalog.apply(&Record::Compacted { slice, space: Turnover::default() }).unwrap();
-        freed.remove_all(&self.space());
+        let mut after = self.catalog.clone();
+        after.apply(&Record::Compacted { slice: slice.clone(), space: Turnover::default() }, None);
+        freed.remove_all(&space_of(after.files.iter().flat_map(|file| file.segments())));
+        // The catalog must accept every slice that is right.
+        let space = Turnover::from_pool(space_of(&slice.output), freed.clone());
+        self.catalog.judge(&Record::Compacted { slice, space }).unwrap();
+        self.catalog = after;
         self.rig.free(&freed).await;
         assert_eq!(self.space(), self.rig.in_use());
         Ok(is_finished)

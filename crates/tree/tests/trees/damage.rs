@@ -1,116 +1,115 @@
-//! Damage takes its own keys and no others, and never stops merging.
+//! Damage holds up its own keys and no others, never stops merging, and costs nothing once it has passed.
 
 use futures::executor::block_on;
 use shoal_disk::{Caching, Error, Packing};
-use shoal_env::Mark;
 use shoal_format::page::{PageWriter, encode_child};
-use shoal_format::{Ino, Key, Malformed};
+use shoal_format::shard::Place;
+use shoal_format::{CommitNo, Ino, Key, Malformed};
 use shoal_tree::{Cursor, get};
 
-use crate::subject::{Subject, deletions, key, puts};
+use crate::subject::{MANY_PARTS, ONE_PART, Subject, deletions, key, puts};
 
 #[test]
-fn a_damaged_run_loses_what_it_touches() {
+fn a_damaged_run_holds_up_what_it_touches() {
     block_on(async {
-        let mut subject = Subject::new(256, 4).await;
+        let mut subject = Subject::new(256, MANY_PARTS).await;
         subject.merge(&[puts(0..1000, b"old")]).await;
         let mut runs = Vec::new();
         for batch in [puts(0..500, b"before"), puts([100, 700], b"damaged"), puts(600..800, b"after")] {
-            runs.push(subject.write_run(&batch).await);
-            subject.expect(&batch);
+            runs.push(subject.commit(&batch, 1).await);
         }
         subject.rig.damage(runs[1].root).await;
-        subject.merge_runs(&runs).await.unwrap();
-        assert_eq!(subject.rig.env.marks().get(Mark::RunLost), 1);
+        // Later merges keep the damage on record, and change nothing within it.
+        for batches in [vec![], vec![deletions(690..710)], vec![deletions(710..720)]] {
+            subject.merge(&batches).await;
+            let [damage] = &subject.damage()[..] else { panic!("one block is damaged") };
+            assert_eq!(damage.keys, [100, 700].map(|ino| Key::inode(Ino(ino)).only()));
+            assert_eq!((damage.block, damage.place), (runs[1].root, Place::Run(CommitNo(3))));
+            let mut expected = subject.model.clone();
+            expected.extend([100, 700].map(|ino| (key(ino), b"old".to_vec())));
+            assert!(subject.survey().await.items == expected);
+        }
+        // The last run keeps clear of the damage, so it is freed.
+        assert_eq!(Vec::from_iter(subject.catalog.all_runs().map(|(number, _)| number.0)), [2, 3, 4, 5]);
 
-        // Later rounds keep the loss on record, and change nothing within it.
-        assert!(subject.dropped);
-        subject.merge(&[deletions(690..710)]).await;
-        assert!(subject.dropped);
-        // One that keeps clear of it is held to its ledger again.
-        subject.merge(&[deletions(710..720)]).await;
-        assert!(!subject.dropped);
-        assert_eq!(std::mem::take(&mut subject.main.lost), runs[1].touches);
-        subject.expect(&puts([100, 700], b"old"));
+        subject.rig.damage(runs[1].root).await;
+        subject.merge(&[]).await;
         subject.audit().await;
     });
 }
 
 #[test]
-fn a_damaged_page_loses_the_keys_under_it() {
+fn a_damaged_page_holds_up_the_keys_under_it() {
     block_on(async {
-        // With 64 parts, several share the damaged page.
-        for (level, parts) in [(0, 1), (1, 64), (2, 64), (2, 1)] {
+        // With many parts, several share the damaged page.
+        for (level, parts) in [(0, ONE_PART), (1, MANY_PARTS), (2, MANY_PARTS), (2, ONE_PART)] {
             let mut subject = Subject::new(256, parts).await;
             subject.merge(&[puts(0..20_000, b"old")]).await;
             let before = subject.audit().await;
             let victim = before.level(level)[1];
-            let is_under = |key: &Vec<u8>| victim.low <= *key && key < victim.high.as_ref().unwrap();
-            let under: Vec<_> = before.items.keys().filter(|key| is_under(key)).cloned().collect();
+            let is_under = |key: &&Vec<u8>| victim.low <= **key && *key < victim.high.as_ref().unwrap();
+            let under: Vec<_> = before.items.keys().filter(is_under).cloned().collect();
             subject.rig.damage(victim.ptr).await;
 
             subject.merge(&[puts(0..20_000, b"new")]).await;
-            let [lost] = &std::mem::take(&mut subject.main.lost)[..] else { panic!("one range is lost") };
-            let is_lost = |key: &&Vec<u8>| lost.contains(&Key::decode(key).unwrap());
-            assert!(before.items.keys().filter(is_lost).eq(&under));
-            assert!(lost.contains(&Key::entry(Key::decode(under.last().unwrap()).unwrap().ino, b"name")));
+            let main = &subject.catalog.main;
+            let is_blocked = |key: &&Vec<u8>| !main.can_read(&Key::decode(key).unwrap().only());
+            assert!(before.items.keys().filter(is_blocked).eq(&under));
+            assert!(
+                !main.can_read(&Key::entry(Key::decode(under.last().unwrap()).unwrap().ino, b"name").only())
+            );
 
-            // Mending the page shows that nothing under it was changed. Nor was it freed or counted.
+            // Mending the page shows that nothing under it was changed, and that all else was.
             subject.rig.damage(victim.ptr).await;
-            let pages = before.pages.iter().filter(|seen| seen.page.level() <= level && is_under(&seen.low));
-            for ptr in pages.clone().map(|seen| seen.ptr) {
-                let stored = subject.rig.volume.read_raw(ptr.addr, ptr.len as usize).await.unwrap();
-                subject.rig.volume.unpack(ptr, &stored).unwrap();
-            }
-            let items = under.into_iter().map(|key| (key, b"old".to_vec())).collect();
-            subject.write_off(items, pages.map(|seen| seen.ptr.extent()).collect()).await;
+            let mut expected = subject.model.clone();
+            expected.extend(under.into_iter().map(|key| (key, b"old".to_vec())));
+            assert!(subject.survey().await.items == expected);
+            subject.merge(&[]).await;
             subject.audit_contents().await;
         }
     });
 }
 
 #[test]
-fn a_damaged_last_page_takes_no_key_that_it_never_held() {
+fn a_damaged_last_page_or_root_takes_no_key_that_it_never_held() {
     block_on(async {
-        for (level, parts) in [(0, 1), (0, 64), (1, 64)] {
+        for (level, parts) in
+            [(Some(0), ONE_PART), (Some(0), MANY_PARTS), (Some(1), MANY_PARTS), (None, ONE_PART)]
+        {
             let mut subject = Subject::new(256, parts).await;
             subject.merge(&[puts(0..20_000, b"old")]).await;
             let before = subject.audit().await;
-            let victim = *before.level(level).last().unwrap();
+            let victim = level.map_or(&before.pages[0], |level| before.level(level).pop().unwrap());
             subject.rig.damage(victim.ptr).await;
 
             subject.merge(&[puts(20_000..40_000, b"new")]).await;
-            let [lost] = &std::mem::take(&mut subject.main.lost)[..] else { panic!("one range is lost") };
-            assert_eq!(lost.end, Key::inode(Ino(20_000)));
-            let pages =
-                before.pages.iter().filter(|seen| seen.page.level() <= level && seen.low >= victim.low);
-            let items = before.items.clone().split_off(&victim.low);
-            subject.write_off(items, pages.map(|seen| seen.ptr.extent()).collect()).await;
+            let [damage] = &subject.damage()[..] else { panic!("one block is damaged") };
+            assert_eq!(damage.keys, [Key::least_from(&victim.low)..Key::inode(Ino(20_000))]);
+            assert_eq!(subject.catalog.all_runs().count(), 0);
+            assert!(subject.survey().await.items.range(key(20_000)..).eq(subject.model.range(key(20_000)..)));
+
+            subject.rig.damage(victim.ptr).await;
+            subject.merge(&[]).await;
             subject.audit_contents().await;
         }
     });
 }
 
 #[test]
-fn a_damaged_root_loses_everything_and_an_update_says_so() {
+fn an_update_says_which_page_is_damaged() {
     block_on(async {
-        let mut subject = Subject::new(256, 2).await;
+        let mut subject = Subject::new(256, ONE_PART).await;
         subject.merge(&[puts(0..1000, b"old")]).await;
-        let (root, leaf) = (subject.main.root, subject.audit().await.level(0)[0].ptr);
+        let leaf = subject.audit().await.level(0)[0].ptr;
         subject.rig.damage(leaf).await;
         assert_eq!(subject.update(&puts([0], b"new")).await, Err(Error::Mismatch(leaf)));
-
-        subject.rig.damage(root.unwrap()).await;
-        subject.merge(&[puts([5], b"new")]).await;
-        assert_eq!(subject.main.root, root);
-        assert!([0, u64::MAX].iter().all(|&ino| subject.main.lost[0].contains(&Key::inode(Ino(ino)))));
     });
 }
 
 #[test]
 fn a_scan_gives_all_that_comes_before_a_bad_leaf() {
     block_on(async {
-        let mut subject = Subject::new(1024, 1).await;
+        let mut subject = Subject::new(1024, ONE_PART).await;
         subject.merge(&[puts(0..5000, b"value")]).await;
         let survey = subject.audit().await;
         let victim = survey.level(0)[10];
@@ -126,14 +125,15 @@ fn a_scan_gives_all_that_comes_before_a_bad_leaf() {
 #[test]
 fn a_full_volume_fails_a_round_and_harms_nothing() {
     block_on(async {
-        let mut subject = Subject::new(256, 8).await;
+        let mut subject = Subject::new(256, MANY_PARTS).await;
         subject.merge(&[puts(0..5000, b"old")]).await;
-        let run = subject.write_run(&puts(0..5000, b"new")).await;
+        subject.commit(&puts(0..5000, b"new"), 1).await;
         let free = subject.rig.pool.0.lock().clone();
         *subject.rig.pool.0.lock() = free.clone().take_front(64 << 10).into_iter().collect();
-        assert_eq!(subject.merge_runs(std::slice::from_ref(&run)).await, Err(Error::NoSpace));
+        assert_eq!(subject.carry_out(&subject.whole_job()).await, Err(Error::NoSpace));
         *subject.rig.pool.0.lock() = free;
-        subject.rig.free(&run.space).await;
+        subject.audit_by_scan().await;
+        subject.merge(&[]).await;
         subject.audit().await;
     });
 }
@@ -141,8 +141,8 @@ fn a_full_volume_fails_a_round_and_harms_nothing() {
 #[test]
 fn pages_that_verify_but_form_no_tree_are_refused() {
     block_on(async {
-        let subject = Subject::new(256, 1).await;
-        let leaf = subject.write_run(&puts([9], b"value")).await.root;
+        let subject = Subject::new(256, ONE_PART).await;
+        let leaf = subject.write_run(&puts([9], b"value"), 1).await.root;
         let mut writer = subject.rig.writer(Packing::Tight);
         let mut parent = async |level| {
             let mut page = PageWriter::default();

@@ -1,15 +1,19 @@
 //! Scattered changes wait in the middle level, and nothing is lost or leaked on their way to the leaves.
 
+use std::sync::Arc;
+
 use futures::executor::block_on;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_disk::Caching;
-use shoal_format::catalog::Catalog;
 use shoal_format::page::Page;
-use shoal_format::{ExtentSet, Ledger};
-use shoal_tree::{Scan, merge};
+use shoal_format::record::Merge;
+use shoal_format::settings::Deferral::{self, ByCost, Never};
+use shoal_format::shard::{Middle, Place};
+use shoal_format::{Key, Ledger};
+use shoal_tree::merge;
 
-use crate::subject::{Batch, Items, Subject, key, puts};
+use crate::subject::{Batch, MANY_PARTS, Subject, key, puts};
 
 const INODES: u64 = 200_000;
 
@@ -19,9 +23,10 @@ fn scattered(rng: &mut SmallRng) -> Batch {
 }
 
 /// After so many scattered rounds, with the bytes that they wrote.
-async fn subject(scatter_leaves: u64, middle_bytes: u64, rounds: u32) -> (Subject, u64) {
-    let (rng, mut subject, mut written) = (&mut SmallRng::seed_from_u64(1), Subject::new(2048, 7).await, 0);
-    (subject.settings.scatter_leaves, subject.settings.middle_bytes) = (scatter_leaves, middle_bytes);
+async fn subject(deferral: Deferral, middle_bytes: u64, rounds: u32) -> (Subject, u64) {
+    let (rng, mut subject, mut written) =
+        (&mut SmallRng::seed_from_u64(1), Subject::new(2048, 32 * MANY_PARTS).await, 0);
+    (subject.limits.deferral, subject.limits.middle_bytes) = (deferral, middle_bytes);
     subject.merge(&[puts(0..INODES, b"old value")]).await;
     for _ in 0..rounds {
         written += subject.merge(&[scattered(rng), scattered(rng)]).await;
@@ -29,14 +34,8 @@ async fn subject(scatter_leaves: u64, middle_bytes: u64, rounds: u32) -> (Subjec
     (subject, written)
 }
 
-async fn audit(subject: &Subject) {
-    let catalog = Catalog { main: subject.main.clone(), ..Catalog::default() };
-    let (mut scan, mut items) = (Scan::new(&subject.rig.volume, &catalog).await.unwrap(), Items::new());
-    while let Some(batch) = scan.next_batch().await.unwrap() {
-        items.extend(batch.into_iter().map(|(key, value)| (key.encode(), value)));
-    }
-    assert!(items == subject.model, "the items are not the model's");
-    assert_eq!(scan.pages, subject.rig.in_use());
+fn middle(subject: &Subject) -> Option<Middle> {
+    subject.catalog.main.shards[0].middle
 }
 
 /// A round too small to need the middle level.
@@ -48,12 +47,12 @@ fn trifle() -> [Batch; 1] {
 fn it_saves_most_of_the_writing_and_drains_when_the_scatter_ends() {
     block_on(async {
         let ((straight, plenty), (mut subject, little)) =
-            (subject(u64::MAX, u64::MAX, 30).await, subject(100, u64::MAX, 30).await);
-        assert!(straight.main.middle.root.is_none() && subject.main.middle.root.is_some());
+            (subject(Never, u64::MAX, 30).await, subject(ByCost, u64::MAX, 30).await);
+        assert!(middle(&straight).is_none() && middle(&subject).is_some());
         assert!(little < plenty / 3, "{little} bytes against {plenty}");
         let mut rounds = 0;
-        while subject.main.middle.root.is_some() {
-            audit(&subject).await;
+        while middle(&subject).is_some() {
+            subject.audit_by_scan().await;
             subject.merge(&trifle()).await;
             rounds += 1;
             assert!(rounds < 40, "it doesn't drain");
@@ -65,47 +64,56 @@ fn it_saves_most_of_the_writing_and_drains_when_the_scatter_ends() {
 #[test]
 fn it_keeps_to_its_size() {
     block_on(async {
-        let (free, bound) = (subject(100, u64::MAX, 20).await.0, subject(100, 20_000, 20).await.0);
+        let (free, bound) = (subject(ByCost, u64::MAX, 20).await.0, subject(ByCost, 20_000, 20).await.0);
         // With one round's own changes, which are about as much again.
-        assert!(bound.main.middle.scatter.bytes < 45_000 && free.main.middle.scatter.bytes > 90_000);
-        audit(&bound).await;
+        let bytes = [&bound, &free].map(|subject| middle(subject).unwrap().bytes);
+        assert!(bytes[0] < 45_000 && bytes[1] > 90_000, "{bytes:?}");
+        bound.audit_by_scan().await;
     });
 }
 
 #[test]
 fn a_debt_that_is_wrong_shows_once_it_is_paid() {
     block_on(async {
-        let (mut subject, _) = subject(100, u64::MAX, 3).await;
-        subject.settings.scatter_leaves = u64::MAX;
-        let (runs, Subject { rig, settings, main, .. }) =
-            ([subject.write_run(&trifle()[0]).await], &mut subject);
-        let merged = merge(&rig.env, &rig.volume, rig.pool.clone(), main, &runs, settings).await.unwrap();
-        assert!(merged.balances(main, &runs));
-        main.middle.owed += Ledger::of_item(b"never", b"merged");
-        assert!(!merged.balances(main, &runs));
+        let (mut subject, _) = subject(ByCost, u64::MAX, 3).await;
+        subject.limits.deferral = Never;
+        subject.commit(&trifle()[0], 1).await;
+        let (job, Subject { rig, catalog, .. }) = (subject.whole_job(), &mut subject);
+        let merged = merge(&rig.env, &rig.volume, rig.pool.clone(), &job).await.unwrap();
+        let merge = Merge { based_on: catalog.main.version, shards: merged.shards, leaves: merged.leaves };
+        assert!(catalog.effect_of(&merge).is_ok());
+        let shard = Arc::make_mut(&mut Arc::make_mut(&mut catalog.main.shards)[0]);
+        shard.middle.as_mut().unwrap().owed += Ledger::of_item(b"never", b"merged");
+        assert!(catalog.effect_of(&merge).is_err_and(|why| why.0.contains("balance")));
     });
 }
 
 #[test]
-fn a_damaged_page_of_it_loses_the_keys_that_it_could_have_changed() {
+fn a_damaged_page_of_it_holds_up_the_keys_that_it_could_have_changed() {
     block_on(async {
-        let (mut subject, _) = subject(100, u64::MAX, 3).await;
-        let root = subject.rig.volume.read_block(subject.main.middle.root.unwrap(), Caching::Skip).await;
+        let (mut subject, _) = subject(ByCost, u64::MAX, 3).await;
+        let root = subject.rig.volume.read_block(middle(&subject).unwrap().root, Caching::Skip).await;
         let mut children = Page::decode(root.unwrap()).unwrap().read().unwrap();
         children.advance().unwrap();
         let (victim, low) = (children.child().unwrap(), children.latest_key().to_vec());
         children.advance().unwrap();
         subject.rig.damage(victim).await;
 
-        subject.settings.scatter_leaves = u64::MAX;
+        subject.limits.deferral = Never;
         subject.merge(&trifle()).await;
-        let [lost] = &subject.main.lost[..] else { panic!("one range is lost") };
-        let keys = lost.start.encode()..lost.end.encode();
-        assert!(keys.start.starts_with(&low) && keys.end.starts_with(children.latest_key()));
+        let [damage] = &subject.damage()[..] else { panic!("one block is damaged") };
+        let keys = Key::least_from(&low)..Key::least_from(children.latest_key());
+        assert_eq!(
+            (damage.block, damage.place, &damage.keys[..]),
+            (victim, Place::Middle, &[keys.clone()][..])
+        );
         let survey = subject.survey().await;
-        let is_kept = |(key, _): &(&Vec<u8>, _)| !keys.contains(*key);
-        assert!(survey.items.iter().filter(is_kept).eq(subject.model.iter().filter(is_kept)));
-        let pages = survey.pages.iter().map(|seen| seen.ptr).chain([victim]);
-        assert_eq!(ExtentSet::from_iter(pages.map(|ptr| ptr.extent())), subject.rig.in_use());
+        let is_merged = |(key, _): &(&Vec<u8>, _)| !keys.contains(&Key::decode(key).unwrap());
+        assert!(survey.items.iter().filter(is_merged).eq(subject.model.iter().filter(is_merged)));
+        assert!(survey.items != subject.model);
+
+        subject.rig.damage(victim).await;
+        subject.merge(&[]).await;
+        subject.audit_contents().await;
     });
 }

@@ -12,9 +12,9 @@ use shoal_tree::{Cursor, get, get_many};
 use crate::subject::{Batch, Subject, key};
 
 /// Few enough that keys meet again.
-const INODES: u64 = 3000;
+pub const INODES: u64 = 3000;
 
-fn draw_key(rng: &mut SmallRng, ino: u64) -> Vec<u8> {
+pub fn draw_key(rng: &mut SmallRng, ino: u64) -> Vec<u8> {
     let mut name = match rng.random_range(0..100) {
         0 => vec![b'n'; 2400],
         1..20 => b"name".to_vec(),
@@ -29,7 +29,7 @@ fn draw_value(rng: &mut SmallRng) -> Vec<u8> {
     (0..len).map(|_| rng.random()).collect()
 }
 
-fn draw_batch(rng: &mut SmallRng, subject: &Subject) -> Batch {
+pub fn draw_batch(rng: &mut SmallRng, subject: &Subject) -> Batch {
     let (start, count) = (rng.random_range(0..INODES), 1 << rng.random_range(0..12));
     let later = subject.model.range(key(start)..).map(|(key, _)| (key.clone(), None));
     match rng.random_range(0..20) {
@@ -49,7 +49,7 @@ fn draw_batch(rng: &mut SmallRng, subject: &Subject) -> Batch {
 }
 
 async fn check_reading(rng: &mut SmallRng, subject: &Subject) {
-    let (Some(root), volume, model) = (subject.main.root, &subject.rig.volume, &subject.model) else {
+    let (Some(root), volume, model) = (subject.root(), &subject.rig.volume, &subject.model) else {
         return;
     };
     let caching = if rng.random() { Caching::Keep } else { Caching::Skip };
@@ -85,9 +85,9 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 0, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_tree_is_a_map(seed: u64, page_bytes in prop::sample::select(&[128, 200, 1024, 16 << 10, 64 << 10][..]), parts in 1..40u64) {
+    fn a_tree_is_a_map(seed: u64, page_bytes in prop::sample::select(&[128, 200, 1024, 16 << 10, 64 << 10][..]), shard_pages in 5..16u32) {
         block_on(async {
-            let (rng, mut subject) = (&mut SmallRng::seed_from_u64(seed), Subject::new(page_bytes, parts).await);
+            let (rng, mut subject) = (&mut SmallRng::seed_from_u64(seed), Subject::new(page_bytes, 1 << shard_pages).await);
             for _ in 0..16 {
                 let batches: Vec<Batch> = (0..rng.random_range(1..6)).map(|_| draw_batch(rng, &subject)).collect();
                 if rng.random() {
@@ -99,7 +99,7 @@ proptest! {
                 check_reading(rng, &subject).await;
             }
             subject.merge(&[subject.model.keys().map(|key| (key.clone(), None)).collect()]).await;
-            assert!(subject.main.root.is_none() && subject.rig.in_use().is_empty());
+            assert!(subject.root().is_none() && subject.rig.in_use().is_empty());
         });
     }
 }

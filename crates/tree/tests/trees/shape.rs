@@ -5,12 +5,12 @@ use shoal_disk::Caching;
 use shoal_format::limits::SECTOR;
 use shoal_tree::{Cursor, get, get_many};
 
-use crate::subject::{Subject, deletions, key, puts};
+use crate::subject::{MANY_PARTS, ONE_PART, Subject, deletions, key, puts};
 
 #[test]
 fn small_appends_at_many_places_leave_full_leaves() {
     block_on(async {
-        let mut subject = Subject::new(1024, 4).await;
+        let mut subject = Subject::new(1024, MANY_PARTS).await;
         for round in 0..300 {
             let places = (0..8).map(|place| (place << 32) + 5 * round);
             subject.merge(&places.map(|start| puts(start..start + 5, &[1; 20])).collect::<Vec<_>>()).await;
@@ -25,7 +25,7 @@ fn small_appends_at_many_places_leave_full_leaves() {
 #[test]
 fn only_touched_leaves_and_their_ancestors_are_rewritten() {
     block_on(async {
-        let mut subject = Subject::new(512, 1).await;
+        let mut subject = Subject::new(512, ONE_PART).await;
         subject.merge(&[puts(0..100_000, b"old")]).await;
         let height = u64::from(subject.audit().await.pages[0].page.level()) + 1;
         let written = subject.merge(&[puts([10, 50_000, 90_000], b"new")]).await;
@@ -38,7 +38,7 @@ fn only_touched_leaves_and_their_ancestors_are_rewritten() {
 fn a_tree_that_is_emptied_gets_lower() {
     block_on(async {
         for spared in [0, 7777, 19_999] {
-            let mut subject = Subject::new(128, 8).await;
+            let mut subject = Subject::new(128, MANY_PARTS).await;
             subject.merge(&[puts(0..20_000, b"value")]).await;
             assert!(subject.audit().await.pages[0].page.level() >= 4);
             subject.merge(&[deletions((0..20_000).filter(|&ino| ino != spared))]).await;
@@ -50,13 +50,13 @@ fn a_tree_that_is_emptied_gets_lower() {
 #[test]
 fn neighbouring_pages_are_read_together() {
     block_on(async {
-        let mut subject = Subject::new(4096, 1).await;
-        let run = subject.write_run(&puts(0..100_000, &[3; 30])).await;
+        let mut subject = Subject::new(4096, ONE_PART).await;
+        subject.commit(&puts(0..100_000, &[3; 30]), 1).await;
         subject.rig.reads();
-        subject.merge_runs(&[run]).await.unwrap();
+        subject.merge(&[]).await;
         assert_eq!(subject.rig.reads(), 1, "a run is one request");
 
-        let (root, leaves) = (subject.main.root.unwrap(), subject.survey().await.level(0).len() as u64);
+        let (root, leaves) = (subject.root().unwrap(), subject.survey().await.level(0).len() as u64);
         subject.rig.empty_cache(0);
         subject.rig.reads();
         let mut cursor = Cursor::seek(&subject.rig.volume, root, &[], Caching::Skip).await.unwrap();
@@ -74,10 +74,10 @@ fn neighbouring_pages_are_read_together() {
 #[test]
 fn a_run_keeps_its_tombstones() {
     block_on(async {
-        let subject = Subject::new(128, 1).await;
+        let subject = Subject::new(128, ONE_PART).await;
         let mut batch = puts(0..100, b"");
         batch.extend(deletions([50]));
-        let (root, volume) = (subject.write_run(&batch).await.root, &subject.rig.volume);
+        let (root, volume) = (subject.write_run(&batch, 1).await.root, &subject.rig.volume);
         for (ino, expected) in [(49, Some(Some(bytes::Bytes::new()))), (50, Some(None)), (100, None)] {
             assert_eq!(get(volume, root, &key(ino), Caching::Keep).await.unwrap(), expected);
         }
