@@ -127,7 +127,12 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
-        let beside = || volume.open_beside(Access::Leader(term));
+        // With every disk open now. A signpost that is damaged later must not stop a leader that has followed it.
+        let beside = async || {
+            let beside = volume.open_beside(Access::Leader(term)).await?;
+            beside.reach(volume.disks().count() - 1).await?;
+            Ok::<_, shoal_disk::Error>(beside)
+        };
         let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
         // The first commit must not wait for the disk of the spares to be opened.
         journal_volume.reach(SPARE_DISK.min(volume.disks().count() - 1)).await?;
