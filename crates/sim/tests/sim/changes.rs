@@ -384,8 +384,10 @@ fn a_node_that_is_evicted_before_it_can_open_the_disks_does_not_join_again() {
             cluster.world.step().await;
         }
         sever(cluster, node.process.machine, [Machine::Store(1)]);
-        let who = first.next();
-        cluster.until("joined", |status| status.members.iter().any(|member| member.incarnation == who)).await;
+        cluster
+            .until("joined", |status| status.members.iter().any(|member| member.incarnation > first))
+            .await;
+        let who = incarnation(cluster, &node).await;
         cluster.order(Order::Evict(who)).await.unwrap();
         cluster.world.heal();
         assert_eq!(cluster.promptly("failing", node.node.failed()).await, Error::Evicted);
@@ -402,7 +404,8 @@ fn the_leader_dies_as_it_evicts_the_only_node() {
             cluster.order(Order::Evict(who)).await.unwrap();
             assert!(!leader.is_alive() && node.sync().await.is_err());
             assert_eq!([Mark::Rejoined, Mark::SteppedAside].map(|mark| cluster.world.count(mark)), [0, 0]);
-            assert!(cluster.order(Order::Evict(who.next())).await.is_err());
+            // Helping servers take numbers too, but not this many.
+            assert!(cluster.order(Order::Evict(Incarnation(who.0 + 100))).await.is_err());
         });
     }
 }

@@ -158,7 +158,10 @@ fn a_grant_whose_reply_is_lost_is_not_made_twice() {
     play(0..4, Shape { disk_bytes: 1 << 30, ..small() }, async |cluster, [node]| {
         let ino = tagged_file(&node, "file").await;
         node.sync().await.unwrap();
-        let granted = async || state(cluster).await.accounts.granted.bytes();
+        // A helping server has grants too, which come and go.
+        let granted = async || {
+            state(cluster).await.accounts.open_nodes().map(|(_, node)| node.grant.bytes()).sum::<u64>()
+        };
         let (before, leader) = (granted().await, cluster.leader().await);
         cluster.world.cut(leader.machine, node.process.machine, LONG);
         let (written, once) = futures::join!(node.write(ino, 1 << 20, "data".into()), async {
