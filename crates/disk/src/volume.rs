@@ -81,6 +81,14 @@ impl Volume {
         self.open_again(access, self.0.cache.clone()).await
     }
 
+    /// The same, with every disk open that is open here. A signpost that is damaged later then stops nobody who
+    /// has followed it.
+    pub async fn open_all_beside(&self, access: Access) -> Result<Self> {
+        let beside = self.open_beside(access).await?;
+        beside.reach(self.disks().count() - 1).await?;
+        Ok(beside)
+    }
+
     async fn open_again(&self, access: Access, cache: Arc<BlockCache>) -> Result<Self> {
         let (named, _) = self.origin()?;
         let disks = try_join_all(named.founders().map(|device| device.open(access))).await?;

@@ -15,8 +15,9 @@ use crate::{Caching, Error, Result, Volume};
 
 /// The most that one request writes.
 const REQUEST_BYTES: u64 = 1 << 20;
-/// The most requests that one writer has in flight.
-const REQUESTS: usize = 8;
+/// The most that one writer has in flight. It is counted in bytes, because a merge that reuses holes writes each
+/// page by itself, and eight pages for each round trip would be slow.
+const BYTES_IN_FLIGHT: u64 = 8 * REQUEST_BYTES;
 
 /// Where fresh space comes from. Whoever provides it takes back what an abandoned writer held.
 #[async_trait::async_trait]
@@ -67,30 +68,38 @@ pub enum Packing {
 /// Writes that have been started. A flush covers those, so it needn't wait for their answers.
 pub struct Writes {
     volume: Volume,
-    in_flight: FuturesUnordered<BoxFuture<'static, Result<()>>>,
+    /// Each gives its bytes.
+    in_flight: FuturesUnordered<BoxFuture<'static, Result<u64>>>,
+    bytes: u64,
 }
 
 impl Writes {
     pub fn new(volume: &Volume) -> Self {
-        Self { volume: volume.clone(), in_flight: FuturesUnordered::new() }
+        Self { volume: volume.clone(), in_flight: FuturesUnordered::new(), bytes: 0 }
     }
 
-    /// Starts one more, and waits only if many are in flight. If this is dropped, the write has been
+    /// Starts one more, and waits only if much is in flight. If this is dropped, the write has been
     /// started all the same, provided that the volume [was open there](Volume::is_open_at).
     pub async fn start(&mut self, addr: DiskAddr, parts: Vec<Bytes>) -> Result<()> {
         self.volume.reach(addr.disk()).await?;
         let volume = self.volume.clone();
-        let mut write = async move { volume.write_parts(addr, parts).await }.boxed();
+        let bytes = parts.iter().map(|part| part.len() as u64).sum();
+        let mut write = async move { volume.write_parts(addr, parts).await.map(|()| bytes) }.boxed();
         // Polling is what sends the request on its way.
         match futures::poll!(&mut write) {
-            Poll::Ready(written) => written?,
-            Poll::Pending => self.in_flight.push(write),
+            Poll::Ready(written) => _ = written?,
+            Poll::Pending => {
+                self.in_flight.push(write);
+                self.bytes += bytes;
+            }
         }
         while let Poll::Ready(Some(written)) = futures::poll!(self.in_flight.next()) {
-            written?;
+            self.bytes -= written?;
         }
-        if self.in_flight.len() >= REQUESTS {
-            self.in_flight.next().await.transpose()?;
+        while self.bytes >= BYTES_IN_FLIGHT
+            && let Some(written) = self.in_flight.next().await
+        {
+            self.bytes -= written?;
         }
         Ok(())
     }
@@ -98,10 +107,11 @@ impl Writes {
     /// Takes over another's.
     pub fn join(&mut self, other: Writes) {
         self.in_flight.extend(other.in_flight);
+        self.bytes += other.bytes;
     }
 
     pub async fn finish(self) -> Result<()> {
-        self.in_flight.try_collect().await
+        self.in_flight.map_ok(drop).try_collect().await
     }
 
     /// Makes them durable, with all else that was written through the volume.

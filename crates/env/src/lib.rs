@@ -74,6 +74,9 @@ pub enum Lane {
     Prompt,
     /// The same, on a given one of those threads.
     PromptOn(usize),
+    /// The same, on one of the threads that are kept for connections which carry much data. Encrypting that
+    /// takes time, and must not delay a lock or a sync.
+    Transfer(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
 }

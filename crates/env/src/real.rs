@@ -22,6 +22,8 @@ use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream};
 #[derive(Debug, Clone, Copy)]
 pub struct Threads {
     pub prompt: usize,
+    /// With none, the first prompt thread does their work.
+    pub transfer: usize,
     pub bulk: usize,
     /// Each lane's real-time priority, or 0 for none. Prompt threads renew leases, answer recalls and
     /// pass on replies, and a server's bulk threads merge. Others are waiting for all of that, and on a
@@ -31,18 +33,19 @@ pub struct Threads {
 
 impl Threads {
     /// Few, because a machine may hold a thousand nodes, and callers lend their own threads.
-    pub const NODE: Threads = Threads { prompt: 1, bulk: 1, priorities: [2, 0] };
+    pub const NODE: Threads = Threads { prompt: 1, transfer: 0, bulk: 1, priorities: [2, 0] };
 
     /// For the checker.
     pub fn whole_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Threads { prompt: 1 + (cores / 2).min(4), bulk: cores.clamp(2, 32), priorities: [0, 0] }
+        Threads { prompt: 1 + (cores / 2).min(4), transfer: 0, bulk: cores.clamp(2, 32), priorities: [0, 0] }
     }
 
     /// For a server or a store. They leave some cores to the rest of the machine, its network included.
     pub fn serving() -> Self {
         let all = Self::whole_machine();
-        Threads { bulk: (all.bulk * 3 / 8).max(2), priorities: [3, 1], ..all }
+        let bulk = (all.bulk * 3 / 4).clamp(2, 12);
+        Threads { transfer: bulk.div_ceil(3), bulk, priorities: [3, 1], ..all }
     }
 }
 
@@ -52,7 +55,9 @@ thread_local! {
 }
 
 pub struct RealHost {
+    /// The prompt threads, and then those for transfers.
     prompt: Vec<Background>,
+    first_transfer: usize,
     bulk: Background,
     keys: Option<Keys>,
 }
@@ -92,13 +97,14 @@ impl RealHost {
     /// Without keys there is no TLS, and whoever can reach a port is trusted.
     pub fn start(threads: Threads, keys: Option<Keys>) -> io::Result<Env> {
         allow_many_files();
-        let Threads { prompt, bulk, priorities } = threads;
+        let Threads { prompt: first_transfer, transfer, bulk, priorities } = threads;
         let one = |place| {
-            Background::new(Builder::new_multi_thread().enable_all(), "prompt", 1, priorities[0], place)
+            let (name, lane) = if place < first_transfer { ("prompt", 0) } else { ("transfer", 1) };
+            Background::new(Builder::new_multi_thread().enable_all(), name, 1, priorities[lane], place)
         };
-        let prompt = (0..prompt).map(one).collect::<io::Result<_>>()?;
+        let prompt = (0..first_transfer + transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
-        Ok(Env::new(Arc::new(Self { prompt, bulk, keys }), Arc::default()))
+        Ok(Env::new(Arc::new(Self { prompt, first_transfer, bulk, keys }), Arc::default()))
     }
 
     /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
@@ -152,7 +158,11 @@ impl Host for RealHost {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         match lane {
             Lane::Prompt => self.here().spawn(task),
-            Lane::PromptOn(place) => self.prompt[place % self.prompt.len()].1.spawn(task),
+            Lane::PromptOn(place) => self.prompt[place % self.first_transfer].1.spawn(task),
+            Lane::Transfer(place) => {
+                let threads = &self.prompt[self.first_transfer..];
+                threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
+            }
             Lane::Bulk => self.bulk.1.spawn(task),
         };
     }
@@ -185,7 +195,7 @@ impl Host for RealHost {
             // After a failover every node connects at once.
             socket.listen(4096)
         });
-        let threads = self.prompt.iter().map(|thread| thread.1.clone()).collect();
+        let threads = self.prompt[..self.first_transfer].iter().map(|thread| thread.1.clone()).collect();
         Ok(Box::new(RealListener { socket: listening.await?, threads, accepted: 0, group: 1 }))
     }
 

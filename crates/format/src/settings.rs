@@ -107,8 +107,7 @@ settings! {
 
     /// The server's cache of pages.
     server_cache_bytes: u64 = 1024 * MIB,
-    /// The server's threads for merging and compacting. 0: three for every eight cores, which suits a
-    /// machine that it shares.
+    /// The server's threads for merging and compacting. 0: three for every four cores, and at most twelve.
     server_threads: u64 = 0,
     /// A shard is merged when its oldest run is this old. Waiting lets changes to one leaf add up.
     #[serde(with = "humantime_serde")]

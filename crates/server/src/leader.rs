@@ -32,8 +32,8 @@ use crate::reindex::{self, Reindexer};
 use crate::roster::Roster;
 use crate::sketches::Sketches;
 use crate::space::Treasury;
-use crate::workers::Workers;
 use crate::workers::hiring::Hiring;
+use crate::workers::{Links, Workers};
 use crate::{Server, checkpoint, compacting, members, merge, purge, session, space};
 
 pub struct Leader {
@@ -127,15 +127,10 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
-        // With every disk open now. A signpost that is damaged later must not stop a leader that has followed it.
-        let beside = async || {
-            let beside = volume.open_beside(Access::Leader(term)).await?;
-            beside.reach(volume.disks().count() - 1).await?;
-            Ok::<_, shoal_disk::Error>(beside)
-        };
-        let (journal_volume, prompt_volume, index_volume) = futures::try_join!(beside(), beside(), beside())?;
-        // The first commit must not wait for the disk of the spares to be opened.
-        journal_volume.reach(SPARE_DISK.min(volume.disks().count() - 1)).await?;
+        let beside = || volume.open_all_beside(Access::Leader(term));
+        let links = Links::open(env, &volume, Access::Leader(term), settings);
+        let (journal_volume, prompt_volume, index_volume, links) =
+            futures::try_join!(beside(), beside(), beside(), links)?;
         let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
@@ -154,7 +149,7 @@ impl Leader {
         let merger = Arc::new(Merger::new(merge::Tools {
             env: env.clone(),
             settings: settings.clone(),
-            volume: volume.clone(),
+            links,
             holds: server.held.clone(),
             published: published.clone(),
             journal: journal.clone(),

@@ -20,6 +20,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, Request, chunk, command, error};
 use shoal_format::reservation::Access;
 
+use crate::data::LARGE_WRITE;
 use crate::dialect::Dialect;
 use crate::gate::Session;
 use crate::{Refusal, Store};
@@ -44,15 +45,30 @@ pub struct Connection {
     arriving: Option<Request>,
     changes: VecDeque<(Request, Bytes)>,
     changing: Option<Work>,
+    /// The writes that go with the one that is `changing`, and once that has ended, how it did.
+    along: VecDeque<Request>,
+    landed: Option<Result<(), Refusal>>,
     others: FuturesUnordered<Work>,
-    /// The weight of the requests in those three.
+    /// The weight of the requests in all those.
     load: usize,
 }
 
 impl Connection {
     pub fn new(store: Store, stream: Stream, session: Session, dialect: Dialect) -> Self {
-        let (arriving, changes, changing, others, load) = Default::default();
-        Self { store, session, dialect, wire: Wire::new(stream), arriving, changes, changing, others, load }
+        let (arriving, changes, changing, along, landed, others, load) = Default::default();
+        Self {
+            store,
+            session,
+            dialect,
+            wire: Wire::new(stream),
+            arriving,
+            changes,
+            changing,
+            along,
+            landed,
+            others,
+            load,
+        }
     }
 
     pub async fn run(mut self) {
@@ -104,16 +120,27 @@ impl Connection {
     }
 
     fn poll_done(&mut self, context: &mut Context) -> Poll<(Request, Outcome)> {
+        if let Some(landed) = self.landed
+            && let Some(request) = self.along.pop_front()
+        {
+            return Poll::Ready((
+                request,
+                landed.map(|()| self.dialect.reply(request.cookie, chunk::NONE, &[])),
+            ));
+        }
+        self.landed = None;
         while self.changing.is_none()
             && let Some((request, payload)) = self.changes.pop_front()
         {
-            match (request.command, self.start(request, payload)) {
-                (command::FLUSH, work) => self.others.push(work),
-                (_, work) => self.changing = Some(work),
+            match request.command {
+                command::FLUSH => self.others.push(self.start(request, payload)),
+                _ if is_small_write(request) => self.changing = Some(self.start_writes(request, payload)),
+                _ => self.changing = Some(self.start(request, payload)),
             }
         }
         if let Some(Poll::Ready(done)) = self.changing.as_mut().map(|work| work.poll_unpin(context)) {
-            self.changing = None;
+            (self.changing, self.landed) =
+                (None, Some(done.1.as_ref().map(drop).map_err(|refusal| *refusal)));
             return Poll::Ready(done);
         }
         ready!(self.others.poll_next_unpin(context)).map_or(Poll::Pending, Poll::Ready)
@@ -174,6 +201,23 @@ impl Connection {
         if valid { self.session.check() } else { Err(Refusal::Error(error::INVALID)) }
     }
 
+    /// Takes the small writes that wait behind this one along with it.
+    fn start_writes(&mut self, first: Request, payload: Bytes) -> Work {
+        let (mut bytes, mut writes) = (payload.len(), vec![(first.offset, payload)]);
+        while let Some((request, payload)) =
+            self.changes.pop_front_if(|(next, _)| is_small_write(*next) && bytes < BATCH)
+        {
+            bytes += payload.len();
+            writes.push((request.offset, payload));
+            self.along.push_back(request);
+        }
+        let (written, dialect) =
+            (self.store.data.clone().write_all(self.session.clone(), writes), self.dialect);
+        written
+            .map(move |written| (first, written.map(|()| dialect.reply(first.cookie, chunk::NONE, &[]))))
+            .boxed()
+    }
+
     /// For a request that has passed [`Self::check`].
     fn start(&self, request: Request, payload: Bytes) -> Work {
         let (Store { gate, data, .. }, session, dialect) =
@@ -229,4 +273,8 @@ impl Connection {
         self.wire.queue(reply.into());
         Ok(())
     }
+}
+
+fn is_small_write(request: Request) -> bool {
+    request.command == command::WRITE && (request.len as usize) < LARGE_WRITE
 }

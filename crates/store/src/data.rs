@@ -19,7 +19,7 @@ use crate::{Medium, Refusal, Shared};
 /// The bytes of large writes that may be unflushed. `journal/10-the-store.md` has the trade-off.
 const ROOM: usize = 32 << 20;
 /// Smaller writes, such as the journal's, never wait for room.
-const LARGE_WRITE: usize = 256 << 10;
+pub const LARGE_WRITE: usize = 256 << 10;
 /// Threads that may wait for reads: enough to keep a solid-state disk busy.
 const READERS: usize = 128;
 /// And for writes. Together they leave the host threads to flush with.
@@ -74,6 +74,18 @@ impl Data {
                 drop(data.flush());
             }
             Ok(())
+        })
+        .await
+    }
+
+    /// Small writes, in order. Handing each to a thread by itself would cost more than the write does.
+    pub async fn write_all(
+        self: Arc<Self>,
+        session: Session,
+        writes: Vec<(u64, Bytes)>,
+    ) -> Result<(), Refusal> {
+        self.change(session, move |medium| {
+            writes.iter().try_for_each(|(offset, bytes)| medium.write(*offset, bytes))
         })
         .await
     }

@@ -41,7 +41,7 @@ pub const MEMBER: Incarnation = Incarnation(1);
 pub const DISK_BYTES: u64 = 256 << 20;
 
 pub fn env() -> Env {
-    RealHost::start(Threads { prompt: 2, bulk: 4, priorities: [0, 0] }, None).unwrap()
+    RealHost::start(Threads { prompt: 2, transfer: 0, bulk: 4, priorities: [0, 0] }, None).unwrap()
 }
 
 pub fn small_settings() -> Settings {

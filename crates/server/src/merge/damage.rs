@@ -46,7 +46,7 @@ impl Merger {
 
     /// Asks for a merge of whatever now reads right, and gives the keys that are still blocked.
     async fn probe(&self, shards: &[Arc<Shard>]) -> Result<Vec<KeyRange>> {
-        let (volume, mut blocked) = (&self.tools.volume, Vec::new());
+        let (volume, mut blocked) = (self.tools.links.next(), Vec::new());
         for Damage { block, keys, is_given_up, .. } in all_damage(shards) {
             if !is_given_up
                 && volume.id().verifies(*block, &volume.read_raw(block.addr, block.len as usize).await?)

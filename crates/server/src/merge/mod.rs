@@ -12,7 +12,7 @@ mod schedule;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use shoal_disk::{Error, Result, Volume};
+use shoal_disk::{Error, Result};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::record::{Merge, Record, Refusal, Turnover};
 use shoal_format::shard::{self, Shard};
@@ -28,13 +28,13 @@ use crate::Holds;
 use crate::journal::Journal;
 use crate::published::Published;
 use crate::space::{Loan, Need, Treasury};
-use crate::workers::{Done, Slot, Workers};
+use crate::workers::{Done, Links, Slot, Workers};
 
 /// What merging is given to work with.
 pub struct Tools {
     pub env: Env,
     pub settings: Settings,
-    pub volume: Volume,
+    pub links: Links,
     pub holds: Holds,
     pub published: Arc<RwLock<Published>>,
     pub journal: Arc<Journal>,
@@ -82,7 +82,7 @@ impl Merger {
         based_on: TreeVersion,
         earliest: Instant,
     ) -> Result<Result<(), Setback>> {
-        let Tools { env, volume, treasury, .. } = &self.tools;
+        let (Tools { env, treasury, .. }, volume) = (&self.tools, self.tools.links.next());
         env.mark(Mark::MergeBegun);
         let (started, old, runs) = (env.now(), job.shards.clone(), job.runs.len());
         let through = old.iter().map(|shard| shard.through).fold(job.upto, Ord::max);

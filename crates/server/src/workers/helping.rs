@@ -18,7 +18,7 @@ use shoal_format::{Settings, Term};
 use tracing::debug;
 
 use super::stock::{Borrowed, Stock};
-use super::{do_job, threads};
+use super::{Links, do_job, threads};
 use crate::space::Need;
 
 /// A server that one leader keeps dismissing waits twice as long each time, up to so many heartbeats. Each of its
@@ -65,14 +65,14 @@ async fn offer(
                 return Err(io::Error::other("it declined"));
             };
             // Readers ask only the leader. What a job caches is the inner pages and the last leaves of its shards.
-            observer
-                .reopen(Access::Node(who), settings.server_cache_bytes / 4)
-                .await
-                .map_err(io::Error::other)
+            let cached = observer.reopen(Access::Node(who), settings.server_cache_bytes / 4).await;
+            let links =
+                Links::open(env, &cached.map_err(io::Error::other)?, Access::Node(who), settings).await;
+            links.map_err(io::Error::other)
         };
-        let volume = env.timeout(settings.lease, hiring).await??;
+        let links = env.timeout(settings.lease, hiring).await??;
         *was_hired = true;
-        work(env, settings, &volume, reader, &outbox).await
+        work(env, settings, &links, reader, &outbox).await
     };
     tokio::select! {
         biased;
@@ -84,7 +84,7 @@ async fn offer(
 async fn work(
     env: &Env,
     settings: &Settings,
-    volume: &Volume,
+    links: &Links,
     reader: FrameReader,
     outbox: &Outbox,
 ) -> io::Result<Infallible> {
@@ -103,7 +103,7 @@ async fn work(
                 ToHelper::Space(space) => stock.receive(&space),
                 ToHelper::Job { id, job } => {
                     let space = stock.lend(if let Job::Merge(_) = *job { Need::Merging } else { Need::Compacting });
-                    let doing = answer(env.clone(), settings.clone(), volume.clone(), space, outbox.clone(), id, job);
+                    let doing = answer(env.clone(), settings.clone(), links.next().clone(), space, outbox.clone(), id, job);
                     jobs.push(env.start(Lane::Bulk, doing));
                 }
             },

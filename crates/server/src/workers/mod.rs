@@ -12,11 +12,12 @@ pub mod hiring;
 mod stock;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Result, Space, Volume};
+use shoal_disk::{Access, Result, Space, Volume};
 use shoal_env::{Env, Lane, Mark};
 use shoal_format::status::ServerStatus;
 use shoal_format::work::{CompactJob, Job, Product};
@@ -67,6 +68,28 @@ pub struct Receipt(Option<Arc<Helper>>);
 /// The threads that this server has for merging and compacting.
 pub fn threads(settings: &Settings) -> u64 {
     if settings.server_threads == 0 { 2 } else { settings.server_threads }
+}
+
+/// The same disks and cache over several sets of connections, which jobs take in turn. One thread can't encrypt
+/// all that a server merges, and a job's flush then waits for fewer of the others' writes.
+pub struct Links {
+    volumes: Vec<Volume>,
+    turn: AtomicUsize,
+}
+
+impl Links {
+    pub async fn open(env: &Env, volume: &Volume, access: Access, settings: &Settings) -> Result<Self> {
+        let open = |place| {
+            let volume = volume.clone();
+            env.start(Lane::Transfer(place), async move { volume.open_all_beside(access).await })
+        };
+        let volumes = try_join_all((0..threads(settings).div_ceil(3) as usize).map(open)).await?;
+        Ok(Self { volumes, turn: AtomicUsize::new(0) })
+    }
+
+    pub fn next(&self) -> &Volume {
+        &self.volumes[self.turn.fetch_add(1, Relaxed) % self.volumes.len()]
+    }
 }
 
 /// The same on every server. What it writes is not yet flushed.

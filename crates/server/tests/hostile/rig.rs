@@ -41,7 +41,7 @@ pub fn run(keys: Option<Keys>, test: impl AsyncFnOnce(&Env)) {
 }
 
 pub fn host(keys: Option<Keys>) -> Env {
-    RealHost::start(Threads { prompt: 2, bulk: 2, priorities: [0, 0] }, keys).unwrap()
+    RealHost::start(Threads { prompt: 2, transfer: 1, bulk: 2, priorities: [0, 0] }, keys).unwrap()
 }
 
 /// Trees are deep, the free tree is in use, and a stuck merge or compaction soon stops writers.

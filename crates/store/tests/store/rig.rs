@@ -27,7 +27,7 @@ pub fn run(keys: Option<Keys>, test: impl AsyncFnOnce(&Env)) {
 }
 
 pub fn host(keys: Option<Keys>) -> Env {
-    RealHost::start(Threads { prompt: 2, bulk: 1, priorities: [0, 0] }, keys).unwrap()
+    RealHost::start(Threads { prompt: 2, transfer: 0, bulk: 1, priorities: [0, 0] }, keys).unwrap()
 }
 
 pub fn sectors(fill: u8, count: u64) -> Bytes {

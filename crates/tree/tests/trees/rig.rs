@@ -25,7 +25,7 @@ pub struct Rig {
 
 impl Rig {
     pub async fn new() -> Self {
-        Self::with(Threads { prompt: 1, bulk: 3, priorities: [0, 0] }, 1 << 20).await
+        Self::with(Threads { prompt: 1, transfer: 0, bulk: 3, priorities: [0, 0] }, 1 << 20).await
     }
 
     pub async fn with(threads: Threads, cache_bytes: u64) -> Self {
