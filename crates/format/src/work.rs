@@ -47,7 +47,7 @@ pub struct MergeJob {
 pub struct RunShare {
     pub commit: CommitNo,
     pub root: Ptr,
-    pub touches: Vec<Touch>,
+    pub touches: Arc<[Touch]>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -62,6 +62,12 @@ pub struct MergeLimits {
     pub middle_bytes: u64,
     /// About the most leaves that are rewritten only because their changes have stopped coming.
     pub idle_leaves: u64,
+}
+
+/// What a merge goes through for a range that a run touches, besides its bytes. It may cost a whole leaf, or next to
+/// nothing, but it always has to be found in its run.
+pub fn touch_work(page_bytes: u64) -> u64 {
+    page_bytes / 16
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -104,9 +104,13 @@ impl Leader {
         // act on it, so it must not vanish afterwards.
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
         adding::take_added_disks(&volume, term, address).await?;
-        let reading = volume.clone();
-        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes } =
-            env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await }).await?;
+        let (reading, access) = (volume.clone(), Access::Leader(term));
+        let recovering = env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await });
+        let (beside, links) =
+            (|| volume.open_all_beside(access), Links::open(env, &volume, access, settings));
+        let (recovered, journal_volume, prompt_volume, index_volume, links) =
+            futures::try_join!(recovering, beside(), beside(), beside(), links)?;
+        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes } = recovered;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }
@@ -127,10 +131,6 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
-        let beside = || volume.open_all_beside(Access::Leader(term));
-        let links = Links::open(env, &volume, Access::Leader(term), settings);
-        let (journal_volume, prompt_volume, index_volume, links) =
-            futures::try_join!(beside(), beside(), beside(), links)?;
         let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));

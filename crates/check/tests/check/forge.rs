@@ -259,7 +259,7 @@ impl Forge {
         let runs = catalog.runs_after(shard.through).map(|(commit, run)| RunShare {
             commit: *commit,
             root: run.root,
-            touches: run.touches_within(&shard.keys).to_vec(),
+            touches: run.touches_within(&shard.keys).into(),
         });
         let runs = runs.filter(|share| !share.touches.is_empty()).collect();
         let (shard_bytes, middle_bytes, idle_leaves) = (4 * page_bytes, u64::MAX, u64::MAX);

@@ -11,11 +11,8 @@ use shoal_format::key::range;
 use shoal_format::limits::SHARD_ALIGNMENT;
 use shoal_format::record::{Run, Touch};
 use shoal_format::shard::{MainTree, Shard};
-use shoal_format::work::RunShare;
+use shoal_format::work::{RunShare, touch_work};
 use shoal_format::{CommitNo, Ino, Key, Ptr};
-
-/// A range that a run touches may cost a leaf, or only its own bytes. It counts as this share of a page.
-const TOUCHES_PER_PAGE: u64 = 16;
 
 /// The scheduler's copy of what is durable, so that it looks through the runs with no lock held.
 #[derive(Default)]
@@ -72,7 +69,7 @@ impl Backlog {
                 };
                 let touches =
                     run.touches_within(&keys).iter().filter(|touch| is_new(touch) || is_awaited(touch));
-                let touches: Vec<Touch> = touches.cloned().collect();
+                let touches: Arc<[Touch]> = touches.cloned().collect();
                 let crossing =
                     touches.iter().find(|touch| is_new(touch) && !range::covers(&keys, &touch.keys));
                 if let Some(crossing) = crossing.filter(|_| runs.is_empty()) {
@@ -81,7 +78,7 @@ impl Backlog {
                     continue 'widened;
                 }
                 let its_bytes: u64 = touches.iter().map(|touch| touch.bytes).sum();
-                cost += its_bytes + touches.len() as u64 * page_bytes / TOUCHES_PER_PAGE;
+                cost += its_bytes + touches.len() as u64 * touch_work(page_bytes);
                 if crossing.is_some() || cost > budget && !runs.is_empty() {
                     upto = CommitNo(number.0 - 1);
                     break;

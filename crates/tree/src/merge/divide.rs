@@ -5,7 +5,7 @@ use std::ops::Range;
 use shoal_format::key::range;
 use shoal_format::limits::SHARD_ALIGNMENT;
 use shoal_format::shard::Shard;
-use shoal_format::work::{MergeLimits, RunShare};
+use shoal_format::work::MergeLimits;
 use shoal_format::{Ino, Key, KeyRange};
 
 use super::overlay::{Layer, first_key};
@@ -22,10 +22,9 @@ const SAMPLES: usize = 64;
 ///
 /// A cut can be at any key. Most of a job's items may fall into one leaf, so cutting only between leaves would
 /// leave them all to one task.
-pub fn into_parts(shard: &Shard, runs: &[RunShare], layers: &[Layer], limits: &MergeLimits) -> Vec<KeyRange> {
+pub fn into_parts(shard: &Shard, layers: &[Layer], limits: &MergeLimits) -> Vec<KeyRange> {
     let leaves = layers.iter().flat_map(|layer| &layer.leaves);
-    let touches =
-        runs.iter().flat_map(|run| &run.touches).filter(|touch| shard.keys.contains(&touch.keys.start));
+    let touches = layers.iter().flat_map(Layer::touches);
     let work = leaves.clone().count() + touches.clone().count();
     let each = ((limits.shard_bytes / limits.page_bytes) as usize / PARTS).max(LEAST_PART);
     let parts = (work / each).clamp(1, 2 * PARTS);

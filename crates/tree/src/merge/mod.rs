@@ -22,7 +22,7 @@ use shoal_env::{Env, Lane};
 use shoal_format::key::range;
 use shoal_format::page::Page;
 use shoal_format::shard::{Middle, Place, Shard};
-use shoal_format::work::{MergeJob, Merged};
+use shoal_format::work::{MergeJob, Merged, RunShare};
 use shoal_format::{Ino, Key, KeyRange, Malformed, Ptr};
 
 pub use self::divide::may_join;
@@ -30,10 +30,12 @@ use self::overlay::Layer;
 use self::part::{Output, Part, Source};
 pub use self::points::{able_to_catch_up, give_up};
 use crate::deferral::Policy;
-use crate::load::{Scrutiny, find_damage, load};
+use crate::load::{Loaded, Scrutiny, find_damage, load};
 use crate::rewrite::{Bounds, retire};
 
-/// How many runs a job reads at once.
+/// How many tasks read a job's runs, at most, and how many runs each reads at once. A job may have thousands, with
+/// a few keys in each, and each takes two round trips.
+const LOADING_TASKS: usize = 8;
 const LOADS: usize = 256;
 
 /// What it writes is not yet flushed. It may also have written to space that it took and doesn't report as used.
@@ -106,16 +108,18 @@ impl<'a> Merge<'a> {
         let mut tasks = Vec::new();
         for (shard, root) in shards.iter().zip(roots) {
             let mut bounds = Bounds::of(&shard.keys);
-            let layers: Vec<_> = layers.iter().map(|layer| layer.within(&bounds)).collect();
+            let layers: Vec<_> =
+                layers.iter().filter_map(|layer| layer.within(&shard.keys, &bounds)).collect();
             // With no upper bound the right edge is rewritten, so its underfull pages don't end up inside a joined tree.
             bounds.high.take_if(|_| self.shards.len() > 1 && shard.is_healthy());
             let (segments, policy) = (points::segments(shard), Policy::new(shard.middle, &self.job.limits));
             let source = Arc::new(Source { root, bounds, segments, policy, is_healthy: shard.is_healthy() });
             let start = |keys| {
-                let layers = layers.iter().map(|layer| layer.within(&Bounds::of(&keys))).collect();
+                let stretch = Bounds::of(&keys);
+                let layers = layers.iter().filter_map(|layer| layer.within(&keys, &stretch)).collect();
                 self.env.start(Lane::Bulk, self.output.clone().merge_part(source.clone(), keys, layers))
             };
-            let parts = divide::into_parts(shard, &self.job.runs, &layers, &self.job.limits);
+            let parts = divide::into_parts(shard, &layers, &self.job.limits);
             tasks.push(join_all(parts.into_iter().map(start).collect::<Vec<_>>()));
         }
         drop(layers);
@@ -156,20 +160,12 @@ impl<'a> Merge<'a> {
     /// The middle levels and the runs, and the middle levels' pages. What can't be read is noted as damage.
     async fn load_layers(&self, shards: &mut [Shard], scrutiny: Scrutiny) -> Result<(Vec<Layer>, Vec<Ptr>)> {
         let (volume, all) = (&self.output.volume, &Bounds::default());
-        let read_run = |place: usize| {
-            let run = &self.job.runs[place];
-            let ends = run.touches.first().zip(run.touches.last());
-            let wanted =
-                ends.map(|(first, last)| Bounds::of(&(first.keys.start.clone()..last.keys.end.clone())));
-            async move { load(volume, run.root, Bounds::default(), &wanted.unwrap_or_default(), scrutiny).await }
-        };
-        let runs = stream::iter((0..self.job.runs.len()).map(read_run).collect::<Vec<_>>()).buffered(LOADS);
-
         let current = shards.iter().filter_map(|shard| Some((shard.middle?.root, shard.keys.clone())));
         let roots: Vec<_> = current.chain(self.old_middles.iter().cloned()).collect();
         let middles = roots.iter().map(|(root, keys)| load(volume, *root, Bounds::of(keys), all, scrutiny));
         let middles = futures::future::try_join_all(middles.collect::<Vec<_>>());
-        let (middles, runs) = futures::try_join!(middles, runs.try_collect::<Vec<_>>())?;
+        let (middles, runs) = futures::join!(middles, self.load_runs(scrutiny));
+        let (middles, runs) = (middles?, runs?);
 
         let (mut layers, mut pages) = (Vec::new(), Vec::new());
         for ((_, keys), middle) in roots.iter().zip(middles) {
@@ -179,11 +175,11 @@ impl<'a> Merge<'a> {
                 points::note_page(shard, block, Place::Middle, &bounds);
             }
             pages.extend(middle.pages);
-            layers.push(Layer { commit: None, leaves: middle.leaves });
+            layers.push(Layer::of_middle(middle.leaves));
         }
         for (share, run) in self.job.runs.iter().zip(runs) {
             match run.damaged.first() {
-                None => layers.push(Layer { commit: Some(share.commit), leaves: run.leaves }),
+                None => layers.push(Layer::of_run(share, run.leaves)),
                 Some((block, _)) => {
                     for shard in &mut *shards {
                         points::note_run(shard, *block, share.commit, &share.touches);
@@ -192,6 +188,24 @@ impl<'a> Merge<'a> {
             }
         }
         Ok((layers, pages))
+    }
+
+    /// Of each run, the leaves that hold the job's keys.
+    async fn load_runs(&self, scrutiny: Scrutiny) -> Result<Vec<Loaded>> {
+        let start = |runs: &[RunShare]| {
+            let read = |run: &RunShare| {
+                let ends = run.touches.first().zip(run.touches.last());
+                let keys = ends.map(|(first, last)| first.keys.start.clone()..last.keys.end.clone());
+                let (volume, root, wanted) =
+                    (self.output.volume.clone(), run.root, keys.as_ref().map(Bounds::of));
+                async move { load(&volume, root, Bounds::default(), &wanted.unwrap_or_default(), scrutiny).await }
+            };
+            let reads = stream::iter(runs.iter().map(read).collect::<Vec<_>>()).buffered(LOADS);
+            self.env.start(Lane::Bulk, reads.try_collect::<Vec<_>>())
+        };
+        let each = self.job.runs.len().div_ceil(LOADING_TASKS).max(LOADS / 4);
+        let loaded = join_all(self.job.runs.chunks(each).map(start).collect::<Vec<_>>()).await;
+        Ok(loaded.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
     }
 
     /// Notes a damaged page of a shard's tree. False if it was known.
@@ -238,7 +252,7 @@ impl<'a> Merge<'a> {
     async fn make_shard(&self, old: &[Shard], work: u64, parts: Vec<Part>) -> Result<Merged> {
         let keys = parts[0].keys.start.clone()..parts[parts.len() - 1].keys.end.clone();
         let touches =
-            self.job.runs.iter().flat_map(|run| &run.touches).filter(|it| range::overlap(&it.keys, &keys));
+            self.job.runs.iter().flat_map(|run| &*run.touches).filter(|it| range::overlap(&it.keys, &keys));
         let ends = touches.map(|touch| touch.keys.end.ino.next()).chain(old.iter().map(|shard| shard.end));
         let end = ends.fold(Ino(0), Ino::max).min(keys.end.ino.next());
 

@@ -3,10 +3,14 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::ops::Range;
+use std::sync::Arc;
 
 use shoal_disk::Result;
 use shoal_format::page::{Page, Reader};
-use shoal_format::{CommitNo, Ledger, Malformed};
+use shoal_format::record::Touch;
+use shoal_format::work::RunShare;
+use shoal_format::{CommitNo, KeyRange, Ledger, Malformed};
 
 use super::points::Segment;
 use crate::changes::Changes;
@@ -15,16 +19,37 @@ use crate::rewrite::Bounds;
 /// Leaves of one tree, in order.
 pub struct Layer {
     /// `None` for a middle level, which is older than any run.
-    pub commit: Option<CommitNo>,
+    commit: Option<CommitNo>,
     pub leaves: Vec<Page>,
+    /// A run's ranges, and the places of those that this layer is for.
+    touches: Option<(Arc<[Touch]>, Range<usize>)>,
 }
 
 impl Layer {
-    /// Its leaves that may hold keys of `stretch`.
-    pub fn within(&self, stretch: &Bounds) -> Layer {
+    pub fn of_middle(leaves: Vec<Page>) -> Self {
+        Self { commit: None, leaves, touches: None }
+    }
+
+    pub fn of_run(run: &RunShare, leaves: Vec<Page>) -> Self {
+        Self { commit: Some(run.commit), leaves, touches: Some((run.touches.clone(), 0..run.touches.len())) }
+    }
+
+    pub fn touches(&self) -> &[Touch] {
+        self.touches.as_ref().map_or(&[], |(all, places)| &all[places.clone()])
+    }
+
+    /// Its leaves that may hold `keys`, which are `stretch`. `None` if it touches none of them, as most runs don't
+    /// when they are scattered: that is far cheaper to tell than by looking into a leaf.
+    pub fn within(&self, keys: &KeyRange, stretch: &Bounds) -> Option<Layer> {
+        let mut touches = None;
+        if let Some((all, _)) = &self.touches {
+            let first = all.partition_point(|touch| touch.keys.end <= keys.start);
+            let count = all[first..].partition_point(|touch| touch.keys.start < keys.end);
+            touches = Some((count > 0).then(|| (all.clone(), first..first + count))?);
+        }
         let start = self.leaves.partition_point(|leaf| first_key(leaf) <= &stretch.low[..]).saturating_sub(1);
         let leaves = self.leaves[start..].iter().take_while(|leaf| stretch.ends_above(first_key(leaf)));
-        Layer { commit: self.commit, leaves: leaves.cloned().collect() }
+        Some(Layer { commit: self.commit, leaves: leaves.cloned().collect(), touches })
     }
 }
 
@@ -51,7 +76,7 @@ pub fn overlay(
     adds_up: bool,
 ) -> Result<Overlay> {
     let mut heads = BinaryHeap::with_capacity(layers.len());
-    for Layer { commit, leaves } in layers {
+    for Layer { commit, leaves, .. } in layers {
         let mut rest = leaves.into_iter();
         let Some(first) = rest.next() else { continue };
         let mut head = Head { leaf: first.read()?, rest, commit };

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use shoal_disk::{BlockWriter, Caching, Packing, Result, Space, Volume};
 use shoal_format::page::Page;
 use shoal_format::record::Turnover;
+use shoal_format::work::touch_work;
 use shoal_format::{ExtentSet, KeyRange, Ledger, Malformed, Ptr};
 
 use super::overlay::{Layer, Overlay, overlay};
@@ -62,6 +63,7 @@ pub struct Piece {
 impl Output {
     pub async fn merge_part(self, source: Arc<Source>, keys: KeyRange, layers: Vec<Layer>) -> Result<Part> {
         let stretch = Bounds::of(&keys);
+        let touches: usize = layers.iter().map(|layer| layer.touches().len()).sum();
         let Overlay { changes, blocked, taken } =
             overlay(layers, &stretch, &source.segments, !source.is_healthy)?;
         let mut writer = self.writer();
@@ -88,7 +90,9 @@ impl Output {
         if outcome.damaged.is_empty() && taken.is_some_and(|taken| taken != outcome.ledger + waiting.owed) {
             return Err(Malformed("merge: what it wrote doesn't balance what it read").into());
         }
-        let work = changes.bytes(&changes.all()) as u64 + outcome.leaves_rewritten * self.page_bytes;
+        let work = changes.bytes(&changes.all()) as u64
+            + outcome.leaves_rewritten * self.page_bytes
+            + touches as u64 * touch_work(self.page_bytes);
         Ok(Part { keys, tree, middle, outcome, waiting, work })
     }
 
