@@ -121,6 +121,10 @@ impl<'a> Builder<'a> {
         self.levels[0].set_bound(Some(low));
     }
 
+    pub(crate) fn is_untouchable(&self, ptr: Ptr) -> bool {
+        self.untouchable.contains(&ptr)
+    }
+
     pub(crate) fn replace(&mut self, ptr: Ptr) {
         self.replaced.push(ptr);
     }
@@ -145,7 +149,7 @@ impl<'a> Builder<'a> {
     /// Adds what a page holds in place of the page, unless it is damaged.
     fn take_apart<'b>(&'b mut self, level: u8, low: &'b [u8], ptr: Ptr) -> BoxFuture<'b, Result<bool>> {
         async move {
-            if self.untouchable.contains(&ptr) {
+            if self.is_untouchable(ptr) {
                 return Ok(false);
             }
             match pages::read(self.writer.volume(), ptr, Some(level), Caching::Skip).await {
@@ -219,7 +223,7 @@ impl<'a> Builder<'a> {
     async fn lower(&mut self, mut root: Ptr, level: u8) -> Result<Ptr> {
         for level in (1..=level).rev() {
             match pages::read(self.writer.volume(), root, Some(level), Caching::Keep).await {
-                Ok(page) if page.count() == 1 && !self.untouchable.contains(&root) => {
+                Ok(page) if page.count() == 1 && !self.is_untouchable(root) => {
                     self.replace(std::mem::replace(&mut root, page.read()?.child()?))
                 }
                 Ok(_) | Err(Error::Mismatch(_)) => break,

@@ -47,13 +47,25 @@ type Reading = (Vec<Ptr>, Shared<BoxFuture<'static, Vec<Result<Page>>>>);
 impl Cursor {
     /// At the first item that is not below `key`.
     pub async fn seek(volume: &Volume, root: Ptr, key: &[u8], caching: Caching) -> Result<Self> {
+        let mut cursor = Self::seek_in_leaf(volume, root, key, caching).await?;
+        cursor.settle().await.map(|()| cursor)
+    }
+
+    /// Reads no leaf but the key's own. If that has no further item, nor has the cursor until it is settled.
+    pub(crate) async fn seek_in_leaf(
+        volume: &Volume,
+        root: Ptr,
+        key: &[u8],
+        caching: Caching,
+    ) -> Result<Self> {
         Self::open(Path::new(volume, caching, 1, READ_AHEAD), root, key).await
     }
 
     /// Likewise, for one pass over all that follows. It reads `leaves` at a time, holds twice as many, and caches none.
     pub async fn scan(volume: &Volume, root: Ptr, key: &[u8], leaves: usize) -> Result<Self> {
-        Self::open(Path { is_scan: true, ..Path::new(volume, Caching::Skip, leaves, leaves) }, root, key)
-            .await
+        let path = Path { is_scan: true, ..Path::new(volume, Caching::Skip, leaves, leaves) };
+        let mut cursor = Self::open(path, root, key).await?;
+        cursor.settle().await.map(|()| cursor)
     }
 
     async fn open(mut path: Path, root: Ptr, key: &[u8]) -> Result<Self> {
@@ -62,10 +74,8 @@ impl Cursor {
             path.above.push(leaf);
             leaf = path.descend(key).await?;
         }
-        let mut cursor = Self { path, leaf };
-        cursor.leaf.skip_to(key)?;
-        cursor.settle().await?;
-        Ok(cursor)
+        leaf.skip_to(key)?;
+        Ok(Self { path, leaf })
     }
 
     /// The key, and the value unless it is a tombstone. `None` past the last item.
@@ -112,7 +122,7 @@ impl Cursor {
     }
 
     /// Goes on to the next leaf if this one is used up.
-    async fn settle(&mut self) -> Result<()> {
+    pub(crate) async fn settle(&mut self) -> Result<()> {
         if self.leaf.key().is_some() {
             return Ok(());
         }

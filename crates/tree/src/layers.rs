@@ -156,6 +156,15 @@ impl Layers {
         Ok(found.into_iter().map(Option::flatten).collect())
     }
 
+    /// Of sorted `keys` that [`Layers::get_many`] has failed on, the first that it fails on.
+    pub async fn culprit<'a>(&self, volume: &Volume, mut keys: &'a [Key]) -> Option<&'a Key> {
+        while keys.len() > 1 {
+            let (lower, upper) = keys.split_at(keys.len() / 2);
+            keys = if self.get_many(volume, lower).await.is_err() { lower } else { upper };
+        }
+        keys.first()
+    }
+
     /// Looks for the keys at these places, in order, each in a run or else in the main tree. Keeps the
     /// newest that is found.
     async fn look(
@@ -214,8 +223,16 @@ impl Layers {
 }
 
 async fn read_page(volume: &Volume, root: Ptr, window: &KeyRange, enough: &Key, most: usize) -> Result<Page> {
-    let mut cursor = Cursor::seek(volume, root, &window.start.encode(), Caching::Keep).await?;
+    let mut cursor = Cursor::seek_in_leaf(volume, root, &window.start.encode(), Caching::Keep).await?;
     let mut items = Vec::new();
+    // The keys after a leaf's last item are known to be absent, whatever has become of the next leaf.
+    if let (None, Some(end)) = (cursor.item(), cursor.leaf_end()) {
+        let end = Key::least_from(&end).min(window.end.clone());
+        match if end < *enough { Some(cursor.settle().await) } else { None } {
+            None | Some(Err(Mismatch(_))) => return Ok((items, end)),
+            Some(settled) => settled?,
+        }
+    }
     while let Some((key, value)) = cursor.item() {
         let key = Key::decode(key)?;
         if key >= window.end {

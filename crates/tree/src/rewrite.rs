@@ -172,7 +172,8 @@ impl Walk<'_, '_> {
                 for step in batch {
                     if let Step::Open(visit) = step {
                         let first_try = read.next().expect("one for each pointer");
-                        match pages::insist(self.volume, first_try, level).await? {
+                        let page = pages::insist(self.volume, first_try, level).await?;
+                        match page.filter(|_| !self.builder.is_untouchable(visit.ptr)) {
                             Some(page) => self.open(visit, page, &mut below).await?,
                             None => self.outcome.damaged.push((visit.ptr, visit.bounds)),
                         }

@@ -144,15 +144,16 @@ impl<'a> Merge<'a> {
         let mut roots = Vec::new();
         for place in 0..self.shards.len() {
             let shard = &self.shards[place];
-            let Some(ptr) = shard.root.filter(|_| !has_damaged_root(shard)) else {
+            let Some(ptr) = shard.root else {
                 roots.push(None);
                 continue;
             };
-            match self.output.read_root(ptr).await? {
-                Some(page) => roots.push(Some((ptr, page))),
-                None if self.note_page(place, ptr, &Bounds::default()) => return Ok(None),
-                None => return Err(Error::Mismatch(ptr)),
+            let page = if has_damaged_root(shard) { None } else { self.output.read_root(ptr).await? };
+            // A known page may have become the root since. It then stands for all the shard's keys.
+            if page.is_none() && self.note_page(place, ptr, &Bounds::default()) {
+                return Ok(None);
             }
+            roots.push(page.map(|page| (ptr, page)));
         }
         Ok(Some(roots))
     }
@@ -214,15 +215,13 @@ impl<'a> Merge<'a> {
         let is_new = points::note_page(shard, block, Place::Tree, bounds);
         // New keys would go under the last page. They get a shard of their own instead.
         let unused = Key::inode(shard.end);
-        if is_new
-            && bounds.ends_above(&unused.encode())
-            && shard.keys.start < unused
-            && unused < shard.keys.end
-        {
+        let splits =
+            bounds.ends_above(&unused.encode()) && shard.keys.start < unused && unused < shard.keys.end;
+        if splits {
             let upper = shard.split_off(shard.end);
             self.shards.insert(place + 1, upper);
         }
-        is_new
+        is_new || splits
     }
 
     async fn assemble(&self, old: &[Shard], parts: Vec<Vec<Part>>, old_pages: Vec<Ptr>) -> Result<Merged> {
@@ -268,7 +267,12 @@ impl<'a> Merge<'a> {
         tree.space.freed.insert_all(&waiting.space.freed);
         tree.inner_pages.extend(waiting.inner_pages);
 
-        let root = if has_damaged_root(&old[0]) { old[0].root } else { tree.root };
+        let root = if has_damaged_root(&old[0]) {
+            assert!(tree.root.is_none(), "a damaged root blocks all its shard's keys");
+            old[0].root
+        } else {
+            tree.root
+        };
         let middle = waiting.root.map(|root| Middle { root, owed, bytes, leaves: spared, has_only_names });
         let mut shard = Shard { keys, root, middle, end, work, ..old[0].clone() };
         let through = self.shards.iter().map(|shard| shard.through).fold(self.job.upto, Ord::max);
@@ -278,5 +282,5 @@ impl<'a> Merge<'a> {
 }
 
 fn has_damaged_root(shard: &Shard) -> bool {
-    shard.damage.iter().any(|damage| Some(damage.block) == shard.root)
+    shard.damage.iter().any(|damage| damage.place == Place::Tree && Some(damage.block) == shard.root)
 }

@@ -46,7 +46,13 @@ pub fn advance(shard: &mut Shard, upto: CommitNo, through: CommitNo) {
         new.extend(old.overlapping(blocked).map(|(keys, point)| (range::clip(keys, blocked), *point)));
     }
     let lost = shard.damage.iter().filter(|damage| damage.is_given_up).flat_map(|damage| &damage.keys);
-    lost.for_each(|keys| new.remove(keys.clone()));
+    let lost: RangeSet<Key> = lost.cloned().collect();
+    lost.iter().for_each(|keys| new.remove(keys.clone()));
+    // No run is kept for lost keys, so they can't wait for one.
+    for damage in shard.damage.iter_mut().filter(|it| !it.is_given_up && matches!(it.place, Place::Run(_))) {
+        damage.keys = damage.keys.iter().flat_map(|keys| lost.gaps(keys)).collect();
+    }
+    shard.damage.retain(|damage| !damage.keys.is_empty());
     (shard.through, shard.behind) =
         (through, new.into_iter().filter(|(_, point)| *point < through).collect());
 }

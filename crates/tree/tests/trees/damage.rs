@@ -96,6 +96,31 @@ fn a_damaged_last_page_or_root_takes_no_key_that_it_never_held() {
 }
 
 #[test]
+fn a_damaged_leaf_that_outlives_its_neighbours_loses_none_of_their_keys() {
+    block_on(async {
+        for reads_right_unnoticed in [false, true] {
+            let mut subject = Subject::new(256, ONE_PART).await;
+            subject.merge(&[puts(0..100, b"old")]).await;
+            let victim = subject.audit().await.level(0)[0].ptr;
+            subject.rig.damage(victim).await;
+            subject.merge(&[deletions(0..100)]).await;
+            assert_eq!(subject.root(), Some(victim));
+
+            if reads_right_unnoticed {
+                subject.rig.damage(victim).await;
+            }
+            subject.commit(&puts([99, 100], b"new"), 1).await;
+            subject.carry_out(&subject.job(0..1, u64::MAX, Vec::new()).unwrap()).await.unwrap();
+            if !reads_right_unnoticed {
+                subject.rig.damage(victim).await;
+            }
+            subject.merge(&[]).await;
+            subject.audit_contents().await;
+        }
+    });
+}
+
+#[test]
 fn an_update_says_which_page_is_damaged() {
     block_on(async {
         let mut subject = Subject::new(256, ONE_PART).await;

@@ -10,3 +10,4 @@ mod plan;
 mod rig;
 mod shape;
 mod subject;
+mod weather;

@@ -3,6 +3,7 @@
 use futures::executor::block_on;
 use shoal_disk::Caching;
 use shoal_format::limits::SECTOR;
+use shoal_format::page::Page;
 use shoal_tree::{Cursor, get, get_many};
 
 use crate::subject::{MANY_PARTS, ONE_PART, Subject, deletions, key, puts};
@@ -10,7 +11,8 @@ use crate::subject::{MANY_PARTS, ONE_PART, Subject, deletions, key, puts};
 #[test]
 fn small_appends_at_many_places_leave_full_leaves() {
     block_on(async {
-        let mut subject = Subject::new(1024, MANY_PARTS).await;
+        // Each job has four parts.
+        let mut subject = Subject::new(1024, 96).await;
         for round in 0..300 {
             let places = (0..8).map(|place| (place << 32) + 5 * round);
             subject.merge(&places.map(|start| puts(start..start + 5, &[1; 20])).collect::<Vec<_>>()).await;
@@ -51,10 +53,13 @@ fn a_tree_that_is_emptied_gets_lower() {
 fn neighbouring_pages_are_read_together() {
     block_on(async {
         let mut subject = Subject::new(4096, ONE_PART).await;
-        subject.commit(&puts(0..100_000, &[3; 30]), 1).await;
+        let run = subject.commit(&puts(0..100_000, &[3; 30]), 1).await;
+        let root =
+            Page::decode(subject.rig.volume.read_block(run.root, Caching::Skip).await.unwrap()).unwrap();
+        assert_eq!(root.level(), 2);
         subject.rig.reads();
         subject.merge(&[]).await;
-        assert_eq!(subject.rig.reads(), 1, "a run is one request");
+        assert_eq!(subject.rig.reads(), 1 + root.count() as u64 + 1, "all its leaves are one request");
 
         let (root, leaves) = (subject.root().unwrap(), subject.survey().await.level(0).len() as u64);
         subject.rig.empty_cache(0);
