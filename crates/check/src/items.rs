@@ -10,7 +10,7 @@ use shoal_disk::{Caching, Result};
 use shoal_format::key::range;
 use shoal_format::record::Run;
 use shoal_format::shard::{Place, Shard};
-use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind};
+use shoal_format::{CommitNo, Ino, Key, KeyRange, Kind, Ledger};
 
 use crate::pass::Subject;
 use crate::report::{demand, found};
@@ -148,11 +148,14 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
         .map(|keys| &keys.start)
         .collect();
     let known = tally.problems.count();
+    let mut ledgers = vec![Ledger::default(); run.touches.len()];
     while let Some((key, _)) = walk.next(Some(tally)).await? {
         match Key::decode(key).inspect(|key| _ = singles.remove(key)) {
-            Ok(key) => demand!(
+            Ok(key) if first_touch_after(run, &key).is_some_and(|touch| touch.contains(&key)) => {
+                ledgers[run.touches.partition_point(|touch| touch.keys.end <= key)] += walk.change();
+            }
+            Ok(key) => found!(
                 tally.problems,
-                first_touch_after(run, &key).is_some_and(|touch| touch.contains(&key)),
                 Structure,
                 "{} has {key:?} outside the ranges that it touches, where readers miss it",
                 tree.owner
@@ -170,6 +173,16 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
             tree.owner
         );
     }
+    let unbalanced = run.touches.iter().zip(ledgers).find(|(touch, ledger)| touch.ledger != *ledger);
+    if let Some((touch, _)) = unbalanced.filter(|_| tally.problems.count() == known) {
+        let first = &touch.keys.start;
+        found!(
+            tally.problems,
+            Ledger,
+            "the range from {first:?} of {} doesn't add up, so no merge can take it",
+            tree.owner
+        );
+    }
     Ok(())
 }
 
@@ -177,6 +190,7 @@ pub async fn check_run(subject: &Subject, number: CommitNo, run: &Run, tally: &m
 pub async fn check_middle(subject: &Subject, shard: &Shard, tally: &mut Tally) -> Result<()> {
     for (tree, has_only_names) in middles_of(shard) {
         let mut walk = Walk::new(&subject.volume, tree, Bounds::default(), Caching::Skip);
+        let (known, mut owed) = (tally.problems.count(), Ledger::default());
         while let Some((key, _)) = walk.next(Some(tally)).await? {
             let is_found = |key: Key| {
                 shard.keys.contains(&key)
@@ -190,7 +204,16 @@ pub async fn check_middle(subject: &Subject, shard: &Shard, tally: &mut Tally) -
                 "the middle level has a key that readers miss: {}",
                 key.escape_ascii()
             );
+            owed += walk.change();
         }
+        let booked = shard.middle.filter(|middle| Some(middle.root) == tree.root).map(|middle| middle.owed);
+        demand!(
+            tally.problems,
+            booked.is_none_or(|booked| booked == owed) || tally.problems.count() > known,
+            Ledger,
+            "the middle level of the shard from {:?} doesn't hold what it owes",
+            shard.keys.start
+        );
     }
     Ok(())
 }

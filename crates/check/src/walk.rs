@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::page::{Page, Reader};
-use shoal_format::{ExtentSet, Malformed, Ptr};
+use shoal_format::{ExtentSet, Ledger, Malformed, Ptr};
 
 use crate::reads;
 use crate::report::{demand, found};
@@ -91,6 +91,13 @@ impl<'a> Walk<'a> {
             }
         }
         Ok(self.leaf.as_ref().and_then(Reader::item).filter(|(key, _)| self.range.ends_after(key)))
+    }
+
+    /// What the entry that was last given adds to the ledger of items, if it is a run's or a middle level's.
+    pub fn change(&self) -> Ledger {
+        let change =
+            |leaf: &Reader| leaf.item().map(|(key, value)| Ledger::of_change(key, value, leaf.replaces()));
+        self.leaf.as_ref().and_then(change).unwrap_or_default()
     }
 
     fn enter(&mut self, child: Child, page: Result<Page>, tally: Option<&mut Tally>) -> Result<()> {

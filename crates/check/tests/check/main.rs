@@ -4,6 +4,7 @@ mod blocks;
 mod files;
 mod forge;
 mod sample;
+mod shards;
 mod space;
 mod tags;
 
