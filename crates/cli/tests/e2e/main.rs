@@ -7,6 +7,7 @@ mod bad_input;
 mod ceph;
 mod changes;
 mod compact;
+mod damage;
 mod deploying;
 mod durability;
 mod faults;

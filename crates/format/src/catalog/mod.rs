@@ -122,6 +122,12 @@ impl Catalog {
             Record::Merged { merge, space } => {
                 let effect = self.effect_of(merge)?;
                 require!(effect.freed.iter().all(|run| space.freed.contains(run)), "a merge leaks a run");
+                let middles = merge.shards.iter().filter_map(|shard| Some(shard.middle?.root));
+                let mut roots = merge.shards.iter().filter_map(|shard| shard.root).chain(middles);
+                require!(
+                    !roots.any(|root| space.freed.overlaps(root.extent())),
+                    "a merge frees its own root"
+                );
                 return Ok(Some(effect));
             }
             Record::Compacted { slice, space } => self.judge_slice(slice, space)?,
@@ -129,6 +135,9 @@ impl Catalog {
                 require!(self.frozen().next().is_some(), "no sorted file is frozen");
                 let frozen = space_of(self.frozen().flat_map(SortedFile::segments));
                 require!(space.freed == frozen, "a new index frees something other than the old one");
+                let tags = self.frozen().map(|file| file.ledger).sum::<Ledger>().count;
+                let entries = segments.iter().fold(0, |sum, it| it.entries.saturating_add(sum));
+                require!(entries == tags as u64, "a new index has {entries} entries for {tags} tags");
                 require!(space.used == space_of(segments), "a new index isn't in the space that it takes");
             }
             _ => {}

@@ -119,13 +119,15 @@ pub struct Batch<'a> {
     /// `None` for a directory that the caller's `find` wouldn't get into.
     ways: std::collections::HashMap<Ino, Option<Way>, FixedState>,
     found: Found,
+    /// The read that ended the batch, if one did.
+    failed: Option<(Layers, Vec<Key>)>,
 }
 
 impl<'a> Batch<'a> {
     /// `inodes` are laid over the view.
     pub fn new(core: &'a Core, sifter: &'a Sifter<'a>, inodes: Inodes) -> Self {
         let (view, ways, found) = Default::default();
-        Self { core, sifter, view, inodes, ways, found }
+        Self { core, sifter, view, inodes, ways, found, failed: None }
     }
 
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
@@ -378,8 +380,21 @@ impl<'a> Batch<'a> {
         let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= NEAR && !dirs.contains(&a.ino));
         let layers =
             self.locate(clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect()).await?;
-        let values = layers.get_many(&self.core.volume, &keys).await?;
-        Ok(keys.iter().map(|key| key.ino).zip(values).collect())
+        match layers.get_many(&self.core.volume, &keys).await {
+            Ok(values) => Ok(keys.iter().map(|key| key.ino).zip(values).collect()),
+            Err(error) => {
+                self.failed = Some((layers, keys));
+                Err(error.into())
+            }
+        }
+    }
+
+    /// Has the leader look into the key that couldn't be read. True if it knows of no damage there now.
+    pub async fn report_damage(&self) -> Result<bool> {
+        let Some((layers, keys)) = &self.failed else { return Ok(false) };
+        let Some(key) = layers.culprit(&self.core.volume, keys).await else { return Ok(false) };
+        self.core.call(Call::Recheck(key.clone())).await?;
+        Ok(self.core.with(|state| state.main.can_read(&key.only())))
     }
 
     async fn locate(&mut self, ranges: Vec<KeyRange>) -> Result<Layers> {

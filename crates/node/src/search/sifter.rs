@@ -4,7 +4,7 @@
 //! If that view's pages are reused meanwhile, the batch is read again in a newer one.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_disk::Error::Mismatch;
+use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
 use shoal_format::{Filter, Ino, Key, Malformed};
 use tracing::error;
@@ -92,11 +92,13 @@ async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Foun
             Err(Error::Disk(Mismatch(ptr))) => {
                 if suspects.contains(&ptr) {
                     error!("the page at {ptr:?} is damaged; run `shoal check`");
+                    batch.report_damage().await?;
                     return Err(Mismatch(ptr).into());
                 }
                 suspects.push(ptr);
                 core.refresh().await?;
             }
+            Err(Error::Disk(Lost)) if batch.report_damage().await? => {}
             Err(Error::Retry) => {}
             done => return done,
         }

@@ -22,13 +22,13 @@ use crate::rig::{Harm, Rig, host, run, settings};
 const HARMS: [Harm; 2] = [Harm::FlippedBit, Harm::BadSector];
 const COLOURS: usize = 5;
 
-struct File {
-    dir: Ino,
-    ino: Ino,
-    number: usize,
+pub struct File {
+    pub dir: Ino,
+    pub ino: Ino,
+    pub number: usize,
 }
 
-fn contents(number: usize) -> Vec<u8> {
+pub fn contents(number: usize) -> Vec<u8> {
     format!("{number:8}").repeat(if number.is_multiple_of(10) { 1500 } else { 3 }).into_bytes()
 }
 
@@ -38,7 +38,7 @@ fn colour(number: usize) -> Vec<u8> {
 }
 
 /// Adds a directory of files, each with data and a tag, and syncs after every `batch` of them.
-async fn add(node: &Node, files: &mut Vec<File>, count: usize, batch: usize) {
+pub async fn add(node: &Node, files: &mut Vec<File>, count: usize, batch: usize) {
     let name = format!("from {}", files.len());
     let dir = node.create(Ino::ROOT, name.as_bytes(), New::directory(0o755)).await.unwrap().ino;
     for made in 1..=count {
@@ -69,11 +69,11 @@ async fn sample(env: &Env) -> (Rig, Vec<File>) {
     (rig, files)
 }
 
-async fn copy_of(rig: &Rig, settings: Settings) -> Rig {
+pub async fn copy_of(rig: &Rig, settings: Settings) -> Rig {
     Rig::on(&host(None), settings, rig.platter.memory.clone()).await
 }
 
-async fn search(node: &Node, key: &[u8], value: &[u8]) -> Result<Vec<Ino>, Error> {
+pub async fn search(node: &Node, key: &[u8], value: &[u8]) -> Result<Vec<Ino>, Error> {
     let tags = vec![Tag::new(key, value).unwrap()];
     let (mut search, mut found) = (node.search(Query::tags(tags)), vec![]);
     while let Some(hits) = search.next().await? {
@@ -83,7 +83,7 @@ async fn search(node: &Node, key: &[u8], value: &[u8]) -> Result<Vec<Ino>, Error
 }
 
 /// Asks for everything, and counts the files and the searches that fail. None may be wrong.
-async fn failures(node: &Node, files: &[File]) -> (usize, usize) {
+pub async fn failures(node: &Node, files: &[File]) -> (usize, usize) {
     fn fails<T: PartialEq + std::fmt::Debug>(answer: Result<T, Error>, right: T) -> usize {
         match &answer {
             Ok(answer) => assert_eq!(*answer, right),
@@ -383,7 +383,7 @@ fn read_errors_that_pass_cost_a_merge_nothing() {
 }
 
 #[test]
-fn an_index_that_cant_be_rebuilt_stays_loud_and_stops_no_writer() {
+fn an_index_that_cant_be_rebuilt_yet_stays_loud_and_stops_no_writer() {
     run(None, async |env| {
         let (sample, mut files) = sample(env).await;
         let rig = copy_of(&sample, settings()).await;
@@ -399,7 +399,14 @@ fn an_index_that_cant_be_rebuilt_stays_loud_and_stops_no_writer() {
         assert_eq!(search(&node, b"new", b"yes").await, Ok(vec![files[650].ino]));
         assert!(failures(&node, &files).await.0 <= 20);
         assert_eq!(rig.marks(Mark::IndexRebuilt), 0);
+
+        // Once the items are back, so is the index.
+        rig.platter.harm(Target::Run.locate(&sample, &files[..600]).await.0, Harm::FlippedBit);
+        rig.until(async || rig.marks(Mark::IndexRebuilt) > 0).await;
+        assert_eq!(failures(&node, &files).await, (0, 0));
+        node.leave().await.unwrap();
         running.stop().await;
+        assert_eq!(rig.check().await.problems, []);
     });
 }
 

@@ -2,8 +2,10 @@
 
 mod damage;
 mod decoders;
+mod holdups;
 mod mutate;
 mod nonsense;
+mod records;
 mod rig;
 mod strangers;
 mod versions;

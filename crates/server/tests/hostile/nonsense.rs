@@ -205,7 +205,7 @@ fn a_node_survives_what_a_broken_server_sends() {
 }
 
 /// What a healthy cluster said and wrote: its messages and blocks, and each record with the state before it.
-async fn samples(env: &Env) -> (Vec<Vec<u8>>, Vec<(State, Record)>) {
+pub async fn samples(env: &Env) -> (Vec<Vec<u8>>, Vec<(State, Record)>) {
     let rig = Rig::new(env, Settings { compact_slice_entries: 2, compact_fan_in: 2, ..settings() }).await;
     let mut state = rig.recovered().await.state;
     let (relay, running, _task) = Relay::start(&rig, 0).await;

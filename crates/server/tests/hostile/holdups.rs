@@ -1,0 +1,269 @@
+//! A block of items that doesn't read right holds up its own files, and costs nothing once it does.
+
+use std::collections::BTreeSet;
+
+use shoal_check::Damage;
+use shoal_disk::Caching;
+use shoal_env::{Env, Mark};
+use shoal_format::key::range;
+use shoal_format::page::Page;
+use shoal_format::settings::Deferral;
+use shoal_format::shard::MainTree;
+use shoal_format::wire::Order;
+use shoal_format::{Key, Ptr, Settings, Tag};
+use shoal_node::{Node, Query};
+
+use crate::damage::{File, add, contents, copy_of, failures};
+use crate::rig::{Harm, Rig, run};
+
+/// The file that all the targets are on the way to.
+const VICTIM: usize = 305;
+
+fn settings() -> Settings {
+    Settings { shard_bytes: 32 << 10, deferral: Deferral::Always, ..crate::rig::settings() }
+}
+
+/// Several shards. The victim and its neighbours have changes in a middle level, and more in a run that waits.
+async fn sample(env: &Env) -> (Rig, Vec<File>) {
+    let mut rig = Rig::new(env, Settings { deferral: Deferral::Never, ..settings() }).await;
+    let (running, node, mut files) = (rig.serve(false, None).await, rig.join().await, Vec::new());
+    add(&node, &mut files, 600, 600).await;
+    rig.drain(&node).await;
+    node.leave().await.unwrap();
+    running.stop().await;
+
+    rig.settings = settings();
+    let (running, node) = (rig.serve(false, None).await, rig.join().await);
+    for file in files[250..400].iter().skip(5).step_by(10) {
+        node.set_tag(file.ino, b"deferred", &[b'x'; 100]).await.unwrap();
+    }
+    node.sync().await.unwrap();
+    rig.drain(&node).await;
+    running.hold(true);
+    for file in &files[300..310] {
+        node.set_tag(file.ino, b"late", b"yes").await.unwrap();
+    }
+    node.leave().await.unwrap();
+    running.stop().await;
+    (rig, files)
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Target {
+    Root,
+    InnerPage,
+    Leaf,
+    LastLeaf,
+    MiddleRoot,
+    MiddleLeaf,
+    RunRoot,
+    RunLeaf,
+}
+
+impl Target {
+    async fn locate(self, rig: &Rig, files: &[File]) -> Ptr {
+        let (volume, catalog) = (rig.volume().await, rig.recovered().await.state.catalog);
+        let key = match self {
+            Target::LastLeaf => Key::entry(files[599].ino, b"beyond"),
+            _ => Key::inode(files[VICTIM].ino),
+        };
+        let shard = catalog.main.shard_of(&key);
+        let mut path = vec![match self {
+            Target::MiddleRoot | Target::MiddleLeaf => shard.middle.unwrap().root,
+            Target::RunRoot | Target::RunLeaf => catalog.runs.back().unwrap().1.root,
+            _ => shard.root.unwrap(),
+        }];
+        loop {
+            let page = Page::decode(volume.read_block(path[path.len() - 1], Caching::Skip).await.unwrap());
+            match page.unwrap() {
+                page if page.level() == 0 => break,
+                page => path.push(page.read().unwrap().pass_child_for(&key.encode()).unwrap()),
+            }
+        }
+        match self {
+            Target::Root | Target::MiddleRoot | Target::RunRoot => path[0],
+            Target::InnerPage => *path[1..path.len() - 1].last().expect("the tree is deep"),
+            _ => *path[1..].last().expect("the root is no leaf"),
+        }
+    }
+}
+
+/// A second flip mends it.
+fn flip(rig: &Rig, block: Ptr) {
+    rig.platter.harm(block.addr + u64::from(block.len / 2), Harm::FlippedBit);
+}
+
+/// The numbers of the files that a new node can't read. It reads the others right.
+async fn failing(rig: &Rig, files: &[File]) -> BTreeSet<usize> {
+    let (node, mut failing) = (rig.join().await, BTreeSet::new());
+    for file in files {
+        match node.read(file.ino, 0, 1 << 20).await {
+            Ok(read) => assert_eq!(read, contents(file.number)),
+            Err(error) => {
+                assert_eq!(error.errno(), libc::EIO);
+                let change = node.set_tag(file.ino, b"refused", b"yes").await;
+                assert!(file.number % 10 == 0 || change.is_err_and(|error| error.errno() == libc::EIO));
+                failing.insert(file.number);
+            }
+        }
+    }
+    node.leave().await.unwrap();
+    failing
+}
+
+/// Files fail if their inodes are blocked, and only if some key of theirs is.
+fn are_those_blocked(failing: &BTreeSet<usize>, main: &MainTree, files: &[File]) -> bool {
+    files.iter().all(|file| match failing.contains(&file.number) {
+        true => !main.can_read(&range::whole(file.ino)),
+        false => main.can_read(&Key::inode(file.ino).only()),
+    })
+}
+
+async fn until_damage_is(rig: &Rig, node: &Node, holds: impl Fn(&[(Ptr, bool)]) -> bool) {
+    let listed = async || {
+        Vec::from_iter(node.status().await.unwrap().damage.iter().map(|it| (it.block, it.is_given_up)))
+    };
+    rig.until(async || holds(&listed().await)).await;
+}
+
+fn outlast(targets: &[Target]) {
+    run(None, async |env| {
+        let (sample, mut files) = sample(env).await;
+        let (rig, mut blocks) = (copy_of(&sample, settings()).await, Vec::new());
+        for target in targets {
+            blocks.push(target.locate(&sample, &files).await);
+        }
+        blocks.iter().for_each(|block| flip(&rig, *block));
+
+        let (first, node) = (rig.serve(false, None).await, rig.join().await);
+        let second = rig.serve(false, None).await;
+        assert!(!failing(&rig, &files).await.is_empty());
+        until_damage_is(&rig, &node, |listed| !listed.is_empty()).await;
+        // Three times what the backlog can hold, half of it under the next leader.
+        add(&node, &mut files, 45, 1).await;
+        first.stop().await;
+        add(&node, &mut files, 45, 1).await;
+        rig.drain(&node).await;
+        let failed = failing(&rig, &files).await;
+        assert!(failed.iter().all(|number| *number < 600) && failed.len() < 600);
+        node.leave().await.unwrap();
+        second.stop().await;
+
+        let catalog = rig.recovered().await.state.catalog;
+        assert!(are_those_blocked(&failed, &catalog.main, &files), "{failed:?} fail in {:#?}", catalog.main);
+        assert!(catalog.main.shards.len() > 1 && catalog.runs.is_empty() && catalog.kept.len() <= 1);
+        let problems = rig.check().await.problems;
+        for damage in catalog.main.shards.iter().flat_map(|shard| &shard.damage) {
+            assert!(blocks.contains(&damage.block) && !damage.is_given_up);
+            let names = |kind| {
+                problems.iter().any(|it| it.kind == kind && it.what.contains(&format!("{:?}", damage.block)))
+            };
+            assert!(names(Damage::Checksum) && names(Damage::Lost), "{problems:#?}");
+        }
+
+        let (running, node) = (rig.serve(false, None).await, rig.join().await);
+        assert_eq!(failing(&rig, &files).await, failed);
+        for block in blocks {
+            assert!(failures(&node, &files).await.0 > 0);
+            flip(&rig, block);
+        }
+        // No waiting: a read has the leader try the blocks at once.
+        assert_eq!(failures(&node, &files).await, (0, 0));
+        for file in &files[300..310] {
+            assert_eq!(node.get_xattr(file.ino, b"user.tag.late").await.unwrap(), b"yes");
+        }
+        assert_eq!(node.get_xattr(files[VICTIM].ino, b"user.tag.deferred").await.unwrap(), [b'x'; 100]);
+        until_damage_is(&rig, &node, <[_]>::is_empty).await;
+        node.leave().await.unwrap();
+        running.stop().await;
+        assert_eq!((rig.check().await.problems, rig.marks(Mark::Unbalanced)), (vec![], 0));
+        assert!(rig.recovered().await.state.catalog.kept.is_empty());
+    });
+}
+
+#[test]
+fn a_page_of_a_shard() {
+    for target in [Target::Root, Target::InnerPage, Target::Leaf, Target::LastLeaf] {
+        outlast(&[target]);
+    }
+}
+
+#[test]
+fn a_page_of_a_middle_level() {
+    outlast(&[Target::MiddleRoot]);
+    outlast(&[Target::MiddleLeaf]);
+}
+
+#[test]
+fn a_page_of_a_run() {
+    outlast(&[Target::RunRoot]);
+    outlast(&[Target::RunLeaf]);
+}
+
+#[test]
+fn several_pages_that_hold_the_same_keys() {
+    outlast(&[Target::Leaf, Target::MiddleLeaf, Target::RunLeaf]);
+    outlast(&[Target::RunRoot, Target::MiddleRoot, Target::Root, Target::Leaf]);
+}
+
+#[test]
+fn a_cold_leaf_gets_into_the_status_when_a_reader_or_a_search_meets_it() {
+    run(None, async |env| {
+        let (sample, files) = sample(env).await;
+        let leaf = Target::LastLeaf.locate(&sample, &files).await;
+        for by_search in [false, true] {
+            let rig = copy_of(&sample, settings()).await;
+            let (running, node) = (rig.serve(false, None).await, rig.join().await);
+            rig.drain(&node).await;
+            node.leave().await.unwrap();
+            running.stop().await;
+            flip(&rig, leaf);
+
+            let (_running, node) = (rig.serve(false, None).await, rig.join().await);
+            let meet = async || match by_search {
+                false => node.read(files[599].ino, 0, 9).await.map(drop),
+                true => {
+                    let tags = vec![Tag::new(b"colour", "4".repeat(600).as_bytes()).unwrap()];
+                    let mut search = node.search(Query { paths: true, ..Query::tags(tags) });
+                    while search.next().await?.is_some() {}
+                    Ok(())
+                }
+            };
+            assert!(node.status().await.unwrap().damage.is_empty());
+            assert_eq!(meet().await.unwrap_err().errno(), libc::EIO);
+            until_damage_is(&rig, &node, |listed| listed == [(leaf, false)]).await;
+            assert_eq!(meet().await.unwrap_err().errno(), libc::EIO);
+            flip(&rig, leaf);
+            meet().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn giving_up_frees_the_kept_runs_for_good_and_nothing_else() {
+    run(None, async |env| {
+        let (sample, mut files) = sample(env).await;
+        let (rig, block) = (copy_of(&sample, settings()).await, Target::Leaf.locate(&sample, &files).await);
+        flip(&rig, block);
+        let (running, node) = (rig.serve(false, None).await, rig.join().await);
+        let failed = failing(&rig, &files).await;
+        until_damage_is(&rig, &node, |listed| listed == [(block, false)]).await;
+        rig.drain(&node).await;
+        node.leave().await.unwrap();
+        running.stop().await;
+        assert_eq!(rig.recovered().await.state.catalog.kept.len(), 1);
+
+        let (running, node) = (rig.serve(false, None).await, rig.join().await);
+        let patience = std::time::Duration::from_secs(100);
+        shoal_node::order(&rig.env, &rig.devices(), Order::GiveUp(vec![block]), patience).await.unwrap();
+        until_damage_is(&rig, &node, |listed| listed == [(block, true)]).await;
+        // The leaf lacks the run's changes now, so it must not be served again.
+        flip(&rig, block);
+        add(&node, &mut files, 30, 1).await;
+        rig.drain(&node).await;
+        assert_eq!(failing(&rig, &files).await, failed);
+        node.leave().await.unwrap();
+        running.stop().await;
+        assert_eq!(rig.recovered().await.state.catalog.all_runs().count(), 0);
+    });
+}
