@@ -103,7 +103,7 @@ impl<'a> Merge<'a> {
         // What one attempt can't load, the next may. So that damage is noted afresh each time.
         let mut shards = self.shards.clone();
         let (layers, old_pages) = self.load_layers(&mut shards, scrutiny).await?;
-        self.output.untouchable = shards.iter().flat_map(|it| &it.damage).map(|it| it.block).collect();
+        self.output.untouchable = shards.iter().flat_map(awaited_blocks).collect();
 
         let mut tasks = Vec::new();
         for (shard, root) in shards.iter().zip(roots) {
@@ -281,6 +281,12 @@ impl<'a> Merge<'a> {
     }
 }
 
+/// The damaged blocks that haven't been given up.
+fn awaited_blocks(shard: &Shard) -> impl Iterator<Item = Ptr> {
+    shard.damage.iter().filter(|damage| !damage.is_given_up).map(|damage| damage.block)
+}
+
+/// One that was given up is dropped instead.
 fn has_damaged_root(shard: &Shard) -> bool {
-    shard.damage.iter().any(|damage| damage.place == Place::Tree && Some(damage.block) == shard.root)
+    awaited_blocks(shard).any(|block| Some(block) == shard.root)
 }
