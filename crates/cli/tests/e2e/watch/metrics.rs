@@ -133,7 +133,7 @@ fn the_alerts_pass_their_own_tests_and_each_has_its_place_in_the_runbook() {
         ["monitoring/alerts.yml", "monitoring/alerts.test.yml", "docs/runbook.md"].map(read);
     let after = |label| alerts.lines().filter_map(move |line| Some(line.split_once(label)?.1));
     after("- alert: ").for_each(|alert| assert!(tests.contains(alert) && runbook.contains(alert), "{alert}"));
-    let headings = runbook.to_lowercase().replace(' ', "-");
+    let headings = runbook.to_lowercase().replace(' ', "-").replace('\'', "");
     after("runbook.md#").for_each(|anchor| assert!(headings.contains(&format!("##-{anchor}\n")), "{anchor}"));
 }
 
