@@ -69,6 +69,16 @@ pub enum Mark {
     HelperDismissed,
     /// A helping server's merge or slice of a compaction was accepted.
     HelperJobDone,
+    /// Counted by the helping server itself, as is the next.
+    HelperMergeBegun,
+    HelperSliceBegun,
+    /// A helping server did something wrong on purpose, for a test.
+    HelperMisbehaved,
+    HelperTooSlow,
+    /// What a helping server returned was wrong.
+    HelperRefused,
+    /// The leader does a job that a helping server didn't finish.
+    HelperJobRedone,
     /// Counts the bytes that merges have written.
     BytesMerged,
     CompactionBegun,

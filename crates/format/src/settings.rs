@@ -158,6 +158,40 @@ settings! {
     pool_bytes: u64 = 2048 * MIB,
     /// The extents that the server keeps at hand, at most.
     pool_extents: u64 = 64 * KIB,
+
+    /// For fault tests only: what this server does wrong, on purpose, while it helps another.
+    #[doc(hidden)]
+    test_misdeed: Misdeed = Misdeed::None,
+}
+
+/// What a helping server can be made to get wrong. The leader must notice each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Misdeed {
+    None,
+    /// One of the others, in one job of eight.
+    Any,
+    /// It answers heartbeats, but sits on the job for three leases.
+    Slow,
+    /// It returns things as they were before the job.
+    Stale,
+    /// A merge leaves a run out, or a slice of a compaction counts an entry that it didn't write.
+    Unbalanced,
+    /// It says that it has used space which was never granted to it.
+    ForeignSpace,
+    /// The root of what it wrote doesn't match its checksum.
+    Unreadable,
+    /// A merge frees the root of a shard that it returns.
+    FreesLiveBlock,
+    /// It answers a merge with a slice of a compaction, or the other way round.
+    OtherKind,
+}
+
+impl Misdeed {
+    pub const EACH: [Self; 7] = {
+        use Misdeed::*;
+        [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, OtherKind]
+    };
 }
 
 /// Whether a merge leaves a leaf alone when it has less than a page of changes for it.

@@ -103,6 +103,13 @@ pub struct Sliced {
     pub read: u64,
 }
 
+impl CompactJob {
+    /// The first position that the slice will read.
+    pub fn start(&self) -> Option<&Position> {
+        self.inputs.iter().filter_map(|input| Some(&input.first()?.part.first)).min()
+    }
+}
+
 impl Product {
     /// The space that it was written to.
     pub fn used(&self) -> ExtentSet {

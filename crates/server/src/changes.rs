@@ -25,6 +25,11 @@ pub async fn obey(leader: &Leader, order: Order) -> Result<(), Objection> {
 /// The node may be alive and trusting its locks. So this only ends its heartbeats, and `members` fences it
 /// like any other whose lease is over.
 async fn evict(leader: &Leader, who: Incarnation) -> Result<(), Objection> {
+    // It has no lease to run out, so we would wait for ever.
+    if leader.journal.ahead(|accounts| accounts.open(who).is_ok_and(|member| member.is_helper)).0 {
+        let why = format!("incarnation {who} is a helping server, and not a node; stop that server instead");
+        return Err(Objection { why, may_pass: false });
+    }
     leader
         .journal
         .append(Record::Evicted { who })

@@ -20,7 +20,7 @@ use shoal_env::Mark;
 use shoal_format::catalog::{Body, Segment, SortedFile, clip};
 use shoal_format::record::{Record, Refusal, Slice, Turnover};
 use shoal_format::work::{self, CompactJob, Product, Sliced};
-use shoal_format::{CommitNo, ExtentSet, Ledger, Settings};
+use shoal_format::{CommitNo, ExtentSet, Settings};
 
 use crate::Work;
 use crate::leader::Leader;
@@ -40,7 +40,6 @@ pub struct Job {
     pub first: CommitNo,
     pub last: CommitNo,
     pub inputs: Vec<Body>,
-    unmoved: Ledger,
     pub begun: bool,
 }
 
@@ -52,14 +51,13 @@ impl Job {
             first: files.first()?.first,
             last: files.last()?.last,
             inputs: files.iter().map(|file| file.body.clone()).collect(),
-            unmoved: files.iter().map(|file| file.ledger).sum(),
             begun: false,
         })
     }
 
     pub fn rest_of(file: &SortedFile) -> Self {
-        let SortedFile { first, last, unmoved, .. } = *file;
-        Job { first, last, inputs: file.inputs.clone(), unmoved, begun: true }
+        let SortedFile { first, last, .. } = *file;
+        Job { first, last, inputs: file.inputs.clone(), begun: true }
     }
 
     /// Moves on past a slice, as the catalog will when that is published.
@@ -73,7 +71,6 @@ impl Job {
             Some(resume) => clip(&mut self.inputs, resume),
             None => self.inputs.clear(),
         }
-        self.unmoved -= moved;
         let space = Turnover { used, helper: receipt.helper(), freed };
         (Slice { first: self.first, last: self.last, output, resume, moved }, space, receipt)
     }
@@ -92,7 +89,8 @@ pub async fn compact(
     let (written, published) = join(writing, publish(leader, &loan, receiver)).await;
     // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
     leader.index_volume.flush().await?;
-    published.and(written)
+    // What was written after a slice that was refused started from a wrong place, so its errors mean nothing.
+    if published? { written } else { Ok(()) }
 }
 
 async fn write(
@@ -118,22 +116,15 @@ async fn write(
             let job = work::Job::Compact(CompactJob { inputs: job.inputs.clone(), entries });
             async move {
                 let Done { product, receipt } = slot.run(job, volume, loan).await?;
-                Ok(if let Product::Sliced(sliced) = product { Some((sliced, receipt)) } else { None })
+                let Product::Sliced(sliced) = product else { unreachable!("a product is of its job's kind") };
+                Ok((sliced, receipt))
             }
         };
         let slices: Vec<Result<_>> = join_all(jobs.iter().map(start).collect::<Vec<_>>()).await;
-        let read = slices.iter().flatten().flatten().map(|(sliced, _)| sliced.read).sum();
+        let read = slices.iter().flatten().map(|(sliced, _)| sliced.read).sum();
         keep_to(env, settings.compact_entries_per_s, read, started).await;
         for (job, sliced) in jobs.iter_mut().zip(slices) {
-            let Some((sliced, receipt)) = sliced? else { return Ok(()) };
-            if sliced.resume.is_none() && sliced.moved != job.unmoved {
-                if receipt.helper().is_some() {
-                    receipt.reject("its compaction's ledger doesn't balance");
-                    return Ok(());
-                }
-                env.mark(Mark::Unbalanced);
-                return Err(Error::Volume("the ledger doesn't balance".into()));
-            }
+            let (sliced, receipt) = sliced?;
             if written.unbounded_send(job.pass(sliced, receipt)).is_err() {
                 return Ok(());
             }
@@ -147,7 +138,8 @@ async fn write(
     }
 }
 
-async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Written>) -> Result<()> {
+/// False if a helping server's slice was refused.
+async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Written>) -> Result<bool> {
     let mut groups = written.ready_chunks(GROUP);
     while let Some(group) = groups.next().await {
         leader.index_volume.flush().await?;
@@ -161,7 +153,10 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
                         receipt.reject(&why);
                         return Ok(false);
                     }
-                    Err(Refusal(why)) => return Err(Error::Volume(why)),
+                    Err(Refusal(why)) => {
+                        leader.env.marks().add(Mark::Unbalanced, why.contains("balance").into());
+                        return Err(Error::Volume(why));
+                    }
                 }
                 receipt.accept();
             }
@@ -174,8 +169,8 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
             leader.compacted.raise();
         }
         if !queued? {
-            break;
+            return Ok(false);
         }
     }
-    Ok(())
+    Ok(true)
 }

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use shoal_disk::{Error, Result};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::record::{Merge, Record, Refusal, Turnover};
-use shoal_format::shard::{self, Shard};
+use shoal_format::shard::Shard;
 use shoal_format::status::ShardStatus;
 use shoal_format::work::{Job, MergeJob, Merged, Product};
 use shoal_format::{ExtentSet, Settings, TreeVersion};
@@ -85,16 +85,15 @@ impl Merger {
         let (Tools { env, treasury, .. }, volume) = (&self.tools, self.tools.links.next());
         env.mark(Mark::MergeBegun);
         let (started, old, runs) = (env.now(), job.shards.clone(), job.runs.len());
-        let through = old.iter().map(|shard| shard.through).fold(job.upto, Ord::max);
         let loan = Arc::new(Loan::new(treasury, Need::Merging));
         let done = slot.run(Job::Merge(job), volume, &loan).await;
         if slot.is_leader() {
             // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
             volume.flush().await?;
         }
-        let (Merged { shards, leaves, mut space, inner_pages }, receipt) = match done {
+        let (Merged { shards, leaves, mut space, .. }, receipt) = match done {
             Ok(Done { product: Product::Merged(merged), receipt }) => (merged, receipt),
-            Ok(_) => return Ok(Err(Setback::Rejected)),
+            Ok(_) => unreachable!("a product is of its job's kind"),
             Err(error @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_))) => {
                 return Ok(Err(Setback::Failed(error.to_string())));
             }
@@ -104,15 +103,6 @@ impl Merger {
         drop(slot);
 
         space.helper = receipt.helper();
-        if space.helper.is_some() {
-            // Only the leader's own reading says what is damaged.
-            let is_as_asked = shard::span(&shards) == shard::span(&old)
-                && shards.iter().all(|shard| shard.through == through && shard.is_healthy());
-            if !is_as_asked || shoal_tree::fetch_pages(volume, &inner_pages).await.is_err() {
-                receipt.reject("its merge isn't the one that was asked for, or can't be read back");
-                return Ok(Err(Setback::Rejected));
-            }
-        }
         if earliest > env.now() {
             env.sleep_until(earliest).await;
         }

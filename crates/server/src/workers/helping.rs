@@ -10,15 +10,16 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_disk::{Access, Volume};
-use shoal_env::{Env, FrameReader, Lane, Outbox, Side};
+use shoal_env::{Env, FrameReader, Lane, Mark, Outbox, Side};
 use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::settings::Misdeed;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
 use shoal_format::work::{FromHelper, Job, Product, ToHelper};
 use shoal_format::{Settings, Term};
 use tracing::debug;
 
 use super::stock::{Borrowed, Stock};
-use super::{Links, do_job, threads};
+use super::{Links, do_job, misdeeds, threads};
 use crate::space::Need;
 
 /// A server that one leader keeps dismissing waits twice as long each time, up to so many heartbeats. Each of its
@@ -120,7 +121,14 @@ async fn answer(
     id: u64,
     job: Arc<Job>,
 ) -> io::Result<()> {
-    let product = match do_job(&env, &volume, space.clone(), &job, &settings).await {
+    env.mark(if let Job::Merge(_) = *job { Mark::HelperMergeBegun } else { Mark::HelperSliceBegun });
+    let misdeed = misdeeds::draw(&env, settings.test_misdeed);
+    if misdeed == Misdeed::Slow {
+        env.mark(Mark::HelperMisbehaved);
+        env.sleep(3 * settings.lease).await;
+    }
+    let done = do_job(&env, &volume, space.clone(), &misdeeds::spoil_job(misdeed, &job), &settings).await;
+    let mut product = match done {
         // The fault may be in our own path to the disk, so the leader looks for itself.
         Ok(Product::Merged(merged)) if merged.shards.iter().any(|it| !it.is_healthy()) => {
             Err("it met damage".into())
@@ -130,6 +138,9 @@ async fn answer(
     // Also before any space is used again: a write that isn't flushed may yet be sent again.
     volume.flush().await.map_err(io::Error::other)?;
     space.settle(&product.as_ref().map(Product::used).unwrap_or_default());
+    if product.as_mut().is_ok_and(|product| misdeeds::spoil_product(misdeed, &job, product)) {
+        env.mark(Mark::HelperMisbehaved);
+    }
     outbox.send(&FromHelper::Done { id, product, progress: volume.progress() });
     Ok(())
 }

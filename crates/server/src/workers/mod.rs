@@ -5,11 +5,13 @@
 //! wrong with one has a single cure: it is *dismissed*. Its jobs are done again by the leader at once, it is fenced,
 //! and its space is taken back. It may then join again, as a new incarnation.
 //!
-//! [`hiring`] is the leader's end of the connection, and [`helping`] the standby's.
+//! [`hiring`] is the leader's end of the connection, and [`helping`] the standby's. [`vetting`] checks what comes back.
 
 pub mod helping;
 pub mod hiring;
+mod misdeeds;
 mod stock;
+mod vetting;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -191,7 +193,7 @@ impl Slot {
     }
 
     /// If a helping server can't do the job, the slot becomes the leader's, which uses `volume` and `loan`. So an
-    /// error is always the leader's own.
+    /// error is always the leader's own, and a product is always of the job's kind.
     pub async fn run(&mut self, job: Job, volume: &Volume, loan: &Arc<Loan>) -> Result<Done> {
         let (workers, job) = (self.workers.clone(), Arc::new(job));
         let Workers { env, settings, longest, .. } = &*workers;
@@ -199,16 +201,23 @@ impl Slot {
             let patience = settings.lease.max(SLOWER * *longest.lock());
             let receipt = Receipt(Some(helper.clone()));
             match env.timeout(patience, helper.call(job.clone())).await {
-                Ok(Ok(product)) => {
-                    self.worker.jobs_done.fetch_add(1, Relaxed);
-                    return Ok(Done { product, receipt });
-                }
+                Ok(Ok(product)) => match vetting::vet(volume, &job, &product).await {
+                    Ok(()) => {
+                        self.worker.jobs_done.fetch_add(1, Relaxed);
+                        return Ok(Done { product, receipt });
+                    }
+                    Err(why) => receipt.reject(why),
+                },
                 Ok(Err(why)) => {
                     debug!(server = %self.worker.address, "a helping server didn't do its job: {why}");
                     receipt.forget();
                 }
-                Err(_) => receipt.reject("it is too slow"),
+                Err(_) => {
+                    env.mark(Mark::HelperTooSlow);
+                    helper.dismiss("it is too slow");
+                }
             }
+            env.mark(Mark::HelperJobRedone);
             *self = workers.take_leader();
         }
         let started = env.now();
@@ -241,8 +250,12 @@ impl Receipt {
         self.0.take().inspect(|helper| helper.env.mark(Mark::HelperJobDone));
     }
 
+    /// The product is wrong.
     pub fn reject(mut self, why: &str) {
-        self.0.take().inspect(|helper| helper.dismiss(why));
+        if let Some(helper) = self.0.take() {
+            helper.env.mark(Mark::HelperRefused);
+            helper.dismiss(why);
+        }
     }
 
     /// There was no product after all.
