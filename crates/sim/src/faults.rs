@@ -59,6 +59,9 @@ pub enum Fault {
     Check,
     /// A node sleeps through a change of leader. Only for seeds in which leaders differ.
     Succession,
+    /// Something befalls a helping server in the middle of a job. Only some seeds draw it.
+    #[strum(disabled)]
+    AmbushHelper,
 }
 
 impl Fault {
@@ -147,6 +150,46 @@ impl Fault {
                 }));
             }
             Fault::Check => drop(cluster.check().await),
+            Fault::AmbushHelper => ambush_helper(cluster, random, time, store.machine).await,
+        }
+    }
+}
+
+/// Waits up to `time` for a helping server to begin a job. What then happens to it lasts as long.
+async fn ambush_helper(cluster: &Cluster, random: &mut Random, time: Duration, store: Machine) {
+    let (world, all) = (&cluster.world, cluster.processes());
+    let leader = cluster.prompt_leader().await;
+    let begun = one_of(random, &[Mark::HelperMergeBegun, Mark::HelperMergeBegun, Mark::HelperSliceBegun]);
+    let next_with = async |mark: Mark| {
+        let (before, deadline) =
+            (Vec::from_iter(all.iter().map(|it| it.count(mark))), world.elapsed() + time);
+        while world.elapsed() < deadline {
+            world.sleep(Duration::from_millis(1)).await;
+            if let Some((process, _)) = all.iter().zip(&before).find(|(it, before)| it.count(mark) > **before)
+            {
+                return Some(process);
+            }
+        }
+        None
+    };
+    let (Some(leader), Some(helper)) = (leader, next_with(begun).await) else { return };
+    let (sends, crash) = (random.random_range(0..6), one_of(random, &[Blow::Kill, Blow::PowerLoss]));
+    let (outwards, inwards) = one_of(random, &[(true, true), (true, false), (false, true)]);
+    let cut_from = |other| {
+        outwards.then(|| world.cut(helper.machine, other, time));
+        inwards.then(|| world.cut(other, helper.machine, time));
+    };
+    match random.random_range(0..7) {
+        0 => helper.strike_later(None, sends, crash),
+        1 | 2 => helper.strike_later(None, sends, Blow::Pause(time)),
+        3 => cut_from(leader.machine),
+        4 => cut_from(store),
+        5 => leader.strike_later(None, sends, crash),
+        // With the helping server goes what it would have written again.
+        _ => {
+            next_with(Mark::HelperJobDone).await;
+            let stores = cluster.stores().map(|store| cluster.process(store));
+            stores.chain([helper.clone()]).for_each(|process| process.strike(Blow::PowerLoss));
         }
     }
 }

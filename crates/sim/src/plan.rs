@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_format::Settings;
-use shoal_format::settings::Deferral;
+use shoal_format::settings::{Deferral, Misdeed};
 use strum::IntoEnumIterator;
 
 use crate::cluster::Shape;
@@ -28,6 +28,9 @@ pub const QUERY_SEEDS: Range<u64> = 1 << 39..MIDDLE_SEEDS;
 
 /// In these seeds the faults end with a blackout, after which one store has an old copy of its disk.
 pub const OLD_STORE_SEEDS: Range<u64> = 1 << 38..QUERY_SEEDS.start;
+
+/// In these seeds there are many shards and several servers, and faults are aimed at those that help.
+pub const HELPER_SEEDS: Range<u64> = 1 << 37..OLD_STORE_SEEDS.start;
 
 #[derive(Debug, Clone)]
 pub struct Plan {
@@ -95,6 +98,11 @@ impl Plan {
         if has_queries {
             deeds.extend([(Deed::Search, 1 + all / 4), (Deed::Tag, 1 + all / 4)]);
         }
+        if HELPER_SEEDS.contains(&seed) {
+            shape.servers = random.random_range(2..=4);
+            let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
+            faults.push((Fault::AmbushHelper, 1 + all * one_of(random, &[1, 1, 8])));
+        }
         Self {
             nodes: one_of(random, &[1, 2, 2, 3, 3, 4, 6]),
             workers: random.random_range(1..=3),
@@ -131,6 +139,13 @@ fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
         settings.page_bytes = one_of(random, &[256, KIB, KIB]);
         settings.deferral = one_of(random, &[Deferral::Always, Deferral::Always, Deferral::ByCost]);
         settings.shard_bytes = one_of(random, &[KIB, 32 * MIB]);
+    }
+    if HELPER_SEEDS.contains(&seed) {
+        settings.shard_bytes = one_of(random, &[1, 512, 2 * KIB, 8 * KIB]);
+        settings.page_bytes = one_of(random, &[128, 256, KIB]);
+        settings.merge_delay = millis(random, &[0, 20, 100, 500]);
+        settings.deferral = one_of(random, &[Deferral::Always, Deferral::ByCost, Deferral::ByCost]);
+        settings.test_misdeed = one_of(random, &[Misdeed::None, Misdeed::Any]);
     }
     if QUERY_SEEDS.contains(&seed) {
         settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);

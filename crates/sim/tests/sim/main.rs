@@ -10,6 +10,7 @@ mod compaction;
 mod crowds;
 mod failover;
 mod fencing;
+mod helpers;
 mod leases;
 mod locks;
 mod outages;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, run};
+use shoal_sim::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, run};
 
 use crate::pass;
 
@@ -37,4 +37,14 @@ fn seeds_with_any_queries_keep_every_promise() {
 #[test]
 fn seeds_that_restart_with_an_old_store_keep_every_promise() {
     pass(OLD_STORE_SEEDS.start..OLD_STORE_SEEDS.start + 300, run);
+}
+
+#[test]
+fn seeds_with_many_shards_and_troubled_helping_servers_keep_every_promise() {
+    use Mark::*;
+    let batch = pass(HELPER_SEEDS.start..HELPER_SEEDS.start + 300, run);
+    let of_shards = [ShardSplit, ShardsJoined, ShardsMergedTogether, MiddleLevel];
+    for mark in of_shards.into_iter().chain([HelperJobDone, HelperJobRedone, HelperRefused, HelperTooSlow]) {
+        assert!(batch.seeds_with.get(mark) > 30, "{mark:?} in {} seeds", batch.seeds_with.get(mark));
+    }
 }
