@@ -91,6 +91,13 @@ impl SiteArgs {
         self.mounts.is_empty() && *self.via.get_or_insert(Via::Library) == Via::Library
     }
 
+    /// With these too, unless `--set` says otherwise.
+    pub fn with_settings<'a>(&self, usual: impl Iterator<Item = &'a str>) -> Self {
+        let mut args = self.clone();
+        args.cluster.settings.splice(..0, usual.map(String::from));
+        args
+    }
+
     pub fn node_count(&self) -> u32 {
         self.nodes.unwrap_or(self.mounts.len() as u32)
     }

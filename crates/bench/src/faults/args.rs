@@ -20,6 +20,10 @@ pub struct Args {
     /// Fill the volume, and empty it again, every half minute. Give a small --size
     #[arg(long)]
     pub fill: bool,
+    /// Cut the volume into many shards, aim half the faults at helping servers, and have those return wrong
+    /// or late results now and then
+    #[arg(long, requires = "dir")]
+    pub helpers: bool,
     /// The --store is on the Ceph that `bench/ceph` runs in DIR; its daemons get the stores' faults
     #[arg(long, value_name = "DIR", requires = "dir")]
     pub ceph: Option<PathBuf>,

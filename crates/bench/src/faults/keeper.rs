@@ -1,7 +1,7 @@
 //! Kills and pauses processes, and restarts the dead as a machine's supervisor would. It knows which
 //! deaths are its own doing; of the others, only a node that was fenced has an excuse.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{Read, Seek, SeekFrom};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -89,6 +89,22 @@ impl Keeper {
 
     pub fn deaths(&self) -> Deaths {
         self.state.lock().deaths.clone()
+    }
+
+    /// From the servers' logs, since a leader's counters die with it. Reasons are cut before any number in them.
+    pub fn dismissals(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::new();
+        for server in self.cluster.ps().iter().filter(|process| process.role == Role::Server) {
+            let log = std::fs::read_to_string(self.cluster.log(&server.name)).unwrap_or_default();
+            for (_, rest) in log.lines().filter_map(|line| line.split_once("a server no longer helps: ")) {
+                let why =
+                    rest.split(|letter: char| letter.is_ascii_digit() || "\"=(".contains(letter)).next();
+                *counts
+                    .entry(why.unwrap_or_default().trim_end_matches("event").trim().into())
+                    .or_default() += 1;
+            }
+        }
+        counts
     }
 
     pub fn run(self: &Arc<Self>, stop: &AtomicBool) {

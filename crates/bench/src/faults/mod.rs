@@ -45,6 +45,10 @@ use worker::{Event, Job};
 /// With no fault in force, a node that takes this long to sync is stuck.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// For `--helpers`. So little work makes dozens of shards, and keeps the standbys busy with them.
+const HELPER_SETTINGS: [&str; 4] =
+    ["shard_bytes=8KiB", "page_bytes=1KiB", "merge_delay=100ms", "test_misdeed=any"];
+
 /// Fails, after printing the result, if any promise was broken.
 pub fn run(args: &Args) -> Result<()> {
     ensure!(args.site.via() == Via::Mount, "faults are injected under mounts; give --dir or --mounts");
@@ -79,7 +83,8 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
         }
     };
     let plan = Plan { power_loss: true, own_groups: firewall.is_some(), ..Plan::default() };
-    let site = Site::open_with(&args.site, plan)?;
+    let usual = HELPER_SETTINGS.into_iter().filter(|_| args.helpers);
+    let site = Site::open_with(&args.site.with_settings(usual), plan)?;
     let keeper = Keeper::new(Cluster::open(dir)?, ceph);
     firewall.iter().try_for_each(|firewall| firewall.meet(&keeper.cluster.ps()))?;
 
@@ -88,7 +93,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     Place::lay_out(&mounts[0], &job)?;
     let mut workers = Workers::start(&job, 0, &mounts)?;
     let diary = File::options().create(true).append(true).open(keeper.cluster.log("faults"))?;
-    let nemesis = Nemesis::new(&keeper, firewall.as_ref(), job.clock, args.seed, diary);
+    let nemesis = Nemesis::new(&keeper, firewall.as_ref(), job.clock, args, diary);
     let (stop, mut progress) = (AtomicBool::new(false), Progress::default());
     let ended = thread::scope(|scope| {
         scope.spawn(|| keeper.run(&stop));
@@ -114,6 +119,7 @@ fn run_here(args: &Args, dir: &Path) -> Result<Report> {
     report.failures = [deaths.crashes, crashes, keeper.cluster.crashes()].concat();
     report.mounts_fenced = Some(deaths.fenced);
     report.failures.extend(ended.err().map(|error| format!("{error:#}")));
+    report.helpers_dismissed = Some(keeper.dismissals());
     report.faults = nemesis.injected();
     report.faults_injected = Some(report.faults.values().sum());
     report.max_recovery_s = Some(seconds(progress.max_recovery));

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use shoal_cluster::{Process, Role};
 
+use super::Args;
 use super::firewall::Firewall;
 use super::keeper::Keeper;
 use crate::clock::Clock;
@@ -28,6 +29,8 @@ enum Who {
     MostNodes,
     AllNodes,
     Leader,
+    /// One standby.
+    Helper,
     Servers,
     Store,
     ServersAndStores,
@@ -76,12 +79,26 @@ const FAULTS: [(Fault, usize); 23] = {
     ]
 };
 
+/// With `--helpers`, the deck has these too.
+const HELPER_FAULTS: [(Fault, usize); 6] = {
+    use {Fault::*, Who::*};
+    [
+        (Kill(Helper), 12),
+        (Stop(Helper), 2),
+        (Pause(Helper), 12),
+        (Cut(Helper, Leader), 9),
+        (Cut(Helper, Store), 9),
+        (Cut(Helper, Everything), 2),
+    ]
+};
+
 pub struct Nemesis<'a> {
     keeper: &'a Keeper,
     firewall: Option<&'a Firewall>,
     clock: Clock,
     random: Mutex<SmallRng>,
     deck: Mutex<Vec<Fault>>,
+    aims_at_helpers: bool,
     /// Says who was hit, and when.
     diary: File,
     injected: Mutex<BTreeMap<String, u64>>,
@@ -92,11 +109,12 @@ impl<'a> Nemesis<'a> {
         keeper: &'a Keeper,
         firewall: Option<&'a Firewall>,
         clock: Clock,
-        seed: u64,
+        args: &Args,
         diary: File,
     ) -> Self {
-        let random = Mutex::new(SmallRng::seed_from_u64(seed));
-        Self { keeper, firewall, clock, random, deck: Mutex::default(), diary, injected: Mutex::default() }
+        let random = Mutex::new(SmallRng::seed_from_u64(args.seed));
+        let (deck, injected) = Default::default();
+        Self { keeper, firewall, clock, random, deck, aims_at_helpers: args.helpers, diary, injected }
     }
 
     /// How many of each kind have found a victim.
@@ -129,7 +147,8 @@ impl<'a> Nemesis<'a> {
     fn deal(&self) -> Fault {
         let mut deck = self.deck.lock();
         if deck.is_empty() {
-            deck.extend(FAULTS.into_iter().flat_map(|(fault, cards)| std::iter::repeat_n(fault, cards)));
+            let faults = FAULTS.into_iter().chain(HELPER_FAULTS.into_iter().filter(|_| self.aims_at_helpers));
+            deck.extend(faults.flat_map(|(fault, cards)| std::iter::repeat_n(fault, cards)));
             deck.retain(|fault| self.firewall.is_some() || !matches!(fault, Fault::Cut(..)));
             deck.shuffle(&mut *self.random.lock());
         }
@@ -201,6 +220,7 @@ impl<'a> Nemesis<'a> {
         all.retain(|process| match who {
             Who::Nodes | Who::MostNodes | Who::AllNodes => process.role == Role::Node,
             Who::Leader => process.leader,
+            Who::Helper => process.role == Role::Server && process.alive && !process.leader,
             Who::Servers => process.role == Role::Server,
             Who::Store => process.role == Role::Store,
             Who::ServersAndStores => process.role != Role::Node,
@@ -210,7 +230,7 @@ impl<'a> Nemesis<'a> {
         all.truncate(match who {
             Who::Nodes => random.random_range(1..=all.len().div_ceil(4).clamp(1, 3)),
             Who::MostNodes => random.random_range(all.len() / 2 + 1..=all.len()),
-            Who::Store => 1,
+            Who::Store | Who::Helper => 1,
             _ => all.len(),
         });
         all

@@ -39,6 +39,8 @@ pub struct Report {
     /// To be held against the faults of their time.
     pub longest_calls: Vec<String>,
     pub faults: BTreeMap<String, u64>,
+    /// How often a leader dismissed a helping server, by its reason.
+    pub helpers_dismissed: Option<BTreeMap<String, u64>>,
     #[serde(flatten)]
     pub verdict: Verdict,
     pub check: Option<shoal_check::Report>,

@@ -23,6 +23,19 @@ fn no_promise_breaks_under_load_and_faults() {
 }
 
 #[test]
+fn no_promise_breaks_when_helping_servers_fail_or_return_wrong_results() {
+    let flags = "--set lease=1s --set heartbeat=80ms --set leader_timeout=500ms --set rest_time=0s";
+    let scratch = Scratch::on_disk();
+    let report = scratch
+        .json(&format!("shoal bench faults --dir D --nodes 4 --stores 2 --secs 40 --helpers --json {flags}"));
+    assert!(report["wrong_answers"] == 0 && report["lost_synced"] == 0 && report["check_clean"] == true);
+    let has =
+        |list: &str, start: &str| report[list].as_object().unwrap().keys().any(|it| it.starts_with(start));
+    assert!(["Kill(Helper", "Pause(Helper", "Cut(Helper"].iter().all(|harm| has("faults", harm)), "{report}");
+    assert!(has("helpers_dismissed", "its merge"), "{report}");
+}
+
+#[test]
 fn a_run_notices_files_that_vanish() {
     let scratch = Scratch::on_disk().with_cluster("--nodes 2");
     scratch.ok("shoal bench faults --mounts D/mnt/0 D/mnt/1 --start $(date +%s) --secs 5 --record R &

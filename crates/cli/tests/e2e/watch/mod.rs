@@ -100,3 +100,68 @@ fn status_tells_a_silent_store_from_a_silent_leader() {
         cluster.refuses("shoal status --config D/shoal.toml --set leader_timeout=500ms", 1, blame);
     }
 }
+
+#[test]
+fn status_and_metrics_say_who_has_which_shard_and_how_far_it_lags() {
+    // A long timeout, so that no server is dismissed because the machine is busy.
+    let cluster = Scratch::up(
+        "--nodes 1 --servers 2 --set shard_bytes=8KiB --set page_bytes=1KiB --set merge_delay=50ms \
+        --set leader_timeout=20s --set lease=20s",
+    );
+    let list = |status: &Value, name: &str| status[name].as_array().unwrap().clone();
+    let helper = eventually(|| Some(cluster.status()["servers"].get(1)?["address"].as_str()?.to_owned()));
+    let standby = cluster.ps().into_iter().find(|process| process["address"] == *helper).unwrap();
+    assert!(standby["role"] == "server" && standby["leader"] == false);
+
+    // New files fill shards until the standby has merged some. With merging held, a change to every file then
+    // makes those lag.
+    let (leader, mut round) = (cluster.leader(), 0);
+    let status = eventually(|| {
+        round += 1;
+        cluster.ok(&format!("touch D/mnt/0/{round}-{{1..1000}}; sync D/mnt/0"));
+        eventually(|| (cluster.status()["backlog"]["runs"] == 0).then_some(()));
+        cluster.signal(&[&leader], Signal::SIGUSR1);
+        eventually(|| (cluster.status()["backlog"]["limits"][0]["held"] == true).then_some(()));
+        cluster.ok("find D/mnt/0 -type f -exec touch {} +; sync D/mnt/0");
+        let is_idle = |status: &Value| list(status, "shards").iter().all(|it| it["is_merging"] == false);
+        let lags = |shard: &Value| shard["lag_s"].as_f64() > Some(0.0);
+        let status = eventually(|| {
+            Some(cluster.status()).filter(|it| is_idle(it) && list(it, "shards").iter().any(lags))
+        });
+        if list(&status, "shards").iter().any(|shard| shard["server"] == *helper && lags(shard)) {
+            return Some(status);
+        }
+        cluster.signal(&[&leader], Signal::SIGUSR1);
+        None
+    });
+    let shards = list(&status, "shards");
+    let theirs = shards.iter().filter(|shard| shard["server"] == *helper).count();
+    assert!(shards.len() > 1 && status["servers"][1]["jobs_done"].as_u64() > Some(0), "{status}");
+
+    let text = cluster.ok("shoal status --dir D --all");
+    let row = text.lines().find(|line| line.starts_with(&helper)).unwrap();
+    assert_eq!(row.split_whitespace().nth(1), Some(&*theirs.to_string()), "{text}");
+    let rows = text.lines().skip_while(|line| !line.starts_with("SHARD FROM INODE"));
+    assert_eq!(rows.filter(|line| line.ends_with(&helper)).count(), theirs, "{text}");
+
+    let port = cluster.process(&leader)["metrics"].as_str().unwrap().to_owned();
+    let metric = |name: &str| {
+        let page = cluster.ok(&format!("curl -s --noproxy '*' {port}/metrics"));
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
+    };
+    let lag = format!("shoal_server_lag_seconds{{server=\"{helper}\"}}");
+    assert_eq!(metric(&format!("shoal_server_shards{{server=\"{helper}\"}}")), Some(theirs as f64));
+    assert!(metric(&lag) > Some(0.0));
+    for (place, shard) in shards.iter().enumerate().filter(|(_, it)| it["lag_s"].as_f64() > Some(0.0)).take(3)
+    {
+        assert!(metric(&format!("shoal_shard_lag_seconds{{shard=\"{place}\"}}")) > Some(0.0), "{shard}");
+    }
+
+    cluster.signal(&[&leader], Signal::SIGUSR1);
+    eventually(|| (metric(&lag) == Some(0.0)).then_some(()));
+    cluster.signal(&[standby["name"].as_str().unwrap()], Signal::SIGKILL);
+    eventually(|| {
+        (metric("shoal_helpers_dismissed_total") >= Some(1.0) && metric(&lag).is_none()).then_some(())
+    });
+    assert_eq!(list(&cluster.status(), "servers").len(), 1);
+}
