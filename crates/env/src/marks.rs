@@ -44,7 +44,7 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
-    CensusTaken,
+    NameFilterBuilt,
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,
     NodeFenced,

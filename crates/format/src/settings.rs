@@ -61,9 +61,9 @@ settings! {
     /// A directory stays busy for this long after the last word of a change to it.
     #[serde(with = "humantime_serde")]
     busy_time: Duration = ms(750),
-    /// The server takes a census of a directory once nodes have had to read for more than this many
+    /// The server builds a filter of a directory's names once nodes have had to read for more than this many
     /// single names in it, and for more in a large one.
-    census_misses: u64 = 256,
+    name_filter_misses: u64 = 256,
 
     /// A node commits at least this often.
     #[serde(with = "humantime_serde")]

@@ -12,16 +12,39 @@
 //! the fast times have drained, and writers who followed it would overshoot. The limits on sizes are
 //! therefore set to be met first.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_env::Instant;
+use parking_lot::{Mutex, MutexGuard};
+use shoal_env::{Env, Instant};
 use shoal_format::catalog::Catalog;
+use shoal_format::shard::TreeUpdate;
+use shoal_format::state::State;
+use shoal_format::status::{self, Limit};
 use shoal_format::wire::News;
 use shoal_format::{CommitNo, Settings};
 
-use crate::compacting::{self, TIERS};
-use crate::leader::Leader;
-use crate::published::Published;
+use crate::pace::{Holds, Work};
+use crate::space::Allocator;
+use crate::view::{self, Published};
+
+/// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
+pub const TIERS: Range<u8> = 0..40;
+
+/// A lane above the chunks that has fallen behind catches up by taking this many files at once.
+pub fn most_inputs(settings: &Settings) -> u64 {
+    4 * settings.compact_fan_in
+}
+
+pub struct Backlog {
+    env: Env,
+    settings: Settings,
+    holds: Holds,
+    published: view::Reader,
+    allocator: Arc<Allocator>,
+    drain: Mutex<Drain>,
+}
 
 /// So many runs and the bytes of their unmerged items, or so many chunks and their entries.
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,7 +55,7 @@ pub struct Load {
 
 /// How the compaction of chunks is getting on.
 #[derive(Default)]
-pub struct Drain {
+struct Drain {
     /// The last commit in the present step, what that takes in, and when it began.
     step: Option<(CommitNo, Load, Instant)>,
     /// The size of the last step, and how long it took.
@@ -40,12 +63,12 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn begin(&mut self, through: CommitNo, load: Load, now: Instant) {
+    fn begin(&mut self, through: CommitNo, load: Load, now: Instant) {
         self.step = Some((through, load, now));
     }
 
     /// Notes the oldest commit that still waits.
-    pub fn observe(&mut self, oldest: Option<CommitNo>, now: Instant) {
+    fn observe(&mut self, oldest: Option<CommitNo>, now: Instant) {
         let is_done = |(through, ..): &mut (CommitNo, _, _)| oldest.is_none_or(|oldest| oldest > *through);
         if let Some((_, load, began)) = self.step.take_if(is_done) {
             self.last = (load.size, now - began);
@@ -61,46 +84,155 @@ impl Drain {
     }
 }
 
-/// From 0 to [`News::STOP`].
-pub fn pressure(leader: &Leader, published: &Published, now: Instant) -> u16 {
-    let settings = &leader.settings;
-    let runs = runs(published);
-    let chunks = published.compacting.rest_of(chunks(published), now);
-    let waiting =
-        between(runs, run_limit(settings), settings).max(between(chunks, chunk_limit(settings), settings));
-    let resting = Load { count: resting(leader, published), size: 0 };
-    let of_resting = between(resting, Load { count: settings.backlog_extents, size: 1 }, settings);
-    waiting.max(of_resting).max(of_tiers(&published.state.catalog, settings))
+impl Backlog {
+    pub fn new(
+        env: &Env,
+        settings: &Settings,
+        holds: &Holds,
+        published: view::Reader,
+        allocator: Arc<Allocator>,
+    ) -> Self {
+        Self {
+            env: env.clone(),
+            settings: settings.clone(),
+            holds: holds.clone(),
+            published,
+            allocator,
+            drain: Mutex::default(),
+        }
+    }
+
+    /// A compaction begins of the chunks up to `through`.
+    pub fn begin_step(&self, through: CommitNo, load: Load) {
+        self.drain.lock().begin(through, load, self.env.now());
+    }
+
+    /// For each batch that is published, so that a step's time is known even if nobody asks for news.
+    pub fn observe(&self) {
+        drop(self.drain(&self.published.read(), self.env.now()));
+    }
+
+    /// Without a step that `published` shows to be done, which would otherwise count twice.
+    fn drain(&self, published: &Published, now: Instant) -> MutexGuard<'_, Drain> {
+        let mut drain = self.drain.lock();
+        drain.observe(published.first_chunk(), now);
+        drain
+    }
+
+    /// What a node is told with each lease and each commit.
+    pub fn news(&self) -> News {
+        let published = self.published.read();
+        let State { accounts, catalog } = &published.state;
+        let reserve = self.allocator.reserve();
+        News {
+            main: TreeUpdate(catalog.main.clone()),
+            last_commit: catalog.last_commit,
+            pressure: self.pressure(&published, self.env.now()),
+            total_bytes: accounts.extent.bytes().saturating_sub(reserve),
+            free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
+            inodes: catalog.ledgers.inodes.max(0) as u64,
+            last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
+        }
+    }
+    /// From 0 to [`News::STOP`].
+    fn pressure(&self, published: &Published, now: Instant) -> u16 {
+        let settings = &self.settings;
+        let runs = runs(published);
+        let chunks = self.drain(published, now).rest_of(chunks(published), now);
+        let waiting = between(runs, run_limit(settings), settings).max(between(
+            chunks,
+            chunk_limit(settings),
+            settings,
+        ));
+        let resting = Load { count: self.resting(published), size: 0 };
+        let of_resting = between(resting, Load { count: settings.backlog_extents, size: 1 }, settings);
+        waiting.max(of_resting).max(of_tiers(&published.state.catalog, settings))
+    }
+
+    /// The pieces of freed space that have yet to reach the free tree. They are all in memory, and in each
+    /// checkpoint, and a node can free them faster than the tree takes them in. Under a pin they rest on
+    /// purpose, for as long as it takes to read the volume, and don't count.
+    fn resting(&self, published: &Published) -> u64 {
+        if self.allocator.is_pinned() { 0 } else { published.state.accounts.resting.len() as u64 }
+    }
+
+    /// For operators.
+    pub fn report(&self) -> status::Backlog {
+        self.report_on(&self.published.read(), self.env.now())
+    }
+
+    pub fn report_on(&self, published: &Published, now: Instant) -> status::Backlog {
+        let settings = &self.settings;
+        let (runs, chunks) = (published.state.catalog.runs.len() as u64, published.chunks() as u64);
+        let limit = |setting: &str, waiting, soft: u64, work| Limit {
+            setting: setting.into(),
+            waiting,
+            soft,
+            hard: soft.saturating_mul(settings.backlog_hard_factor),
+            stops_writers: true,
+            work: if work == Work::Merging { "merging" } else { "compaction" }.into(),
+            held: self.holds.holds(work),
+        };
+        let files = fullest_tier(&published.state.catalog, settings).div_ceil(WHOLE);
+        let age = |arrival: Option<Instant>| arrival.map_or(0.0, |at| (now - at).as_secs_f64());
+        status::Backlog {
+            runs,
+            run_bytes: published.state.catalog.unmerged_bytes,
+            chunks,
+            merge_lag_s: age(published.oldest_run()),
+            compact_lag_s: age(published.oldest_chunk()),
+            pressure: f64::from(self.pressure(published, now)) / f64::from(News::STOP),
+            limits: vec![
+                limit("backlog_runs", runs, settings.backlog_runs, Work::Merging),
+                limit(
+                    "backlog_bytes",
+                    published.state.catalog.unmerged_bytes,
+                    settings.backlog_bytes,
+                    Work::Merging,
+                ),
+                limit("backlog_chunks", chunks, settings.backlog_chunks, Work::Compacting),
+                limit("backlog_entries", published.chunk_entries, settings.backlog_entries, Work::Compacting),
+                Limit {
+                    stops_writers: false,
+                    ..limit("compact_fan_in", files, most_inputs(settings), Work::Compacting)
+                },
+                Limit {
+                    work: "freeing".into(),
+                    held: false,
+                    ..limit(
+                        "backlog_extents",
+                        self.resting(published),
+                        settings.backlog_extents,
+                        Work::Merging,
+                    )
+                },
+            ],
+            refuses_searches: refuses_searches(published, settings),
+        }
+    }
 }
 
 /// From the tier that is furthest behind: it has more sorted files than one compaction takes.
 ///
 /// It never stops writers, since a tier may be waiting for the space that deleting would free.
 fn of_tiers(catalog: &Catalog, settings: &Settings) -> u16 {
-    let (size, most) = (fullest_tier(catalog, settings), compacting::most_inputs(settings));
+    let (size, most) = (fullest_tier(catalog, settings), most_inputs(settings));
     between(Load { count: 0, size }, Load { count: 1, size: most * WHOLE }, settings).min(News::STOP / 8 * 7)
 }
 
 /// One file, to [`fullest_tier`].
-pub const WHOLE: u64 = 1000;
+const WHOLE: u64 = 1000;
 
 /// A file that is being made counts for as much as is done, and its inputs for as much as is left, so
 /// nothing jumps.
-pub fn fullest_tier(catalog: &Catalog, settings: &Settings) -> u64 {
-    let (most, mut waiting) = (compacting::most_inputs(settings), [0; TIERS.end as usize + 1]);
+fn fullest_tier(catalog: &Catalog, settings: &Settings) -> u64 {
+    let (most, mut waiting) = (most_inputs(settings), [0; TIERS.end as usize + 1]);
     for file in catalog.files.iter().take_while(|file| file.tier > 0).filter(|file| file.tier <= TIERS.end) {
         let left = (WHOLE as f64 * file.unmoved.count as f64 / file.ledger.count as f64) as u64;
         waiting[usize::from(file.tier)] += WHOLE - left.min(WHOLE);
         waiting[usize::from(file.tier) - 1] += left.min(WHOLE) * most.min(file.inputs.len() as u64);
     }
     waiting[1..].iter().copied().max().unwrap_or(0)
-}
-
-/// The pieces of freed space that have yet to reach the free tree. They are all in memory, and in each
-/// checkpoint, and a node can free them faster than the tree takes them in. Under a pin they rest on
-/// purpose, for as long as it takes to read the volume, and don't count.
-pub fn resting(leader: &Leader, published: &Published) -> u64 {
-    if leader.treasury.is_pinned() { 0 } else { published.state.accounts.resting.len() as u64 }
 }
 
 /// The part of it that compacting relieves, unsmoothed.

@@ -1,83 +1,45 @@
-//! One server's time as the leader: what its tasks share, how it starts and how it ends.
+//! One server's time as the leader: it starts the parts, joins them to one another, and stops them. No part uses it.
 //!
-//! The state is held twice. `journal` has the accounts as they will be once all that is queued is
-//! written, and judges new records by them. `published` has what is durable, and is all that a node
-//! is ever told: a root that a failover could take back would let a node drop runs that it still needs.
-//!
-//! Mutexes nest only in this order: `roster`, the locks', `published`, the treasury's.
+//! Mutexes nest only in this order: the roster, the locks, the view, and then the allocator or the backlog.
 
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{select, select_all, try_join_all};
-use parking_lot::{Mutex, RwLock};
 use shoal_disk::recover::{Recovered, recover_to_horizon};
 use shoal_disk::{Access, Result, Volume};
-use shoal_env::{Env, Lane, Listener, Mark, Signal, Task};
+use shoal_env::{Env, Lane, Listener, Mark, Task};
+use shoal_format::record::Record;
 use shoal_format::superblock::Superblock;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
-use crate::adding::{self, Offers};
-use crate::diary::Diary;
-use crate::election::Pulse;
-use crate::journal::Journal;
+use crate::backlog::{Backlog, TIERS};
+use crate::compact::{self, ChunkFilters, Compactor};
+use crate::election::Heartbeat;
+use crate::events::{Events, Troubles};
+use crate::journal::checkpoint::{self, Checkpointer};
+use crate::journal::{self, Journal, Notes};
 use crate::locks::{self, Locks};
-use crate::merge::Merger;
-use crate::notes::{self, Notes};
-use crate::notices::Notices;
-use crate::published::Published;
-use crate::reindex::{self, Reindexer};
-use crate::roster::Roster;
-use crate::sketches::Sketches;
-use crate::space::Treasury;
+use crate::members::{self, Members};
+use crate::merge::{self, Merger};
+use crate::pace::Holds;
+use crate::sessions::{self, Parts, Searches};
+use crate::space::{self, Allocator, DiskAdder, Settler};
+use crate::status::Reporter;
+use crate::view::Publisher;
 use crate::workers::hiring::Hiring;
 use crate::workers::{Links, Workers};
-use crate::{Server, checkpoint, compacting, members, merge, purge, session, space};
-
-pub struct Leader {
-    pub server: Server,
-    pub env: Env,
-    pub settings: Settings,
-    pub volume: Volume,
-    /// The same disks again, for the journal, whose writes must not queue behind a merge's.
-    pub journal_volume: Volume,
-    /// And again, for the reads that a node is waiting for.
-    pub prompt_volume: Volume,
-    /// And for compactions, which wait for each read, and flush several times a second.
-    pub index_volume: Volume,
-    pub term: Term,
-    pub address: String,
-    pub pulse: Arc<Pulse>,
-    pub journal: Arc<Journal>,
-    pub notes: Arc<Notes>,
-    pub published: Arc<RwLock<Published>>,
-    pub roster: Mutex<Roster>,
-    pub locks: Arc<Locks>,
-    pub notices: Notices,
-    pub offers: Offers,
-    pub treasury: Arc<Treasury>,
-    pub workers: Arc<Workers>,
-    pub hiring: Arc<Hiring>,
-    pub merger: Arc<Merger>,
-    pub reindexer: Reindexer,
-    pub purge_wish: purge::Wish,
-    pub sketches: Sketches,
-    pub diary: Diary,
-    /// A member has been closed.
-    pub closed: Signal,
-    /// A sorted file has been finished.
-    pub compacted: Signal,
-}
 
 /// A leader that has read the state, and has yet to serve.
-pub struct Elect {
-    leader: Arc<Leader>,
+pub struct Leader {
+    parts: Arc<Parts>,
+    writer: journal::Writer,
     superblock: Superblock,
     /// A copy of the checkpoint is damaged, or the last leader left one unfinished.
     rewrite_checkpoint: bool,
-    pulsing: Task<Result<()>>,
+    beating: Task<Result<()>>,
 }
 
 /// How a leader's time ends, other than by being fenced.
@@ -88,22 +50,28 @@ pub enum Ending {
 
 impl Leader {
     /// Loads the state, once `term` is every founder's.
-    pub async fn take_over(server: &Server, observer: &Volume, term: Term, address: &str) -> Result<Elect> {
-        let Server { env, settings, .. } = server;
+    pub async fn take_over(
+        env: &Env,
+        settings: &Settings,
+        holds: &Holds,
+        observer: &Volume,
+        term: Term,
+        address: &str,
+    ) -> Result<Self> {
         // Any lease from an earlier leader was asked for before this moment.
         let took_lead = env.now();
         let volume = observer.reopen(Access::Leader(term), settings.server_cache_bytes).await?;
-        let pulse = Arc::new(Pulse::default());
-        let pulsing = env.start(Lane::Prompt, {
-            let (pulse, env, volume, interval) =
-                (pulse.clone(), env.clone(), volume.clone(), settings.heartbeat / 2);
-            async move { pulse.run(&env, &volume, interval).await }
+        let heartbeat = Arc::new(Heartbeat::default());
+        let beating = env.start(Lane::Prompt, {
+            let (heartbeat, env, volume, interval) =
+                (heartbeat.clone(), env.clone(), volume.clone(), settings.heartbeat / 2);
+            async move { heartbeat.run(&env, &volume, interval).await }
         });
 
         // Our predecessor's last batch may be only in a disk's cache. We are about to read it and
         // act on it, so it must not vanish afterwards.
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
-        adding::take_added_disks(&volume, term, address).await?;
+        space::take_added_disks(&volume, term, address).await?;
         let (reading, access) = (volume.clone(), Access::Leader(term));
         let recovering = env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await });
         let (beside, links) =
@@ -131,96 +99,199 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
-        let roster = Mutex::new(Roster::new(&state.accounts, settings, took_lead));
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
-        let treasury = Arc::new(Treasury::new(env, journal.clone(), &state.accounts, settings));
-        let published = Arc::new(RwLock::new(Published::new(state, journal_end, env.now())));
+        let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings));
+        let publisher = Publisher::new(state, journal_end, env.now());
+        let published = publisher.reader();
+        let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
         let locks =
             Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
+        let (locks, events) = (Arc::new(locks), Arc::new(Events::new(env)));
+        let chunk_filters = Arc::new(ChunkFilters::default());
         let workers = Arc::new(Workers::new(env, settings, address));
         let hiring = Arc::new(Hiring {
             volume: volume.clone(),
             journal: journal.clone(),
             notes: notes.clone(),
-            treasury: treasury.clone(),
+            allocator: allocator.clone(),
             workers: workers.clone(),
         });
         let merger = Arc::new(Merger::new(merge::Tools {
             env: env.clone(),
             settings: settings.clone(),
             links,
-            holds: server.held.clone(),
+            holds: holds.clone(),
             published: published.clone(),
             journal: journal.clone(),
-            treasury: treasury.clone(),
+            allocator: allocator.clone(),
             workers: workers.clone(),
         }));
-        let leader = Leader {
-            server: server.clone(),
+        let compactor = Arc::new(Compactor::new(compact::Tools {
             env: env.clone(),
             settings: settings.clone(),
+            volume: volume.clone(),
+            holds: holds.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            backlog: backlog.clone(),
+            workers: workers.clone(),
+            chunk_filters: chunk_filters.clone(),
+            index_volume,
+        }));
+        let tools = members::Tools {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            locks: locks.clone(),
+            events: events.clone(),
+        };
+        let members = Arc::new(Members::new(tools, took_lead));
+        let disk_adder = Arc::new(DiskAdder {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            notes: notes.clone(),
+            allocator: allocator.clone(),
             term,
             address: address.to_owned(),
-            pulse,
+            offers: Default::default(),
+        });
+        let reporter = Arc::new(Reporter {
+            env: env.clone(),
+            settings: settings.clone(),
+            prompt_volume: prompt_volume.clone(),
+            published: published.clone(),
+            backlog: backlog.clone(),
+            locks: locks.clone(),
+            members: members.clone(),
+            merger: merger.clone(),
+            term,
+            address: address.to_owned(),
+            events,
+            workers,
+        });
+        let searches = Searches {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            prompt_volume,
+            chunk_filters,
+        };
+        let writer = journal::Writer {
+            env: env.clone(),
+            journal: journal.clone(),
+            notes: notes.clone(),
+            term,
+            volume: journal_volume,
+            publisher,
+        };
+        let parts = Arc::new(Parts {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume,
+            term,
+            heartbeat,
+            published,
             journal,
             notes,
-            roster,
-            published,
-            locks: Arc::new(locks),
-            notices: Notices::default(),
-            offers: Offers::default(),
-            treasury,
-            workers,
+            allocator,
+            disk_adder,
+            backlog,
+            locks,
+            members,
             hiring,
             merger,
-            reindexer: Reindexer::default(),
-            purge_wish: purge::Wish::default(),
-            sketches: Sketches::default(),
-            diary: Diary::new(env.now()),
-            closed: Signal::default(),
-            compacted: Signal::default(),
-            journal_volume,
-            prompt_volume,
-            index_volume,
-            volume,
-        };
-        leader.announce_closed();
-        Ok(Elect { leader: Arc::new(leader), superblock, rewrite_checkpoint, pulsing })
+            compactor,
+            reporter,
+            searches,
+        });
+        Ok(Self { parts, writer, superblock, rewrite_checkpoint, beating })
     }
-}
 
-impl Elect {
+    pub fn reporter(&self) -> &Arc<Reporter> {
+        &self.parts.reporter
+    }
+
     /// Serves until `stop`, or until this server may lead no longer. Nothing of it runs afterwards.
     pub async fn lead(self, listener: &mut dyn Listener, stop: impl Future<Output = ()>) -> Result<Ending> {
-        let Elect { leader, superblock, rewrite_checkpoint, pulsing } = self;
-        let env = &leader.env;
-        *leader.server.leader.lock() = Arc::downgrade(&leader);
+        let Self { parts, writer, superblock, rewrite_checkpoint, beating } = self;
+        let Parts {
+            env,
+            settings,
+            volume,
+            published,
+            journal,
+            notes,
+            allocator,
+            locks,
+            members,
+            merger,
+            compactor,
+            ..
+        } = &*parts;
+        let on_published = {
+            let parts = parts.clone();
+            move |records: &[Record]| {
+                parts.backlog.observe();
+                parts.allocator.lay_to_rest(records.iter().filter_map(Record::freed), parts.env.now());
+                parts.members.observe(records);
+            }
+        };
+        let checkpointer = Checkpointer {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            notes: notes.clone(),
+        };
+        let grow = {
+            let (allocator, pause) = (allocator.clone(), settings.lease);
+            move |area, old, bytes| space::grow_checkpoint_area(allocator.clone(), area, old, bytes, pause)
+        };
+        let settler = Settler {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            allocator: allocator.clone(),
+        };
         let mut duties = vec![
-            pulsing,
-            env.start(Lane::Prompt, crate::journal::write_batches(leader.clone())),
-            env.start(Lane::Prompt, notes::keep_up(leader.clone())),
-            env.start(locks::LANE, members::reclaim(leader.clone())),
-            env.start(locks::LANE, leader.locks.clone().run()),
-            env.start(Lane::Prompt, adding::run(leader.clone())),
-            env.start(Lane::Bulk, checkpoint::keep_up(leader.clone(), superblock, rewrite_checkpoint)),
-            env.start(Lane::Bulk, space::settle(leader.clone())),
-            env.start(Lane::Bulk, merge::run(leader.merger.clone())),
-            env.start(Lane::Bulk, merge::try_again(leader.merger.clone())),
-            env.start(Lane::Prompt, leader.hiring.clone().close_former_helpers()),
-            env.start(Lane::Bulk, purge::run(leader.clone())),
-            env.start(Lane::Bulk, leader.locks.clone().take_censuses()),
-            env.start(Lane::Bulk, reindex::run(leader.clone())),
+            beating,
+            env.start(Lane::Prompt, journal::write_batches(writer, on_published)),
+            env.start(
+                Lane::Prompt,
+                notes.clone().keep_up(env.clone(), settings.heartbeat, published.clone()),
+            ),
+            env.start(locks::LANE, members::reclaim(members.clone())),
+            env.start(locks::LANE, locks.clone().run()),
+            env.start(Lane::Prompt, space::add_disks(parts.disk_adder.clone())),
+            env.start(Lane::Bulk, checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, grow)),
+            env.start(Lane::Bulk, space::settle(settler)),
+            env.start(Lane::Bulk, merge::run(merger.clone())),
+            env.start(Lane::Bulk, merge::try_again(merger.clone())),
+            env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),
+            env.start(Lane::Bulk, compact::purge_when_due(compactor.clone())),
+            env.start(Lane::Bulk, locks.clone().build_name_filters()),
+            env.start(Lane::Bulk, compact::rebuild_when_damaged(compactor.clone())),
         ];
-        duties.extend(
-            compacting::TIERS.map(|tier| env.start(Lane::Bulk, compacting::run(leader.clone(), tier))),
-        );
-        let watching = env.start(locks::LANE, members::watch(leader.clone()));
-        let leases = leader.roster.lock().leases;
+        duties.extend(TIERS.map(|tier| env.start(Lane::Bulk, compact::run_lane(compactor.clone(), tier))));
+        let mut troubles = Troubles::new(env, parts.backlog.clone());
+        let watching = env.start(locks::LANE, members::watch(members.clone(), move || troubles.look()));
+        let leases = members.roster.lock().leases;
         let welcoming = async {
-            leases.raise_bound(&leader.journal).await?;
-            let sessions = shoal_env::serve(env, listener, |stream| session::secure(leader.clone(), stream));
-            let lowering = leases.lower_bound(env, &leader.journal);
+            leases.raise_bound(journal).await?;
+            let sessions = shoal_env::serve(env, listener, |stream| sessions::secure(parts.clone(), stream));
+            let lowering = leases.lower_bound(env, journal);
             futures::try_join!(sessions.map(Ok), lowering).map(|(never, ())| never)
         };
 
@@ -240,14 +311,14 @@ impl Elect {
         // The rest is only a courtesy: without it, a standby takes over a little later.
         if let Ending::Stopped = ending {
             let tidy = async {
-                leader.journal.shorten().await;
-                leader.journal.close().await;
-                notes::write_now(&leader).await
+                journal.shorten().await;
+                journal.close().await;
+                notes.write_now(published).await
             };
-            let _ = env.timeout(leader.settings.lease, select(pin!(tidy), &mut serving)).await;
+            let _ = env.timeout(settings.lease, select(pin!(tidy), &mut serving)).await;
         }
         drop(serving);
-        let _ = env.timeout(leader.settings.leader_timeout, leader.volume.arbiter().resign()).await;
+        let _ = env.timeout(settings.leader_timeout, volume.arbiter().resign()).await;
         Ok(ending)
     }
 }

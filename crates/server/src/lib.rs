@@ -1,43 +1,40 @@
 //! The server. Any number run; the disk decides which one leads.
 //!
-//! The leader handles pointers and does nothing per file. It orders commits (`journal`), hands out
-//! locks (`locks`) and space (`space`), merges runs into the main tree (`merge`), compacts the tag
-//! index (`compacting`) and fences nodes that have gone silent (`members`). All that it must
-//! remember is on the disk, so any one server is enough. A standby holds nothing, but takes merges and
-//! compactions off the leader's hands (`workers`).
+//! The leader handles pointers and does nothing per file. All that it must remember is on the disk, so any
+//! one server is enough. A standby holds nothing, but takes merges and compactions off the leader's hands.
+//!
+//! Each part has its own state, and is handed the parts that it uses. It may use only those on the lines below its own:
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `leader` | Starts the parts, and stops them |
+//! | `sessions` | Connections, and their requests |
+//! | `status` | The leader's account of itself |
+//! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
+//! | `events`, `workers` | The operator's log; who does a job, the leader or a helping server |
+//! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
+//! | `space` | Hands out space, takes it back, and adds disks |
+//! | `mkfs` | Makes a volume |
+//! | `journal` | Judges records, writes them, and checkpoints |
+//! | `view`, `election`, `pace` | What is durable; who leads; the timing of background work |
 
-mod adding;
 mod backlog;
-mod changes;
-mod checkpoint;
-mod compacting;
-mod diary;
+mod compact;
 mod election;
+mod events;
 mod journal;
 mod leader;
-mod leases;
 mod locks;
 mod members;
 mod merge;
 mod mkfs;
-mod notes;
-mod notices;
-mod outages;
 mod pace;
-mod published;
-mod purge;
-mod reindex;
-mod roster;
-mod run_index;
-mod session;
-mod sketches;
-mod slices;
-mod snapshot;
+mod sessions;
 mod space;
 mod status;
+mod view;
 mod workers;
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -50,26 +47,12 @@ use tracing::{info, warn};
 
 use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
+use crate::pace::Holds;
+pub use crate::pace::Work;
+use crate::status::Reporter;
 
 /// One thread keeps up with so many at their busiest.
 const NODES_PER_THREAD: usize = 64;
-
-/// Background work that an operator or a test can hold back.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Work {
-    Merging,
-    Compacting,
-}
-
-/// Which [`Work`] is held back. Clones share it.
-#[derive(Clone, Default)]
-struct Holds(Arc<[AtomicBool; 2]>);
-
-impl Holds {
-    fn holds(&self, work: Work) -> bool {
-        self.0[work as usize].load(Ordering::Relaxed)
-    }
-}
 
 #[derive(Clone)]
 pub struct Server {
@@ -79,25 +62,25 @@ pub struct Server {
     held: Holds,
     /// The term in which it leads, if it does.
     leading: Arc<(Mutex<Option<Term>>, Signal)>,
-    leader: Arc<Mutex<Weak<Leader>>>,
+    reporter: Arc<Mutex<Weak<Reporter>>>,
 }
 
 impl Server {
     pub fn new(env: &Env, devices: Vec<Arc<dyn Device>>, settings: Settings) -> Self {
-        let (held, leading, leader) = Default::default();
-        Self { env: env.clone(), devices, settings, held, leading, leader }
+        let (held, leading, reporter) = Default::default();
+        Self { env: env.clone(), devices, settings, held, leading, reporter }
     }
 
     /// If it believes that it leads. It asks no disk, and so has no traffic to tell of.
     pub fn status(&self) -> Option<Status> {
-        let leader = self.leader.lock().upgrade()?;
-        let leads = *self.leading.0.lock() == Some(leader.term);
-        leads.then(|| status::report(&leader, Vec::new()))
+        let reporter = self.reporter.lock().upgrade()?;
+        let leads = *self.leading.0.lock() == Some(reporter.term);
+        leads.then(|| status::report(&reporter, Vec::new()))
     }
 
     /// Stops `work` after its present step, or lets it go on.
     pub fn hold(&self, work: Work, held: bool) {
-        self.held.0[work as usize].store(held, Ordering::Relaxed);
+        self.held.set(work, held);
     }
 
     pub fn holds(&self, work: Work) -> bool {
@@ -142,11 +125,11 @@ impl Server {
                 self.env.sleep(patience).await;
                 let term = tokio::select! {
                     biased;
-                    won = election::win(self, &observer, &address) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
-                Leader::take_over(self, &observer, term, &address)
+                Leader::take_over(&self.env, &self.settings, &self.held, &observer, term, &address)
                     .await
                     .inspect(|_| self.announce(Some(term)))
             };
@@ -162,7 +145,10 @@ impl Server {
                 return Ok(());
             };
             let ending = match leader {
-                Ok(leader) => leader.lead(&mut *listener, &mut stop).await,
+                Ok(leader) => {
+                    *self.reporter.lock() = Arc::downgrade(leader.reporter());
+                    leader.lead(&mut *listener, &mut stop).await
+                }
                 Err(error) => Err(error),
             };
             self.announce(None);

@@ -15,7 +15,7 @@ use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
 use shoal_format::{CommitNo, DiskAddr, ExtentSet, Ino, Key, Ledger, Settings, TreeVersion, VolumeId, codec};
 use shoal_tree::Builder;
 
-use crate::checkpoint;
+use crate::journal::checkpoint;
 
 /// The root directory is root's.
 pub async fn mkfs(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> Result<VolumeId> {

@@ -1,37 +1,56 @@
 //! The leader's account of itself, for operators.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::join_all;
-use shoal_disk::Traffic;
-use shoal_env::Instant;
-use shoal_format::status::{Backlog, Limit, MemberStatus, Status, Tier, Wait};
-use shoal_format::wire::News;
+use shoal_disk::{Traffic, Volume};
+use shoal_env::{Env, Instant};
+use shoal_format::status::{MemberStatus, Status, Tier, Wait};
+use shoal_format::{Settings, Term};
 
-use crate::leader::Leader;
-use crate::locks::Waiting;
-use crate::published::Published;
-use crate::roster::Roster;
-use crate::{Work, backlog, compacting, merge};
+use crate::backlog::Backlog;
+use crate::events::Events;
+use crate::locks::{Locks, Waiting};
+use crate::members::{Members, Roster};
+use crate::merge::{self, Merger};
+use crate::view::{self, Published};
+use crate::workers::Workers;
 
 /// The waits that are told of, and the holders that are named for each.
 const WAITS: usize = 32;
 const HOLDERS: usize = 4;
 
+/// It only reads these parts.
+pub struct Reporter {
+    pub env: Env,
+    pub settings: Settings,
+    pub term: Term,
+    pub address: String,
+    pub prompt_volume: Volume,
+    pub published: view::Reader,
+    pub backlog: Arc<Backlog>,
+    pub locks: Arc<Locks>,
+    pub members: Arc<Members>,
+    pub events: Arc<Events>,
+    pub workers: Arc<Workers>,
+    pub merger: Arc<Merger>,
+}
+
 /// A store that is down must not keep the status from whoever is looking for that.
-pub async fn traffic(leader: &Leader) -> Vec<Option<Traffic>> {
-    let asked = leader
+pub async fn traffic(reporter: &Reporter) -> Vec<Option<Traffic>> {
+    let asked = reporter
         .prompt_volume
         .disks()
-        .map(|disk| leader.env.timeout(leader.settings.heartbeat, disk.traffic()));
+        .map(|disk| reporter.env.timeout(reporter.settings.heartbeat, disk.traffic()));
     join_all(asked).await.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
 }
 
-pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
-    let (news, now) = (leader.news(), leader.env.now());
-    let locks = leader.locks.report(WAITS);
-    let roster = leader.roster.lock();
-    let published = leader.published.read();
+pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
+    let (news, now) = (reporter.backlog.news(), reporter.env.now());
+    let locks = reporter.locks.report(WAITS);
+    let roster = reporter.members.roster.lock();
+    let published = reporter.published.read();
     let catalog = &published.state.catalog;
 
     let members = published.state.accounts.members.iter().filter(|(_, member)| !member.is_helper).map(
@@ -64,19 +83,19 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         tier.unmoved += file.unmoved.count.max(0) as u64;
     }
     Status {
-        leader: leader.address.clone(),
-        term: leader.term,
-        led_s: (now - leader.diary.began).as_secs_f64(),
+        leader: reporter.address.clone(),
+        term: reporter.term,
+        led_s: (now - reporter.events.began).as_secs_f64(),
         recovering: locks.is_recovering,
         members: members.collect(),
-        fences: leader.diary.fences(now),
+        fences: reporter.events.fences(now),
         committed: published.tally.all,
         last_commit: catalog.last_commit,
         merged_through: catalog.main.floor,
-        servers: leader.workers.report(),
-        shards: leader.merger.shards(now),
+        servers: reporter.workers.report(),
+        shards: reporter.merger.shards(now),
         damage: merge::damage_report(&catalog.main),
-        backlog: backlog(leader, &published, now),
+        backlog: reporter.backlog.report_on(&published, now),
         tiers,
         inodes: news.inodes,
         tags: catalog.ledgers.tags.count.max(0) as u64,
@@ -86,57 +105,7 @@ pub fn report(leader: &Leader, traffic: Vec<Option<Traffic>>) -> Status {
         locked_ranges: locks.ranges as u64,
         lock_waiters: locks.waiters as u64,
         waits: waits(locks.longest_waits, &roster, &published, now),
-        marks: leader.env.marks().by_name(),
-    }
-}
-
-pub fn backlog(leader: &Leader, published: &Published, now: Instant) -> Backlog {
-    let settings = &leader.settings;
-    let (runs, chunks) = (published.state.catalog.runs.len() as u64, published.chunks() as u64);
-    let limit = |setting: &str, waiting, soft: u64, work| Limit {
-        setting: setting.into(),
-        waiting,
-        soft,
-        hard: soft.saturating_mul(settings.backlog_hard_factor),
-        stops_writers: true,
-        work: if work == Work::Merging { "merging" } else { "compaction" }.into(),
-        held: leader.server.holds(work),
-    };
-    let files = backlog::fullest_tier(&published.state.catalog, settings).div_ceil(backlog::WHOLE);
-    let age = |arrival: Option<Instant>| arrival.map_or(0.0, |at| (now - at).as_secs_f64());
-    Backlog {
-        runs,
-        run_bytes: published.state.catalog.unmerged_bytes,
-        chunks,
-        merge_lag_s: age(published.oldest_run()),
-        compact_lag_s: age(published.oldest_chunk()),
-        pressure: f64::from(backlog::pressure(leader, published, now)) / f64::from(News::STOP),
-        limits: vec![
-            limit("backlog_runs", runs, settings.backlog_runs, Work::Merging),
-            limit(
-                "backlog_bytes",
-                published.state.catalog.unmerged_bytes,
-                settings.backlog_bytes,
-                Work::Merging,
-            ),
-            limit("backlog_chunks", chunks, settings.backlog_chunks, Work::Compacting),
-            limit("backlog_entries", published.chunk_entries, settings.backlog_entries, Work::Compacting),
-            Limit {
-                stops_writers: false,
-                ..limit("compact_fan_in", files, compacting::most_inputs(settings), Work::Compacting)
-            },
-            Limit {
-                work: "freeing".into(),
-                held: false,
-                ..limit(
-                    "backlog_extents",
-                    backlog::resting(leader, published),
-                    settings.backlog_extents,
-                    Work::Merging,
-                )
-            },
-        ],
-        refuses_searches: backlog::refuses_searches(published, settings),
+        marks: reporter.env.marks().by_name(),
     }
 }
 

@@ -199,5 +199,5 @@ fn settings(random: &mut Random) -> Settings {
         pool_extents: one_of(random, &[16, 64 * KIB]),
         ..Settings::default()
     };
-    Settings { census_misses: drawn.max_locks / 8, backlog_extents: 4 * drawn.pool_extents, ..drawn }
+    Settings { name_filter_misses: drawn.max_locks / 8, backlog_extents: 4 * drawn.pool_extents, ..drawn }
 }

@@ -1,5 +1,5 @@
 //! Keeps true what the kernel never lets run out: who owns a file, and how long an open one is (`sizes`).
-//! Revoking erases neither, so the kernel must be made to look again. `server/notices.rs` tells us when.
+//! Revoking erases neither, so the kernel must be made to look again. `server/members/notices.rs` tells us when.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

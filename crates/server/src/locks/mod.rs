@@ -8,10 +8,10 @@
 //! by [`Locks::run`] or by the task that asked for it. The thread that shows the disk that we lead
 //! never takes the mutex.
 
-mod census;
 mod connections;
 mod file_locks;
 mod looks;
+mod name_filter;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::file_lock::LockCall;
@@ -31,15 +31,15 @@ use shoal_format::wire::{Grant, Ticket, ToNode};
 use shoal_format::{Ino, KeyRange, Settings};
 use tokio::sync::oneshot;
 
-use self::census::Censuses;
 use self::connections::Connection;
 pub use self::connections::Declared;
 use self::file_locks::FileLocks;
+use self::name_filter::NameFilters;
 use self::table::{Action, Table};
 pub use self::table::{Holder, Waiting};
-use crate::published::Published;
+use crate::view;
 
-/// Where the leader's own tasks run if they use the locks. The first thread is the pulse's.
+/// Where the leader's own tasks run if they use the locks. The first thread is the heartbeat's.
 pub const LANE: Lane = Lane::PromptOn(1);
 /// The work that one call may do, counted in entries visited.
 const STEPS: u64 = 16 << 10;
@@ -52,8 +52,7 @@ const PAUSE: Duration = Duration::from_micros(200);
 
 pub struct Locks {
     env: Env,
-    /// Only read.
-    published: Arc<RwLock<Published>>,
+    published: view::Reader,
     /// For its cache of pages, and for counting names.
     volume: Volume,
     /// For the reads that a node is waiting for.
@@ -67,7 +66,7 @@ pub struct Locks {
 struct State {
     table: Table,
     file_locks: FileLocks,
-    censuses: Censuses,
+    name_filters: NameFilters,
     connections: BTreeMap<Holder, Connection>,
 }
 
@@ -96,14 +95,14 @@ impl Locks {
     pub fn new(
         env: &Env,
         settings: &Settings,
-        published: Arc<RwLock<Published>>,
+        published: view::Reader,
         [volume, prompt_volume]: [Volume; 2],
         recovering: bool,
     ) -> Self {
         let state = Mutex::new(State {
             table: Table::new(settings.busy_time, recovering),
             file_locks: FileLocks::new(recovering),
-            censuses: Censuses::new(settings),
+            name_filters: NameFilters::new(settings),
             connections: BTreeMap::new(),
         });
         let (stamped, fell_behind) = Default::default();
@@ -266,7 +265,8 @@ impl Locks {
         self.env.mark(Mark::LockGranted);
         let (items, volume) = (self.published.read().items(), self.volume.clone());
         let bare = |(range, mode)| {
-            let is_vacant = state.censuses.grant(&range, mode, self.env.now()) && items.main.can_read(&range);
+            let is_vacant =
+                state.name_filters.grant(&range, mode, self.env.now()) && items.main.can_read(&range);
             self.env.marks().add(Mark::VacancyGranted, is_vacant.into());
             Granted { range, mode, is_vacant, runs: Vec::new(), leaves: Vec::new() }
         };

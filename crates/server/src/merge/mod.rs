@@ -11,7 +11,7 @@ mod schedule;
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use shoal_disk::{Error, Result};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::record::{Merge, Record, Refusal, Turnover};
@@ -24,10 +24,10 @@ use tracing::debug;
 use self::damage::Requests;
 pub use self::damage::{report as damage_report, try_again};
 pub use self::schedule::run;
-use crate::Holds;
 use crate::journal::Journal;
-use crate::published::Published;
-use crate::space::{Loan, Need, Treasury};
+use crate::pace::Holds;
+use crate::space::{Allocator, Loan, Need};
+use crate::view;
 use crate::workers::{Done, Links, Slot, Workers};
 
 /// What merging is given to work with.
@@ -36,9 +36,9 @@ pub struct Tools {
     pub settings: Settings,
     pub links: Links,
     pub holds: Holds,
-    pub published: Arc<RwLock<Published>>,
+    pub published: view::Reader,
     pub journal: Arc<Journal>,
-    pub treasury: Arc<Treasury>,
+    pub allocator: Arc<Allocator>,
     pub workers: Arc<Workers>,
 }
 
@@ -82,10 +82,10 @@ impl Merger {
         based_on: TreeVersion,
         earliest: Instant,
     ) -> Result<Result<(), Setback>> {
-        let (Tools { env, treasury, .. }, volume) = (&self.tools, self.tools.links.next());
+        let (Tools { env, allocator, .. }, volume) = (&self.tools, self.tools.links.next());
         env.mark(Mark::MergeBegun);
         let (started, old, runs) = (env.now(), job.shards.clone(), job.runs.len());
-        let loan = Arc::new(Loan::new(treasury, Need::Merging));
+        let loan = Arc::new(Loan::new(allocator, Need::Merging));
         let done = slot.run(Job::Merge(job), volume, &loan).await;
         if slot.is_leader() {
             // Also before the loan's space goes back: a write that isn't flushed may yet be sent again.
@@ -142,7 +142,7 @@ impl Merger {
     async fn rearrange(&self, shards: Vec<Arc<Shard>>, based_on: TreeVersion) -> Result<Result<(), Setback>> {
         let (merge, loan) = (
             Merge { based_on, shards, leaves: Default::default() },
-            Loan::new(&self.tools.treasury, Need::Merging),
+            Loan::new(&self.tools.allocator, Need::Merging),
         );
         Ok(self.publish(merge, Turnover::default(), &loan).await.map_err(|Refusal(why)| Setback::Failed(why)))
     }

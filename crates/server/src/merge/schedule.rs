@@ -23,8 +23,7 @@ use tracing::{error, warn};
 
 use super::plan::{Backlog, Plan, cut_last};
 use super::{Merger, Setback, Tools, middle_bytes};
-use crate::Work;
-use crate::pace::look_interval;
+use crate::pace::{Work, look_interval};
 
 /// Every node knows every shard. With this many, a merge of the usual size in each is 8 GiB.
 const MOST_SHARDS: u64 = 256;
@@ -85,8 +84,8 @@ pub async fn run(merger: Arc<Merger>) -> Result<()> {
 impl Scheduler {
     fn turn(&mut self) {
         let merger = self.merger.clone();
-        let Tools { env, settings, published, holds, treasury, workers, .. } = &merger.tools;
-        let (now, is_short) = (env.now(), treasury.is_short());
+        let Tools { env, settings, published, holds, allocator, workers, .. } = &merger.tools;
+        let (now, is_short) = (env.now(), allocator.is_short());
         let is_hurried = self.catch_up(now);
         let arrivals: Vec<_> = {
             let published = published.read();
@@ -303,8 +302,8 @@ impl Scheduler {
     /// On a full volume all that can wait does, in a middle level so small that the reserve can still rewrite it.
     /// Taking fewer runs would not help with one that is scattered widely.
     fn limits(&self, is_short: bool) -> MergeLimits {
-        let Tools { settings, treasury, .. } = &self.merger.tools;
-        let affordable = treasury.reserve() / 4 / settings.page_bytes.max(SECTOR);
+        let Tools { settings, allocator, .. } = &self.merger.tools;
+        let affordable = allocator.reserve() / 4 / settings.page_bytes.max(SECTOR);
         MergeLimits {
             page_bytes: settings.page_bytes,
             shard_bytes: settings.shard_bytes,

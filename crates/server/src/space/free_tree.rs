@@ -9,22 +9,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
-use shoal_env::Mark;
+use shoal_env::{Env, Mark};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Settlement, Turnover};
-use shoal_format::{Extent, ExtentSet, Malformed, Ptr, free};
+use shoal_format::{Extent, ExtentSet, Malformed, Ptr, Settings, free};
 use shoal_tree::Cursor;
 use tracing::{error, warn};
 
-use super::litter::{self, DISCARD_BYTES};
+use super::fragments::{self, DISCARD_BYTES};
 use super::rebuild::rebuild;
-use super::{Loan, Need};
-use crate::leader::Leader;
+use super::{Allocator, Loan, Need};
 use crate::pace::look_interval;
+use crate::view;
 
-/// The extents that the pool may hold when large ones run low, however few the settings allow. The
-/// trees must then live on crumbs, and what is in the free tree counts for nobody.
-const CRUMBS: usize = (2 * super::MIN_RESERVE / SECTOR) as usize;
+/// The extents that the pool may hold when large ones run low, however few the settings allow. New
+/// pages must then fit into small free extents, and what is in the free tree counts for nobody.
+const MOST_FRAGMENTS: usize = (2 * super::MIN_RESERVE / SECTOR) as usize;
 
 /// What the pool has room for.
 #[derive(Clone, Copy)]
@@ -36,23 +36,31 @@ struct Appetite {
     extents: usize,
 }
 
-pub async fn settle(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, settings, treasury, .. } = &*leader;
+pub struct Settler {
+    pub env: Env,
+    pub settings: Settings,
+    pub volume: Volume,
+    pub published: view::Reader,
+    pub allocator: Arc<Allocator>,
+}
+
+pub async fn settle(settler: Settler) -> Result<()> {
+    let Settler { env, settings, allocator, .. } = &settler;
     // Each extent is in the record twice at most, in under 24 bytes; the rest is for the tree's pages.
-    let limit = (leader.journal.max_record() / 256) as usize;
+    let limit = (allocator.journal.max_record() / 256) as usize;
     let mut hurry = false;
     loop {
         let (is_short, is_crowded) = {
-            let accounts = &leader.published.read().state.accounts;
+            let accounts = &settler.published.read().state.accounts;
             // Searches may restart sooner than writers be slowed.
             let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
-            (accounts.free_tree_bytes < treasury.target, is_crowded)
+            (accounts.free_tree_bytes < allocator.target, is_crowded)
         };
         let (rested, spilled, appetite) = {
-            let vault = &mut *treasury.vault.lock();
-            hurry |= std::mem::take(&mut vault.starving);
+            let state = &mut *allocator.state.lock();
+            hurry |= std::mem::take(&mut state.starving);
             let (mut rested, now) = (ExtentSet::default(), env.now());
-            let pinned = vault.pinned;
+            let pinned = state.pinned;
             let is_ripe = |since| {
                 if pinned {
                     hurry && is_short
@@ -60,43 +68,43 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
                     hurry || is_crowded || now - since >= settings.rest_time
                 }
             };
-            while let Some((_, space)) = vault.resting.front_mut().filter(|(since, _)| is_ripe(*since)) {
+            while let Some((_, space)) = state.resting.front_mut().filter(|(since, _)| is_ripe(*since)) {
                 let piece: ExtentSet = space.iter().take(limit - rested.len()).collect();
                 space.remove_all(&piece);
                 rested.insert_all(&piece);
                 if !space.is_empty() {
                     break;
                 }
-                vault.resting.pop_front();
+                state.resting.pop_front();
             }
-            let pool = &mut vault.pool;
-            let is_low = pool.large_bytes() < 2 * treasury.reserve;
-            let most_extents = (settings.pool_extents as usize).max(if is_low { CRUMBS } else { 0 });
-            let spilled = pool.take_excess(most_extents, 3 * treasury.target, limit);
+            let pool = &mut state.pool;
+            let is_low = pool.large_bytes() < 2 * allocator.reserve;
+            let most_extents = (settings.pool_extents as usize).max(if is_low { MOST_FRAGMENTS } else { 0 });
+            let spilled = pool.take_excess(most_extents, 3 * allocator.target, limit);
             let appetite = Appetite {
-                large: if hurry || pool.large_bytes() < treasury.target / 2 {
-                    treasury.target.saturating_sub(pool.large_bytes())
+                large: if hurry || pool.large_bytes() < allocator.target / 2 {
+                    allocator.target.saturating_sub(pool.large_bytes())
                 } else {
                     0
                 },
-                bytes: (2 * treasury.target).saturating_sub(pool.bytes()),
+                bytes: (2 * allocator.target).saturating_sub(pool.bytes()),
                 extents: (most_extents * 3 / 4).saturating_sub(pool.extents()).min(limit),
             };
             (rested, spilled, appetite)
         };
 
         let more_is_ripe = rested.len() >= limit;
-        let loan = Arc::new(Loan::new(&leader.treasury, Need::FreeTree));
+        let loan = Arc::new(Loan::new(&settler.allocator, Need::FreeTree));
         loan.taken.lock().insert_all(&spilled);
-        let mut settled = settle_once(&leader, &loan, &rested, spilled, appetite).await;
+        let mut settled = settle_once(&settler, &loan, &rested, spilled, appetite).await;
         if let Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) = &settled {
             error!("the free tree is damaged: {why}; rebuilding it");
-            settled = rebuild(&leader, &loan).await.and(settled);
+            settled = rebuild(&settler, &loan).await.and(settled);
         }
-        leader.volume.flush().await?;
+        settler.volume.flush().await?;
         drop(loan);
         if !hurry {
-            litter::sweep_pool(&leader).await?;
+            fragments::sweep_pool(&settler).await?;
         }
         hurry = match settled {
             Ok(()) => false,
@@ -108,21 +116,21 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
                 | Error::Lost),
             ) => {
                 warn!("can't update the free tree: {why}");
-                treasury.vault.lock().resting.push_front((env.now(), rested));
+                allocator.state.lock().resting.push_front((env.now(), rested));
                 env.sleep(settings.heartbeat).await;
                 // If a double free is in the way, it must come out of rest to be dropped.
                 true
             }
             Err(error) => return Err(error),
         };
-        treasury.vault.lock().settlements += 1;
-        treasury.settled.raise();
+        allocator.state.lock().settlements += 1;
+        allocator.settled.raise();
 
         if !more_is_ripe {
-            let had_plenty = treasury.vault.lock().pool.large_bytes() >= treasury.target / 2;
-            let wanted = treasury.wanted.when(|| {
-                let vault = treasury.vault.lock();
-                vault.starving || had_plenty && vault.pool.large_bytes() < treasury.target / 2
+            let had_plenty = allocator.state.lock().pool.large_bytes() >= allocator.target / 2;
+            let wanted = allocator.wanted.when(|| {
+                let state = allocator.state.lock();
+                state.starving || had_plenty && state.pool.large_bytes() < allocator.target / 2
             });
             let _ = env.timeout(look_interval(settings.rest_time), wanted).await;
         }
@@ -130,14 +138,14 @@ pub async fn settle(leader: Arc<Leader>) -> Result<()> {
 }
 
 async fn settle_once(
-    leader: &Leader,
+    settler: &Settler,
     loan: &Arc<Loan>,
     ripe: &ExtentSet,
     spilled: ExtentSet,
     appetite: Appetite,
 ) -> Result<()> {
-    let volume = &leader.volume;
-    let root = leader.published.read().state.accounts.free_root;
+    let volume = &settler.volume;
+    let root = settler.published.read().state.accounts.free_root;
     let mut incoming = ripe.clone();
     incoming.insert_all(&spilled);
     let mut old = ExtentSet::default();
@@ -160,16 +168,16 @@ async fn settle_once(
     let mut leaving = rested.clone();
     leaving.insert_all(&spilled);
     leaving.remove_all(&drawn);
-    litter::sweep_settled(leader, &rested, &leaving).await?;
+    fragments::sweep_settled(settler, &rested, &leaving).await?;
     let mut writer = BlockWriter::new(volume, loan.clone(), Packing::Aligned);
     let updated =
-        shoal_tree::update(&mut writer, root, &difference(&old, &new), leader.settings.page_bytes).await?;
+        shoal_tree::update(&mut writer, root, &difference(&old, &new), settler.settings.page_bytes).await?;
     let space = Turnover::from_pool(writer.finish().await?, updated.freed);
     volume.flush().await?;
 
     for extent in refused.iter() {
         error!("{extent} was freed twice; run `shoal check`");
-        leader.env.mark(Mark::DoubleFreeRefused);
+        settler.env.mark(Mark::DoubleFreeRefused);
     }
     let mut gone = space.used.clone();
     gone.insert_all(&spilled);
@@ -182,13 +190,13 @@ async fn settle_once(
         space,
     };
     loan.spend(&gone, Record::Settled(settlement)).await?;
-    let (vault, is_short) =
-        (&mut *leader.treasury.vault.lock(), |extent: &Extent| extent.len < DISCARD_BYTES);
-    vault.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large);
-    drawn.iter().for_each(|extent| vault.pool.insert(extent));
-    vault.litter.note(drawn.iter().flat_map(|extent| rested.within(extent)).filter(is_short));
-    vault.litter.note(drawn.iter().filter(is_short));
-    vault.pool.note_recycled(drawn.iter().flat_map(|extent| rested.within(extent)));
+    let (state, is_short) =
+        (&mut *settler.allocator.state.lock(), |extent: &Extent| extent.len < DISCARD_BYTES);
+    state.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large);
+    drawn.iter().for_each(|extent| state.pool.insert(extent));
+    state.fragments.note(drawn.iter().flat_map(|extent| rested.within(extent)).filter(is_short));
+    state.fragments.note(drawn.iter().filter(is_short));
+    state.pool.note_recycled(drawn.iter().flat_map(|extent| rested.within(extent)));
     Ok(())
 }
 
@@ -237,7 +245,7 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite, into: &mut
 /// Chooses what the pool gets, lowest offsets first so that a sparse disk stays small.
 ///
 /// What has just rested gets in however many extents the pool has, and the smallest are then spilled.
-/// Otherwise crumbs that no page fits would fill it in the end, and nothing would be reused again.
+/// Otherwise fragments that no page fits would fill it in the end, and nothing would be reused again.
 fn draw(from: &ExtentSet, rested: &ExtentSet, mut appetite: Appetite, disks: usize) -> ExtentSet {
     let share = appetite.large.div_ceil(disks as u64).next_multiple_of(SECTOR);
     let mut candidates: Vec<Extent> = from.iter().collect();

@@ -3,9 +3,10 @@
 //! Whoever needs space borrows it from the pool, in memory only, and then names what it kept in a
 //! journal record. A crash in between thus leaks nothing.
 
+mod adding;
+mod fragments;
 mod free_tree;
 mod grants;
-mod litter;
 mod packed;
 mod pool;
 mod rebuild;
@@ -22,9 +23,10 @@ use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
 
-pub use self::free_tree::settle;
-pub use self::grants::{class_lengths, grant, restock};
-use self::litter::Litter;
+pub use self::adding::{DiskAdder, add_disks, take_added_disks};
+use self::fragments::Fragments;
+pub use self::free_tree::{Settler, settle};
+pub use self::grants::{class_lengths, grant, grow_checkpoint_area, restock};
 pub use self::pool::{Need, Pool, Resort};
 use crate::journal::{Journal, Ticket};
 
@@ -33,10 +35,10 @@ const MIN_RESERVE: u64 = 8 << 20;
 /// Settlements that find little, for which a borrower waits before it concludes that the volume is full.
 const TRIES: u64 = 3;
 
-pub struct Treasury {
+pub struct Allocator {
     env: Env,
     journal: Arc<Journal>,
-    vault: Mutex<Vault>,
+    state: Mutex<State>,
     /// The bytes of large extents that the pool should have.
     target: u64,
     reserve: u64,
@@ -45,9 +47,9 @@ pub struct Treasury {
     settled: Signal,
 }
 
-struct Vault {
+struct State {
     pool: Pool,
-    litter: Litter,
+    fragments: Fragments,
     /// Durably freed space, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
     /// A borrower is waiting, so nothing may rest any longer.
@@ -59,15 +61,15 @@ struct Vault {
     refills: u64,
 }
 
-impl Treasury {
+impl Allocator {
     pub fn new(env: &Env, journal: Arc<Journal>, accounts: &Accounts, settings: &Settings) -> Self {
         let now = env.now();
         let target = settings.pool_bytes.max(4 * MIN_RESERVE);
         let reserve = (accounts.extent.bytes() / 12).clamp(MIN_RESERVE, target / 4);
         let resting = [(now, accounts.resting.clone())].into();
-        let vault = Vault {
+        let state = State {
             pool: Pool::new(&accounts.pool, reserve),
-            litter: Litter::new(&accounts.pool, now),
+            fragments: Fragments::new(&accounts.pool, now),
             resting,
             starving: false,
             pinned: false,
@@ -77,7 +79,7 @@ impl Treasury {
         Self {
             env: env.clone(),
             journal,
-            vault: Mutex::new(vault),
+            state: Mutex::new(state),
             target,
             reserve,
             wanted: Signal::default(),
@@ -91,7 +93,7 @@ impl Treasury {
     }
 
     pub fn is_low(&self) -> bool {
-        self.vault.lock().pool.bytes() < self.reserve + self.reserve / 2
+        self.state.lock().pool.bytes() < self.reserve + self.reserve / 2
     }
 
     /// Whether the pool is low because the volume is nearly full, and not just until its next refill.
@@ -101,46 +103,46 @@ impl Treasury {
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.
     pub fn pin(&self) -> Pin<'_> {
-        self.vault.lock().pinned = true;
+        self.state.lock().pinned = true;
         Pin(self)
     }
 
     /// Takes in a new disk's space. A settlement then spills what is too much.
     pub fn deposit(&self, space: Extent) {
-        self.vault.lock().pool.insert(space);
+        self.state.lock().pool.insert(space);
     }
 
     /// Whether much may be resting on purpose, however fast settlements are.
     pub fn is_pinned(&self) -> bool {
-        self.vault.lock().pinned
+        self.state.lock().pinned
     }
 
     pub fn lay_to_rest<'a>(&self, freed: impl Iterator<Item = &'a ExtentSet>, now: Instant) {
         let freed: Vec<_> =
             freed.filter(|space| !space.is_empty()).map(|space| (now, space.clone())).collect();
-        self.vault.lock().resting.extend(freed);
+        self.state.lock().resting.extend(freed);
     }
 }
 
-pub struct Pin<'a>(&'a Treasury);
+pub struct Pin<'a>(&'a Allocator);
 
 impl Drop for Pin<'_> {
     fn drop(&mut self) {
-        self.0.vault.lock().pinned = false;
+        self.0.state.lock().pinned = false;
     }
 }
 
 /// Space borrowed from the pool. What isn't spent goes back when the loan is dropped, so anything
 /// written there must be flushed by then.
 pub struct Loan {
-    treasury: Arc<Treasury>,
+    allocator: Arc<Allocator>,
     need: Need,
     taken: Mutex<ExtentSet>,
 }
 
 impl Loan {
-    pub fn new(treasury: &Arc<Treasury>, need: Need) -> Self {
-        Self { treasury: treasury.clone(), need, taken: Mutex::default() }
+    pub fn new(allocator: &Arc<Allocator>, need: Need) -> Self {
+        Self { allocator: allocator.clone(), need, taken: Mutex::default() }
     }
 
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {
@@ -148,14 +150,14 @@ impl Loan {
     }
 
     fn borrow<T: IntoIterator<Item = Extent> + Clone>(&self, take: impl FnOnce(&mut Pool) -> T) -> T {
-        let treasury = &self.treasury;
+        let allocator = &self.allocator;
         let (taken, running_low) = {
-            let pool = &mut treasury.vault.lock().pool;
-            let had_plenty = pool.large_bytes() >= treasury.target / 2;
-            (take(pool), had_plenty && pool.large_bytes() < treasury.target / 2)
+            let pool = &mut allocator.state.lock().pool;
+            let had_plenty = pool.large_bytes() >= allocator.target / 2;
+            (take(pool), had_plenty && pool.large_bytes() < allocator.target / 2)
         };
         if running_low {
-            treasury.wanted.raise();
+            allocator.wanted.raise();
         }
         self.taken.lock().extend(taken.clone());
         taken
@@ -183,17 +185,17 @@ impl Loan {
 
     /// Journals `record`, which takes `used` out of the pool for good.
     pub async fn spend(&self, used: &ExtentSet, record: Record) -> Result<(), Refusal> {
-        self.treasury.journal.durable(self.pledge(used, record).await?).await;
+        self.allocator.journal.durable(self.pledge(used, record).await?).await;
         Ok(())
     }
 
     /// The same, but the record is only queued.
     pub async fn pledge(&self, used: &ExtentSet, record: Record) -> Result<Ticket, Refusal> {
-        let treasury @ Treasury { env, journal, .. } = &*self.treasury;
+        let allocator @ Allocator { env, journal, .. } = &*self.allocator;
         let ((), ticket) = journal.enqueue(record, |_| ()).await?;
         self.taken.lock().remove_all(used);
-        env.marks().add(Mark::BytesReused, treasury.vault.lock().pool.count_reuse(used));
-        treasury.vault.lock().litter.forget(used);
+        env.marks().add(Mark::BytesReused, allocator.state.lock().pool.count_reuse(used));
+        allocator.state.lock().fragments.forget(used);
         Ok(ticket)
     }
 }
@@ -201,30 +203,30 @@ impl Loan {
 #[async_trait]
 impl Space for Loan {
     async fn take(&self, least: u64, most: u64) -> Result<Extent> {
-        let treasury = &self.treasury;
+        let allocator = &self.allocator;
         // A settlement can't wait for itself. Nor can a checkpoint wait for one, whose record may
         // be waiting for the room in the journal that the checkpoint will make.
         let mut tries = if matches!(self.need, Need::FreeTree | Need::Checkpoint) { 0 } else { TRIES };
         let take = |resort| self.take_now(resort, least, most);
         let mut has_waited = false;
         while tries > 0 {
-            // The free tree may have crumbs that a settlement brings to hand.
+            // The free tree may have fragments that a settlement brings to hand.
             if let Some(extent) = take(Resort::First).or_else(|| has_waited.then(|| take(Resort::Last))?) {
                 return Ok(extent);
             }
             let (settlements, refills) = {
-                let mut vault = treasury.vault.lock();
-                vault.starving = true;
-                (vault.settlements, vault.refills)
+                let mut state = allocator.state.lock();
+                state.starving = true;
+                (state.settlements, state.refills)
             };
-            treasury.wanted.raise();
-            treasury.settled.when(|| treasury.vault.lock().settlements > settlements).await;
+            allocator.wanted.raise();
+            allocator.settled.when(|| allocator.state.lock().settlements > settlements).await;
             has_waited = true;
             // If the pool was refilled and others got there first, the volume is anything but full.
-            tries -= u64::from(treasury.vault.lock().refills == refills);
+            tries -= u64::from(allocator.state.lock().refills == refills);
         }
         take(Resort::First).or_else(|| take(Resort::Last)).ok_or_else(|| {
-            let pool = &treasury.vault.lock().pool;
+            let pool = &allocator.state.lock().pool;
             let (bytes, large_bytes, extents) = (pool.bytes(), pool.large_bytes(), pool.extents());
             tracing::debug!(need = ?self.need, least, bytes, large_bytes, extents, "no space at hand");
             Error::NoSpace
@@ -233,13 +235,13 @@ impl Space for Loan {
 
     fn give_back(&self, extent: Extent) {
         self.taken.lock().remove(extent);
-        self.treasury.vault.lock().pool.insert(extent);
+        self.allocator.state.lock().pool.insert(extent);
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let pool = &mut self.treasury.vault.lock().pool;
+        let pool = &mut self.allocator.state.lock().pool;
         self.taken.get_mut().iter().for_each(|extent| pool.insert(extent));
     }
 }

@@ -36,14 +36,14 @@ impl Need {
         }
     }
 
-    /// Pages of the copy-on-write trees are small and freed one by one, so they both leave crumbs
+    /// Pages of the copy-on-write trees are small and freed one by one, so they both leave fragments
     /// and use them up. Everything else is better off in one piece.
     fn likes_crumbs(self) -> bool {
         matches!(self, Need::Merging | Need::FreeTree)
     }
 }
 
-/// Only as a last resort does anybody cut into the reserve's large extents. Nothing joins crumbs up
+/// Only as a last resort does anybody cut into the reserve's large extents. Nothing joins fragments up
 /// again on a full volume, and merges and large deletions can't do without them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resort {

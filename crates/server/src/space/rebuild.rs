@@ -15,17 +15,16 @@ use shoal_format::state::State;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
 
-use super::Loan;
 use super::packed::{Packed, merge};
-use crate::leader::Leader;
+use super::{Loan, Settler};
 
-pub async fn rebuild(leader: &Leader, loan: &Arc<Loan>) -> Result<()> {
-    let state = leader.published.read().state.clone();
-    let claims = claims(&leader.volume, &state, leader.settings.pool_extents as usize).await?;
+pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>) -> Result<()> {
+    let state = settler.published.read().state.clone();
+    let claims = claims(&settler.volume, &state, settler.settings.pool_extents as usize).await?;
 
-    let mut writer = BlockWriter::new(&leader.volume, loan.clone(), Packing::Aligned);
-    let mut builder = Builder::new(&mut writer, leader.settings.page_bytes, Caching::Skip);
-    let mut large = vec![Packed::default(); leader.volume.disks().count()];
+    let mut writer = BlockWriter::new(&settler.volume, loan.clone(), Packing::Aligned);
+    let mut builder = Builder::new(&mut writer, settler.settings.page_bytes, Caching::Skip);
+    let mut large = vec![Packed::default(); settler.volume.disks().count()];
     let (mut claimed_to, mut bytes) = (DiskAddr(0), 0);
     for claim in merge(&claims, |claim| claim.start.0) {
         if let Some(len @ 1..) = claim.start.0.checked_sub(claimed_to.0) {
@@ -43,11 +42,11 @@ pub async fn rebuild(leader: &Leader, loan: &Arc<Loan>) -> Result<()> {
         builder.push(&key, Some(&free::value(extent))).await?;
     }
     let (root, used) = (builder.finish().await?, writer.finish().await?);
-    leader.volume.flush().await?;
+    settler.volume.flush().await?;
 
     let record = Record::FreeTreeRebuilt { root, bytes, used: used.clone() };
     loan.spend(&used, record).await?;
-    leader.env.mark(Mark::FreeTreeRebuilt);
+    settler.env.mark(Mark::FreeTreeRebuilt);
     Ok(())
 }
 

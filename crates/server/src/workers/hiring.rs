@@ -16,16 +16,15 @@ use shoal_format::work::{FromHelper, Job, Product, ToHelper};
 use tracing::{info, warn};
 
 use super::{Worker, Workers};
-use crate::journal::Journal;
-use crate::notes::Notes;
-use crate::space::{self, Treasury};
+use crate::journal::{Journal, Notes};
+use crate::space::{self, Allocator};
 
 /// What hiring is given to work with.
 pub struct Hiring {
     pub volume: Volume,
     pub journal: Arc<Journal>,
     pub notes: Arc<Notes>,
-    pub treasury: Arc<Treasury>,
+    pub allocator: Arc<Allocator>,
     pub workers: Arc<Workers>,
 }
 
@@ -154,7 +153,7 @@ impl Hiring {
                 }
                 FromHelper::WantSpace { bytes, excess } => {
                     helper.state.lock().has_space = true;
-                    let space = space::restock(&self.treasury, helper.who, bytes, excess).await;
+                    let space = space::restock(&self.allocator, helper.who, bytes, excess).await;
                     helper.outbox.send(&ToHelper::Space(space.map_err(io::Error::other)?));
                 }
             }

@@ -32,7 +32,7 @@ async fn crowd(cluster: &Cluster, nodes: &[Client], round: u64) {
 #[test]
 fn no_name_is_made_twice_through_a_failover_and_a_fence() {
     for merge_delay in [SECOND / 10, 2 * SECOND] {
-        let settings = Settings { census_misses: 4, merge_delay, ..small().settings };
+        let settings = Settings { name_filter_misses: 4, merge_delay, ..small().settings };
         play(0..10, Shape { settings, ..small() }, async |cluster, nodes: [Client; 4]| {
             let first = cluster.leader().await;
             crowd(cluster, &nodes, 0).await;

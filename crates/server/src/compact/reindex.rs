@@ -24,7 +24,7 @@ use shoal_tree::Scan;
 use tokio::sync::RwLock;
 use tracing::{error, warn};
 
-use crate::leader::Leader;
+use super::Compactor;
 use crate::space::{Loan, Need};
 
 /// The memory of the entries that are sorted at once, and what each takes beyond its tag.
@@ -48,43 +48,43 @@ impl Reindexer {
 }
 
 /// A search has met a bad block, perhaps in an old file that compaction won't read for years.
-pub fn examine(leader: &Leader, ptr: Ptr) {
-    let files = &leader.published.read().state.catalog.files;
+pub fn examine(compactor: &Compactor, ptr: Ptr) {
+    let files = &compactor.tools.published.read().state.catalog.files;
     let mut segments = files.iter().filter(|file| file.tier != SortedFile::FROZEN).flat_map(|f| f.segments());
     if segments.any(|segment| segment.space.contains(ptr.extent())) {
-        leader.reindexer.report_damage();
+        compactor.reindexer.report_damage();
     }
 }
 
-pub async fn run(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, reindexer, .. } = &*leader;
-    let first_pause = 8 * leader.settings.lease;
+pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
+    let (env, reindexer) = (&compactor.tools.env, &compactor.reindexer);
+    let first_pause = 8 * compactor.tools.settings.lease;
     let mut pause = first_pause;
     let mut retry_in = Duration::ZERO;
     loop {
         let can_rebuild = || {
-            let catalog = &leader.published.read().state.catalog;
+            let catalog = &compactor.tools.published.read().state.catalog;
             catalog.frozen().next().is_some() && catalog.main.is_healthy()
         };
         let reported = reindexer.reported.when(|| reindexer.damaged.load(SeqCst));
         let retrying = async {
             env.sleep(std::mem::take(&mut retry_in)).await;
             while !can_rebuild() {
-                env.sleep(leader.settings.lease).await;
+                env.sleep(compactor.tools.settings.lease).await;
             }
         };
         select(pin!(reported), pin!(retrying)).await;
 
-        let _pin = leader.treasury.pin();
-        let catalog = freeze(&leader).await?;
+        let _pin = compactor.tools.allocator.pin();
+        let catalog = freeze(&compactor).await?;
         if !catalog.main.is_healthy() {
             error!("the tag index is damaged, and can't be rebuilt while items are damaged too");
             continue;
         }
-        let loan = Arc::new(Loan::new(&leader.treasury, Need::Compacting));
-        let rebuilt = rebuild(&leader, &loan, &catalog).await;
+        let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
+        let rebuilt = rebuild(&compactor, &loan, &catalog).await;
         // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
-        leader.volume.flush().await?;
+        compactor.tools.volume.flush().await?;
         match rebuilt {
             Ok(()) => pause = first_pause,
             Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
@@ -98,41 +98,45 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
 }
 
 /// Freezes all sorted files, and gives the catalog as of the last commit in them.
-async fn freeze(leader: &Leader) -> Result<Catalog> {
-    let _no_compaction = leader.reindexer.compactions.write().await;
-    let catalog = leader.published.read().state.catalog.clone();
+async fn freeze(compactor: &Compactor) -> Result<Catalog> {
+    let _no_compaction = compactor.reindexer.compactions.write().await;
+    let catalog = compactor.tools.published.read().state.catalog.clone();
     let record = Record::IndexFrozen { through: catalog.last_commit };
-    leader.journal.append(record).await?;
-    leader.reindexer.damaged.store(false, SeqCst);
-    leader.env.mark(Mark::IndexFrozen);
+    compactor.tools.journal.append(record).await?;
+    compactor.reindexer.damaged.store(false, SeqCst);
+    compactor.tools.env.mark(Mark::IndexFrozen);
     Ok(catalog)
 }
 
-async fn rebuild(leader: &Arc<Leader>, loan: &Arc<Loan>, catalog: &Catalog) -> Result<()> {
+async fn rebuild(compactor: &Arc<Compactor>, loan: &Arc<Loan>, catalog: &Catalog) -> Result<()> {
     if catalog.files.is_empty() {
         return Ok(());
     }
     warn!("the tag index is damaged; rebuilding it from the inodes");
-    let (segments, ledger) = write_tags(leader, loan, catalog).await?;
+    let (segments, ledger) = write_tags(compactor, loan, catalog).await?;
     if ledger != catalog.files.iter().map(|file| file.ledger).sum() {
-        leader.env.mark(Mark::Unbalanced);
+        compactor.tools.env.mark(Mark::Unbalanced);
         return Err(Error::Volume("the inodes' tags don't balance the index's ledger".into()));
     }
-    leader.volume.flush().await?;
+    compactor.tools.volume.flush().await?;
 
     let used: ExtentSet = segments.iter().flat_map(|segment| segment.space.iter()).collect();
     let freed =
         catalog.files.iter().flat_map(SortedFile::segments).flat_map(|old| old.space.iter()).collect();
     let record = Record::Reindexed { segments, space: Turnover::from_pool(used.clone(), freed) };
     loan.spend(&used, record).await?;
-    leader.env.mark(Mark::IndexRebuilt);
-    leader.compacted.raise();
+    compactor.tools.env.mark(Mark::IndexRebuilt);
+    compactor.compacted.raise();
     Ok(())
 }
 
 /// Writes the tags of all files that have a name, as segments that overlap one another.
-async fn write_tags(leader: &Leader, loan: &Arc<Loan>, catalog: &Catalog) -> Result<(Vec<Segment>, Ledger)> {
-    let mut scan = Scan::new(&leader.volume, catalog).await?;
+async fn write_tags(
+    compactor: &Compactor,
+    loan: &Arc<Loan>,
+    catalog: &Catalog,
+) -> Result<(Vec<Segment>, Ledger)> {
+    let mut scan = Scan::new(&compactor.tools.volume, catalog).await?;
     let (mut segments, mut ledger) = (Vec::new(), Ledger::default());
     let (mut entries, mut bytes, mut named) = (Vec::new(), 0, None);
     loop {
@@ -151,8 +155,8 @@ async fn write_tags(leader: &Leader, loan: &Arc<Loan>, catalog: &Catalog) -> Res
         }
         if !entries.is_empty() && (batch.is_none() || bytes >= SORT_BYTES) {
             entries.sort_unstable();
-            let mut writer = BlockWriter::new(&leader.volume, loan.clone(), Packing::Tight);
-            let written = shoal_tags::write_chunk(&mut writer, &entries, &leader.settings).await?;
+            let mut writer = BlockWriter::new(&compactor.tools.volume, loan.clone(), Packing::Tight);
+            let written = shoal_tags::write_chunk(&mut writer, &entries, &compactor.tools.settings).await?;
             ledger += written.ledger;
             segments.push(written.into_segment(writer.finish().await?));
             (entries, bytes) = Default::default();

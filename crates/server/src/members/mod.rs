@@ -7,27 +7,106 @@
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
+mod leases;
+mod notices;
+mod outages;
+mod roster;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use shoal_disk::Result;
-use shoal_env::{Instant, Mark};
+use parking_lot::Mutex;
+use shoal_disk::{Result, Volume};
+use shoal_env::{Env, Instant, Mark, Milestone, Signal};
 use shoal_format::accounts::Standing;
 use shoal_format::record::Record;
 use shoal_format::wire::ToNode;
-use shoal_format::{ExtentSet, Incarnation};
+use shoal_format::{ExtentSet, Incarnation, Settings};
 use tracing::warn;
 
-use crate::diary::{Accused, Troubles};
-use crate::leader::Leader;
-use crate::leases::with_slack;
-use crate::locks::Awaited;
-use crate::outages::Outages;
-use crate::roster::{Roster, Seat};
+use self::leases::with_slack;
+use self::notices::Notices;
+pub use self::notices::Posted;
+use self::outages::Outages;
+pub use self::roster::Roster;
+use self::roster::Seat;
+use crate::events::{Accused, Events};
+use crate::journal::Journal;
+use crate::locks::{Awaited, Locks};
+use crate::view;
 
 /// A leader that has lost most nodes steps aside after a lease, or this long if that is sooner. Every sync is waiting.
 const LONGEST_DEAFNESS: Duration = Duration::from_secs(15);
+
+pub struct Members {
+    env: Env,
+    settings: Settings,
+    volume: Volume,
+    published: view::Reader,
+    journal: Arc<Journal>,
+    locks: Arc<Locks>,
+    events: Arc<Events>,
+    pub roster: Mutex<Roster>,
+    pub notices: Notices,
+    /// A member has been closed.
+    closed: Signal,
+}
+
+/// What [`Members`] is given to work with.
+pub struct Tools {
+    pub env: Env,
+    pub settings: Settings,
+    pub volume: Volume,
+    pub published: view::Reader,
+    pub journal: Arc<Journal>,
+    pub locks: Arc<Locks>,
+    pub events: Arc<Events>,
+}
+
+impl Members {
+    /// Any lease from an earlier leader was asked for before `took_lead`.
+    pub fn new(
+        Tools { env, settings, volume, published, journal, locks, events }: Tools,
+        took_lead: Instant,
+    ) -> Self {
+        let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
+        let (notices, closed) = Default::default();
+        let members =
+            Self { env, settings, volume, published, journal, locks, events, roster, notices, closed };
+        members.announce_closed();
+        members
+    }
+
+    pub fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> T {
+        change(&mut self.roster.lock())
+    }
+
+    /// For each batch that is published.
+    pub fn observe(&self, records: &[Record]) {
+        if records.iter().any(|record| matches!(record, Record::Closed { .. })) {
+            self.announce_closed();
+        }
+    }
+
+    fn announce_closed(&self) {
+        for (&who, member) in &self.published.read().state.accounts.members {
+            if member.standing != Standing::Open {
+                self.env.witness(Milestone::Closed { who, counter: member.counter });
+            }
+        }
+        self.closed.raise();
+    }
+
+    pub fn has_evicted(&self, who: Incarnation) -> bool {
+        self.published.read().state.accounts.evicted.contains(&who)
+    }
+
+    fn accuse(&self, who: Incarnation, why: &'static str, silence: Duration) -> Accused {
+        let name = self.published.read().state.accounts.members.get(&who).map(|member| member.name.clone());
+        Accused { who, name: name.unwrap_or_default(), why, silence }
+    }
+}
 
 enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
@@ -37,27 +116,26 @@ enum Verdict {
 }
 
 /// Runs until this leader should step aside.
-pub async fn watch(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, settings, journal, .. } = &*leader;
-    let mut troubles = Troubles::new(&leader);
+pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Result<()> {
+    let Members { env, settings, journal, .. } = &*members;
     let mut outages = Outages::new(settings, env.now());
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
-        troubles.look(&leader);
-        try_join_all(leader.volume.disks().map(|disk| disk.confirm_lead())).await?;
+        each_round();
+        try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let now = env.now();
         let stepped_aside = journal.ahead(|accounts| accounts.stepped_aside).0;
-        let silent = leader.with_roster(|roster| {
+        let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
-        leader.locks.tick(silent).await;
-        let awaited = leader.locks.awaited();
-        let verdict = leader.with_roster(|roster| {
-            assign_sweeps(&leader, roster);
-            judge(&leader, roster, &outages, &awaited, stepped_aside, now)
+        members.locks.tick(silent).await;
+        let awaited = members.locks.awaited();
+        let verdict = members.with_roster(|roster| {
+            assign_sweeps(&members, roster);
+            judge(&members, roster, &outages, &awaited, stepped_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -74,7 +152,7 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
                     let who = accused.who;
                     // Refused only if it has just left by itself.
                     if journal.append(Record::Closed { who, has_orphans: true }).await.is_ok() {
-                        leader.note_fence(accused);
+                        members.events.note_fence(accused);
                     }
                 };
                 join_all(silent.into_iter().map(close)).await;
@@ -87,16 +165,16 @@ pub async fn watch(leader: Arc<Leader>) -> Result<()> {
 }
 
 fn judge(
-    leader: &Leader,
+    members: &Members,
     roster: &mut Roster,
     outages: &Outages,
     awaited: &Awaited,
     stepped_aside: bool,
     now: Instant,
 ) -> Verdict {
-    let settings = &leader.settings;
+    let settings = &members.settings;
     // A node whose connection broke while it was joining is a member that we have never heard.
-    for (who, _) in leader.published.read().state.accounts.open_nodes() {
+    for (who, _) in members.published.read().state.accounts.open_nodes() {
         roster.seats.entry(who).or_insert_with(|| Seat::new(now));
     }
     let silence = |seat: &Seat| outages.silence(seat.last_heard, now);
@@ -106,7 +184,7 @@ fn judge(
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
     // An evicted node's silence is our own doing, and no sign that we are cut off.
-    let open = || unclosed().filter(|(who, _)| !leader.has_evicted(**who)).map(|(_, seat)| seat);
+    let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who)).map(|(_, seat)| seat);
     let heard = open().filter(|seat| seat.holder.is_some() && now - seat.last_heard <= patience / 2).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
     if !is_anyone_missed {
@@ -124,7 +202,7 @@ fn judge(
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
-        } else if leader.has_evicted(*who) {
+        } else if members.has_evicted(*who) {
             "an operator has evicted it"
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
@@ -133,22 +211,21 @@ fn judge(
         } else if silence(seat) > settings.absence_timeout {
             "it has been silent for too long"
         } else {
-            leader.env.marks().add(Mark::OutageExcused, is_needed.into());
+            members.env.marks().add(Mark::OutageExcused, is_needed.into());
             continue;
         };
         seat.closing = true;
-        silent.push(leader.accuse(*who, why, now - seat.last_heard));
+        silent.push(members.accuse(*who, why, now - seat.last_heard));
     }
     Verdict::Close(silent, in_touch)
 }
 
 /// Asks connected nodes to take over the orphans of fenced ones.
-fn assign_sweeps(leader: &Leader, roster: &mut Roster) {
-    let members = &leader.published.read().state.accounts.members;
-    roster.sweepers.retain(|who, sweeper| members.contains_key(who) && roster.outboxes.contains_key(sweeper));
+fn assign_sweeps(members: &Members, roster: &mut Roster) {
+    let all = &members.published.read().state.accounts.members;
+    roster.sweepers.retain(|who, sweeper| all.contains_key(who) && roster.outboxes.contains_key(sweeper));
     let mut connected = roster.outboxes.iter().cycle();
-    for (who, _) in members.iter().filter(|(_, member)| member.standing == Standing::Fenced && member.unswept)
-    {
+    for (who, _) in all.iter().filter(|(_, member)| member.standing == Standing::Fenced && member.unswept) {
         if !roster.sweepers.contains_key(who)
             && let Some((sweeper, outbox)) = connected.next()
         {
@@ -159,11 +236,11 @@ fn assign_sweeps(leader: &Leader, roster: &mut Roster) {
 }
 
 /// Fences closed members at the disks, and hands on what they held, in pieces that fit the journal.
-pub async fn reclaim(leader: Arc<Leader>) -> Result<()> {
-    let most_extents = (leader.journal.max_record() / 32) as usize;
+pub async fn reclaim(members: Arc<Members>) -> Result<()> {
+    let most_extents = (members.journal.max_record() / 32) as usize;
     let unfinished = || {
-        let members = &leader.published.read().state.accounts.members;
-        let unfinished = members.iter().filter(|(_, member)| match member.standing {
+        let all = &members.published.read().state.accounts.members;
+        let unfinished = all.iter().filter(|(_, member)| match member.standing {
             Standing::Open => false,
             Standing::Closed => true,
             Standing::Fenced => !member.grant.is_empty(),
@@ -172,17 +249,17 @@ pub async fn reclaim(leader: Arc<Leader>) -> Result<()> {
         Some(pieces.collect::<Vec<(Incarnation, ExtentSet)>>()).filter(|pieces| !pieces.is_empty())
     };
     loop {
-        let pieces = leader.closed.until(unfinished).await;
+        let pieces = members.closed.until(unfinished).await;
         let closed: Vec<Incarnation> = pieces.iter().map(|(who, _)| *who).collect();
-        try_join_all(leader.volume.disks().map(|disk| disk.fence(&closed))).await?;
+        try_join_all(members.volume.disks().map(|disk| disk.fence(&closed))).await?;
         let (holders, have_all_declared) =
-            leader.with_roster(|roster| (roster.remove(&closed), roster.have_all_declared()));
-        leader.locks.depart(&holders);
+            members.with_roster(|roster| (roster.remove(&closed), roster.have_all_declared()));
+        members.locks.depart(&holders);
         if have_all_declared {
-            leader.locks.end_recovery();
+            members.locks.end_recovery();
         }
         let records =
-            pieces.into_iter().map(|(who, space)| leader.journal.append(Record::Reclaimed { who, space }));
+            pieces.into_iter().map(|(who, space)| members.journal.append(Record::Reclaimed { who, space }));
         try_join_all(records).await.expect("a closed member's grant changes only here");
     }
 }

@@ -1,28 +1,32 @@
 //! Group commit. Records queue here in the order in which they were judged, and go to the disk in
 //! batches, one batch at a time.
 //!
+//! So the state is held twice. Here it is as it will be once all that is queued is written, and judges new records.
+//! [`crate::view`] has what is durable.
+//!
 //! Invariants: a record is queued only if the whole state accepts it, so the journal can always be replayed; it
 //! is published only after both copies of its batch, and any spare, are flushed; the ring never
 //! runs into the batches that the last checkpoint needs; no batch reaches the horizon that is on the disk.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+pub mod checkpoint;
+mod notes;
+mod write;
 
-use bytes::Bytes;
-use futures::future::try_join_all;
+use std::collections::VecDeque;
+
 use parking_lot::Mutex;
-use shoal_disk::{Result, Volume, Writes};
-use shoal_env::{Mark, Signal};
+use shoal_disk::Volume;
+use shoal_env::Signal;
 use shoal_format::accounts::Accounts;
 use shoal_format::catalog::Catalog;
-use shoal_format::journal::{self, BATCH_HEADER, HORIZON_OFFSETS, Horizon, JournalPos};
+use shoal_format::codec;
+use shoal_format::journal::{self, BATCH_HEADER, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Refusal};
 use shoal_format::state::State;
-use shoal_format::superblock;
-use shoal_format::{DiskAddr, codec};
 
-use crate::leader::Leader;
+pub use self::notes::Notes;
+pub use self::write::{Writer, write_batches};
 
 pub struct Journal {
     queue: Mutex<Queue>,
@@ -61,16 +65,6 @@ pub struct Ticket(u64);
 /// What a record takes if it gets a batch to itself. While it waits, one more disk can be added.
 fn footprint(encoded: &[u8], disks: usize) -> u64 {
     ((BATCH_HEADER + encoded.len()) as u64 + journal::progress_bytes(disks + 1)).next_multiple_of(SECTOR)
-}
-
-/// Roughly: those that are freed can be many more than those that are used.
-fn extents_moved(record: &Record) -> usize {
-    match record {
-        Record::Settled(settlement) => {
-            settlement.rested.len() + settlement.spilled.len() + settlement.drawn.len()
-        }
-        _ => record.freed().map_or(0, |freed| freed.len()),
-    }
 }
 
 impl Journal {
@@ -214,54 +208,4 @@ impl Queue {
         }
         (!records.is_empty()).then_some((records, bytes, promised))
     }
-}
-
-pub async fn write_batches(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, journal, notes, journal_volume: volume, .. } = &*leader;
-    // Our predecessor's may have been torn, or be in one copy only.
-    let mut horizon = JournalPos(0);
-    for number in 0.. {
-        let (records, bytes, promised) =
-            journal.queued.until(|| journal.queue.lock().next_batch(journal.max_record())).await;
-        let pos = journal.queue.lock().end;
-        let (batch, end) = loop {
-            let batch =
-                Bytes::from(journal::seal(volume.id(), pos, leader.term, &notes.progress().await?, &bytes));
-            let end = JournalPos(pos.0 + batch.len() as u64);
-            if end < horizon {
-                break (batch, end);
-            }
-            // The batch depends on that write too, and so is sealed anew.
-            horizon = move_horizon(volume, end).await?;
-        };
-        let pieces =
-            (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
-        let mut writes = Writes::new(volume);
-        for (addr, piece) in pieces.into_iter().chain(notes.spare(number, pos, &batch)) {
-            writes.start(addr, vec![piece]).await?;
-        }
-        // What the records point to was flushed before they were queued.
-        writes.flush().await?;
-
-        leader.publish(&records, end);
-        {
-            let mut queue = journal.queue.lock();
-            queue.end = end;
-            queue.promised -= promised;
-            queue.extents += records.iter().map(extents_moved).sum::<usize>() as u64;
-            queue.durable.0 += records.len() as u64;
-        }
-        journal.advanced.raise();
-        env.mark(Mark::JournalBatch);
-    }
-    unreachable!("no leader writes so many batches")
-}
-
-/// To well beyond `end`: a thousand batches, as a rule, pay for one more flush.
-async fn move_horizon(volume: &Volume, end: JournalPos) -> Result<JournalPos> {
-    let pos = JournalPos(end.0 + (volume.label().journal_bytes / 16).next_multiple_of(SECTOR));
-    let sector = Bytes::from(superblock::seal(&Horizon { volume: volume.id(), pos }));
-    try_join_all(HORIZON_OFFSETS.map(|offset| volume.write(DiskAddr(offset), sector.clone()))).await?;
-    volume.arbiter().flush().await?;
-    Ok(pos)
 }

@@ -12,17 +12,34 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_disk::{Access, Error, Result, Volume, read_label};
-use shoal_env::{Mark, Signal};
+use shoal_env::{Env, Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::record::Record;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS, Signpost, Unreadable};
 use shoal_format::wire::Objection;
-use shoal_format::{DiskAddr, Incarnation, Term};
+use shoal_format::{DiskAddr, Incarnation, Settings, Term};
 use tokio::sync::oneshot;
 use tracing::info;
 
-use crate::leader::Leader;
+use super::Allocator;
+use crate::election::Heartbeat;
+use crate::journal::{Journal, Notes};
 use crate::mkfs::check_size;
+use crate::view;
+
+pub struct DiskAdder {
+    pub env: Env,
+    pub settings: Settings,
+    pub volume: Volume,
+    pub term: Term,
+    pub address: String,
+    pub heartbeat: Arc<Heartbeat>,
+    pub published: view::Reader,
+    pub journal: Arc<Journal>,
+    pub notes: Arc<Notes>,
+    pub allocator: Arc<Allocator>,
+    pub offers: Offers,
+}
 
 /// Disks that wait to be added, which is done one at a time.
 #[derive(Default)]
@@ -62,16 +79,16 @@ pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Res
     Ok(())
 }
 
-pub async fn run(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, settings, volume, offers, .. } = &*leader;
-    book_last_disk(&leader).await?;
+pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
+    let DiskAdder { env, settings, volume, offers, .. } = &*adder;
+    book_last_disk(&adder).await?;
     loop {
         let Offer { address, serial, answer } = offers.arrived.until(|| offers.waiting.lock().pop()).await;
         env.mark(Mark::DiskOffered);
         let silent =
             |_| Error::Unreachable { disk: address.clone(), why: "it doesn't answer the leader".into() };
         let claimed =
-            env.timeout(2 * settings.lease, claim(&leader, &address, serial)).await.map_err(silent).flatten();
+            env.timeout(2 * settings.lease, claim(&adder, &address, serial)).await.map_err(silent).flatten();
         match &claimed {
             Ok(Some(label)) => {
                 let signpost = superblock::seal(&Signpost { address: address.clone(), label: *label });
@@ -79,10 +96,10 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
                 try_join_all(addrs.map(|addr| volume.write(addr, signpost.clone().into()))).await?;
                 volume.flush().await?;
                 volume.reach(label.index).await?;
-                book_last_disk(&leader).await?;
+                book_last_disk(&adder).await?;
             }
             // If we have been deposed, it is for our successor to say.
-            _ => leader.pulse.confirm().await,
+            _ => adder.heartbeat.confirm().await,
         }
         let object = |error: Error| Objection {
             why: error.to_string(),
@@ -93,8 +110,8 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
 }
 
 /// Gives the disk's new label, or `None` if it is part of the volume already.
-async fn claim(leader: &Leader, address: &str, serial: u64) -> Result<Option<Label>> {
-    let Leader { env, volume, term, .. } = leader;
+async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<Label>> {
+    let DiskAdder { env, volume, term, .. } = adder;
     let refuse = |why: &str| Err(Error::Volume(format!("disk {address} {why}")));
     let index = volume.disks().count();
     if index == DiskAddr::MAX_DISKS || address.len() > MAX_ADDRESS {
@@ -111,8 +128,8 @@ async fn claim(leader: &Leader, address: &str, serial: u64) -> Result<Option<Lab
         _ => return refuse("has a Shoal label already; nothing was changed. Use an empty disk"),
     }
     check_size(address, disk.size())?;
-    let is_ours = lead.term == *term && lead.address.as_ref() == Some(&leader.address);
-    if !is_ours && !disk.take_lead(*term, &leader.address, Some(&lead)).await? {
+    let is_ours = lead.term == *term && lead.address.as_ref() == Some(&adder.address);
+    if !is_ours && !disk.take_lead(*term, &adder.address, Some(&lead)).await? {
         return refuse("is in use, or has been; use an empty disk");
     }
     let disk = device.open(Access::Leader(*term)).await?;
@@ -121,24 +138,24 @@ async fn claim(leader: &Leader, address: &str, serial: u64) -> Result<Option<Lab
     Ok(Some(label))
 }
 
-/// The disk is in `leader.volume` before the members are listed. So one that joins later is admitted there
+/// The disk is in `adder.volume` before the members are listed. So one that joins later is admitted there
 /// as it joins, and one that is closed later is fenced there, which no admission undoes.
-async fn book_last_disk(leader: &Leader) -> Result<()> {
-    let (disk, label) = leader.volume.disks().zip(leader.volume.labels()).last().expect("there is a disk");
+async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
+    let (disk, label) = adder.volume.disks().zip(adder.volume.labels()).last().expect("there is a disk");
     let space = label.usable();
     let open: Vec<Incarnation> = {
-        let accounts = &leader.published.read().state.accounts;
+        let accounts = &adder.published.read().state.accounts;
         if label.is_founder() || accounts.extent.overlaps(space) {
             return Ok(());
         }
         accounts.open_members().map(|(who, _)| who).collect()
     };
     // So that a server knows to ask this disk whether it is old, before it takes the lead.
-    crate::notes::write_now(leader).await?;
+    adder.notes.write_now(&adder.published).await?;
     disk.admit(&open).await?;
-    leader.journal.append(Record::DiskAdded { space }).await?;
-    leader.treasury.deposit(space);
+    adder.journal.append(Record::DiskAdded { space }).await?;
+    adder.allocator.deposit(space);
     info!(index = label.index, bytes = label.size, "a disk has been added");
-    leader.env.mark(Mark::DiskAdded);
+    adder.env.mark(Mark::DiskAdded);
     Ok(())
 }

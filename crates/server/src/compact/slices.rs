@@ -22,9 +22,8 @@ use shoal_format::record::{Record, Refusal, Slice, Turnover};
 use shoal_format::work::{self, CompactJob, Product, Sliced};
 use shoal_format::{CommitNo, ExtentSet, Settings};
 
-use crate::Work;
-use crate::leader::Leader;
-use crate::pace::keep_to;
+use super::{Compactor, Tools};
+use crate::pace::{Work, keep_to};
 use crate::space::{Loan, Need};
 use crate::workers::{Done, Receipt};
 
@@ -78,37 +77,37 @@ impl Job {
 
 /// Does one slice of each job, side by side, and more until `stretch` has passed.
 pub async fn compact(
-    leader: &Arc<Leader>,
+    compactor: &Arc<Compactor>,
     jobs: &[Job],
     settings: &Settings,
     stretch: Duration,
 ) -> Result<()> {
-    let loan = Arc::new(Loan::new(&leader.treasury, Need::Compacting));
+    let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
     let (sender, receiver) = unbounded();
-    let writing = write(leader, &loan, jobs.to_vec(), settings, stretch, sender);
-    let (written, published) = join(writing, publish(leader, &loan, receiver)).await;
+    let writing = write(compactor, &loan, jobs.to_vec(), settings, stretch, sender);
+    let (written, published) = join(writing, publish(compactor, &loan, receiver)).await;
     // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
-    leader.index_volume.flush().await?;
+    compactor.tools.index_volume.flush().await?;
     // What was written after a slice that was refused started from a wrong place, so its errors mean nothing.
     if published? { written } else { Ok(()) }
 }
 
 async fn write(
-    leader: &Leader,
+    compactor: &Compactor,
     loan: &Arc<Loan>,
     mut jobs: Vec<Job>,
     settings: &Settings,
     stretch: Duration,
     written: UnboundedSender<Written>,
 ) -> Result<()> {
-    let Leader { env, index_volume: volume, .. } = leader;
+    let Tools { env, index_volume: volume, .. } = &compactor.tools;
     let end = env.now() + stretch;
     loop {
         let started = env.now();
         let start = |job: &Job| {
             env.mark(Mark::CompactionBegun);
-            let (workers, entries) = (&leader.workers, settings.compact_slice_entries);
-            let mut slot = if leader.treasury.is_short() {
+            let (workers, entries) = (&compactor.tools.workers, settings.compact_slice_entries);
+            let mut slot = if compactor.tools.allocator.is_short() {
                 workers.take_leader()
             } else {
                 workers.take_least_busy(None)
@@ -131,7 +130,7 @@ async fn write(
         }
         jobs.retain(|job| !job.inputs.is_empty());
         // When space is short, the next slice may need what this one frees.
-        let must_wait = leader.treasury.is_low() || leader.server.holds(Work::Compacting);
+        let must_wait = compactor.tools.allocator.is_low() || compactor.tools.holds.holds(Work::Compacting);
         if jobs.is_empty() || must_wait || env.now() >= end {
             return Ok(());
         }
@@ -139,10 +138,10 @@ async fn write(
 }
 
 /// False if a helping server's slice was refused.
-async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Written>) -> Result<bool> {
+async fn publish(compactor: &Compactor, loan: &Loan, written: UnboundedReceiver<Written>) -> Result<bool> {
     let mut groups = written.ready_chunks(GROUP);
     while let Some(group) = groups.next().await {
-        leader.index_volume.flush().await?;
+        compactor.tools.index_volume.flush().await?;
         let mut tickets = Vec::new();
         let queued = async {
             for (slice, space, receipt) in group {
@@ -154,7 +153,7 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
                         return Ok(false);
                     }
                     Err(Refusal(why)) => {
-                        leader.env.marks().add(Mark::Unbalanced, why.contains("balance").into());
+                        compactor.tools.env.marks().add(Mark::Unbalanced, why.contains("balance").into());
                         return Err(Error::Volume(why));
                     }
                 }
@@ -164,9 +163,9 @@ async fn publish(leader: &Leader, loan: &Loan, written: UnboundedReceiver<Writte
         }
         .await;
         for ticket in tickets {
-            leader.journal.durable(ticket).await;
-            leader.env.mark(Mark::CompactionSlice);
-            leader.compacted.raise();
+            compactor.tools.journal.durable(ticket).await;
+            compactor.tools.env.mark(Mark::CompactionSlice);
+            compactor.compacted.raise();
         }
         if !queued? {
             return Ok(false);

@@ -12,11 +12,10 @@ use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
 use shoal_format::{Incarnation, Key, codec};
 use tracing::{error, info};
 
-use super::broken;
-use crate::leader::Leader;
+use super::{Parts, broken, changes};
 use crate::locks::{Declared, Holder};
-use crate::roster::Roster;
-use crate::{changes, status};
+use crate::members::Roster;
+use crate::status;
 
 /// What the record adds to a commit, and more.
 const COMMIT_OVERHEAD: u64 = 64;
@@ -32,42 +31,43 @@ pub enum Peer {
 }
 
 /// Answers a hello.
-pub async fn greet(leader: &Arc<Leader>, hello: &[u8], outbox: &Outbox) -> io::Result<Option<Peer>> {
+pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Result<Option<Peer>> {
     let greeting = if codec::decode_front::<u32>(hello, "hello").map_err(broken)?.0 != PROTOCOL_VERSION {
         Greeting::WrongVersion { server: PROTOCOL_VERSION }
     } else {
         match codec::decode::<Hello>(hello, "hello").map_err(broken)? {
-            Hello { volume, .. } if volume != leader.volume.id() => Greeting::WrongVolume,
+            Hello { volume, .. } if volume != parts.volume.id() => Greeting::WrongVolume,
             Hello { purpose: Purpose::Status, .. } => {
-                let (traffic, ()) = futures::join!(status::traffic(leader), leader.pulse.confirm());
-                Greeting::Status(Box::new(status::report(leader, traffic)))
+                let (traffic, ()) =
+                    futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
+                Greeting::Status(Box::new(status::report(&parts.reporter, traffic)))
             }
             Hello { purpose: Purpose::Help { name, threads }, .. } => {
                 return Ok(Some(Peer::Helper { name, threads }));
             }
             Hello { purpose: Purpose::Order(order), .. } => {
-                Greeting::Obeyed(changes::obey(leader, order).await)
+                Greeting::Obeyed(changes::obey(parts, order).await)
             }
-            Hello { purpose: Purpose::Resume { who, .. }, .. } if leader.has_evicted(who) => {
+            Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
                 Greeting::Evicted
             }
             Hello { purpose: Purpose::Join { name }, .. } => {
-                let who = join(leader, name).await?;
-                if !leader.has_evicted(who) {
-                    return welcome(leader, who, Declared::default(), 0, outbox).await;
+                let who = join(parts, name).await?;
+                if !parts.members.has_evicted(who) {
+                    return welcome(parts, who, Declared::default(), 0, outbox).await;
                 }
                 Greeting::Evicted
             }
             Hello { purpose: Purpose::Resume { who, locks, file_locks, attempt }, .. } => {
                 let standing =
-                    leader.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
+                    parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
                 if let Some((Standing::Open, _)) = standing {
-                    leader.env.mark(Mark::LocksRedeclared);
+                    parts.env.mark(Mark::LocksRedeclared);
                     let declared = Declared { locks: &locks, file_locks: &file_locks };
-                    return welcome(leader, who, declared, attempt, outbox).await;
+                    return welcome(parts, who, declared, attempt, outbox).await;
                 }
                 // A deposed leader wouldn't know the members that joined after its time.
-                leader.pulse.confirm().await;
+                parts.heartbeat.confirm().await;
                 Greeting::Fenced { counter: standing.map(|(_, counter)| counter) }
             }
         }
@@ -76,45 +76,45 @@ pub async fn greet(leader: &Arc<Leader>, hello: &[u8], outbox: &Outbox) -> io::R
     Ok(None)
 }
 
-async fn join(leader: &Leader, mut name: String) -> io::Result<Incarnation> {
+async fn join(parts: &Parts, mut name: String) -> io::Result<Incarnation> {
     name.truncate(name.floor_char_boundary(64));
     let joined =
-        leader.journal.enqueue(Record::Joined { name: name.clone() }, |accounts| accounts.next_incarnation);
+        parts.journal.enqueue(Record::Joined { name: name.clone() }, |accounts| accounts.next_incarnation);
     let (next, ticket) = joined.await.map_err(broken)?;
     let who = Incarnation(next.0 - 1);
-    leader.journal.durable(ticket).await;
+    parts.journal.durable(ticket).await;
     let admitted = [who];
-    future::try_join_all(leader.volume.disks().map(|disk| disk.admit(&admitted))).await.map_err(broken)?;
+    future::try_join_all(parts.volume.disks().map(|disk| disk.admit(&admitted))).await.map_err(broken)?;
     info!(event = "node_joined", node = name, incarnation = who.0, "a node has joined");
     Ok(who)
 }
 
 /// A welcome carries no lease, so it needs no confirmation that we lead.
 async fn welcome(
-    leader: &Leader,
+    parts: &Parts,
     who: Incarnation,
     mut declared: Declared<'_>,
     attempt: u64,
     outbox: &Outbox,
 ) -> io::Result<Option<Peer>> {
     // Unused numbers are granted on the assumption that nobody holds them.
-    let unused = Key::inode(leader.published.read().state.accounts.next_ino);
+    let unused = Key::inode(parts.published.read().state.accounts.next_ino);
     if declared.locks.iter().any(|(keys, _)| keys.end > unused) {
         return Err(broken("the node claims inodes that nobody was given"));
     }
     let slot_if_in_time = |roster: &Roster| {
         // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
-        let slot = leader.published.read().state.accounts.open(who).map_err(broken)?.slot;
+        let slot = parts.published.read().state.accounts.open(who).map_err(broken)?.slot;
         if roster.is_too_late(who, attempt) { Err(broken("the hello is too late")) } else { Ok(slot) }
     };
-    let declaration = leader.locks.begin_declaration(who);
+    let declaration = parts.locks.begin_declaration(who);
     while !declared.is_empty() {
         // A hello that is too late may name locks that others have now.
-        slot_if_in_time(&leader.roster.lock())?;
+        slot_if_in_time(&parts.members.roster.lock())?;
         let Some(rest) = declaration.step(declared) else {
-            slot_if_in_time(&leader.roster.lock())?;
+            slot_if_in_time(&parts.members.roster.lock())?;
             error!(incarnation = %who, "a node claims another's locks, and will be fenced");
-            leader.env.mark(Mark::LocksClashed);
+            parts.env.mark(Mark::LocksClashed);
             return Err(broken("the node claims another's locks"));
         };
         declared = rest;
@@ -122,15 +122,15 @@ async fn welcome(
             shoal_env::yield_now().await;
         }
     }
-    let (news, max_commit) = (leader.news(), leader.journal.max_record() - COMMIT_OVERHEAD);
-    leader.with_roster(|roster| {
+    let (news, max_commit) = (parts.backlog.news(), parts.journal.max_record() - COMMIT_OVERHEAD);
+    parts.members.with_roster(|roster| {
         let (slot, holder) = (slot_if_in_time(roster)?, declaration.holder());
-        let earlier = roster.connect(who, holder, attempt, outbox.clone(), leader.env.now());
-        let (term, lease) = (leader.term, leader.settings.lease);
+        let earlier = roster.connect(who, holder, attempt, outbox.clone(), parts.env.now());
+        let (term, lease) = (parts.term, parts.settings.lease);
         outbox.send(&Greeting::Welcome(Welcome { who, slot, term, lease, max_commit, news }));
         declaration.accept(earlier, outbox.clone());
         if roster.have_all_declared() {
-            leader.locks.end_recovery();
+            parts.locks.end_recovery();
         }
         Ok(Some(Peer::Node(who, holder)))
     })

@@ -1,38 +1,55 @@
 //! The durable state, and what is derived from it to answer nodes quickly.
+//!
+//! It is all that a node is ever told: a root that a failover could take back would let a node drop runs that it
+//! still needs. Only the journal's writer has the [`Publisher`], and so nothing else can change it.
+
+mod run_index;
+mod tally;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{RwLock, RwLockReadGuard};
 use shoal_disk::Volume;
-use shoal_env::{Instant, Milestone};
-use shoal_format::accounts::Standing;
+use shoal_env::Instant;
 use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
 use shoal_format::lock::{LeafRef, RunRef};
 use shoal_format::record::Record;
-use shoal_format::shard::{MainTree, TreeUpdate};
+use shoal_format::shard::MainTree;
 use shoal_format::state::State;
-use shoal_format::wire::{News, View};
-use shoal_format::{CommitNo, Incarnation, KeyRange};
+use shoal_format::wire::View;
+use shoal_format::{CommitNo, KeyRange};
 
-use crate::backlog::{self, Drain};
-use crate::diary::Tally;
-use crate::leader::Leader;
-use crate::run_index::RunIndex;
+use self::run_index::RunIndex;
+use self::tally::Tally;
 
 /// For so long after a main tree is replaced, a search that began in it can go on. Reading paths takes a few round trips.
 const VIEWS_LAST: Duration = Duration::from_secs(2);
+
+/// Clones read the same state.
+#[derive(Clone)]
+pub struct Reader(Arc<RwLock<Published>>);
+
+impl Reader {
+    /// Nothing is published until the guard is dropped.
+    pub fn read(&self) -> RwLockReadGuard<'_, Published> {
+        self.0.read()
+    }
+}
+
+pub struct Publisher(Arc<RwLock<Published>>);
 
 pub struct Published {
     pub state: State,
     /// Where the journal goes on from `state`.
     pub journal_end: JournalPos,
-    pub run_index: RunIndex,
+    run_index: RunIndex,
     /// The main trees that were replaced lately, oldest first, and when.
     earlier_trees: VecDeque<(MainTree, Instant)>,
     /// The entries in the waiting chunks.
     pub chunk_entries: u64,
-    pub compacting: Drain,
     pub tally: Tally,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
@@ -60,13 +77,13 @@ impl Items {
 }
 
 impl Published {
-    pub fn new(state: State, journal_end: JournalPos, now: Instant) -> Self {
+    fn new(state: State, journal_end: JournalPos, now: Instant) -> Self {
         let catalog = &state.catalog;
         let run_index = RunIndex::new(catalog.main.floor)
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
-        let (earlier_trees, compacting, tally) = Default::default();
-        Self { run_index, earlier_trees, chunk_entries, compacting, tally, arrivals, journal_end, state }
+        let (earlier_trees, tally) = Default::default();
+        Self { run_index, earlier_trees, chunk_entries, tally, arrivals, journal_end, state }
     }
 
     /// As they are now.
@@ -95,8 +112,13 @@ impl Published {
     }
 
     pub fn oldest_chunk(&self) -> Option<Instant> {
+        self.arrival(self.first_chunk()?)
+    }
+
+    /// The commit of the oldest chunk that is waiting.
+    pub fn first_chunk(&self) -> Option<CommitNo> {
         let files = &self.state.catalog.files;
-        self.arrival(files.get(files.len() - self.chunks())?.first)
+        Some(files.get(files.len() - self.chunks())?.first)
     }
 
     pub fn arrival(&self, commit: CommitNo) -> Option<Instant> {
@@ -122,8 +144,7 @@ impl Published {
     }
 
     fn note_arrivals(&mut self, now: Instant) {
-        let Catalog { last_commit: last, ref files, .. } = self.state.catalog;
-        self.compacting.observe(files.get(files.len() - self.chunks()).map(|file| file.first), now);
+        let last = self.state.catalog.last_commit;
         if self.arrivals.back().is_none_or(|(noted, _)| *noted < last) {
             self.arrivals.push_back((last, now));
         }
@@ -136,29 +157,30 @@ fn chunk_entries(catalog: &Catalog) -> u64 {
     catalog.files.iter().rev().take_while(|file| file.tier == 0).map(SortedFile::entries).sum()
 }
 
-impl Leader {
+impl Publisher {
+    pub fn new(state: State, journal_end: JournalPos, now: Instant) -> Self {
+        Self(Arc::new(RwLock::new(Published::new(state, journal_end, now))))
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader(self.0.clone())
+    }
+
     /// Makes a durable batch known.
-    pub fn publish(&self, records: &[Record], journal_end: JournalPos) {
-        let now = self.env.now();
+    pub fn publish(&mut self, records: &[Record], journal_end: JournalPos, now: Instant) {
         let mut run_index = self.next_run_index(records);
-        {
-            let mut published = self.published.write();
-            // The old one is dropped once the lock is free.
-            std::mem::swap(&mut published.run_index, &mut run_index);
-            records.iter().for_each(|record| published.apply(record, now));
-            published.note_arrivals(now);
-            published.journal_end = journal_end;
-        }
-        self.treasury.lay_to_rest(records.iter().filter_map(Record::freed), now);
-        if records.iter().any(|record| matches!(record, Record::Closed { .. })) {
-            self.announce_closed();
-        }
+        let mut published = self.0.write();
+        // The old one is dropped once the lock is free.
+        std::mem::swap(&mut published.run_index, &mut run_index);
+        records.iter().for_each(|record| published.apply(record, now));
+        published.note_arrivals(now);
+        published.journal_end = journal_end;
     }
 
     /// Only the journal's writer publishes, so nothing changes between this and the batch.
     fn next_run_index(&self, records: &[Record]) -> RunIndex {
         let (mut index, last_commit, merged) = {
-            let Published { run_index, state, earlier_trees, .. } = &*self.published.read();
+            let Published { run_index, state, earlier_trees, .. } = &*self.0.read();
             let oldest = earlier_trees.front().map_or(&state.catalog.main, |(main, _)| main);
             (run_index.clone(), state.catalog.last_commit, oldest.floor)
         };
@@ -172,33 +194,5 @@ impl Leader {
         });
         let numbered = (last_commit.next().0..).map(CommitNo).zip(commits);
         index.with(numbered.filter_map(|(number, commit)| Some((number, commit.run.as_deref()?))))
-    }
-
-    pub fn announce_closed(&self) {
-        for (&who, member) in &self.published.read().state.accounts.members {
-            if member.standing != Standing::Open {
-                self.env.witness(Milestone::Closed { who, counter: member.counter });
-            }
-        }
-        self.closed.raise();
-    }
-
-    pub fn has_evicted(&self, who: Incarnation) -> bool {
-        self.published.read().state.accounts.evicted.contains(&who)
-    }
-
-    pub fn news(&self) -> News {
-        let published = self.published.read();
-        let State { accounts, catalog } = &published.state;
-        let reserve = self.treasury.reserve();
-        News {
-            main: TreeUpdate(catalog.main.clone()),
-            last_commit: catalog.last_commit,
-            pressure: backlog::pressure(self, &published, self.env.now()),
-            total_bytes: accounts.extent.bytes().saturating_sub(reserve),
-            free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
-            inodes: catalog.ledgers.inodes.max(0) as u64,
-            last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
-        }
     }
 }

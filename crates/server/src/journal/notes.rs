@@ -5,17 +5,19 @@
 //! must send [`Volume::progress`] along with the record that points to them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_disk::notes::require;
 use shoal_disk::{Progress, Result, Volume};
+use shoal_env::Env;
 use shoal_format::DiskAddr;
 use shoal_format::journal::JournalPos;
 use shoal_format::note::{NOTE_OFFSETS, Note, SPARE_DISK};
 
-use crate::leader::Leader;
+use crate::view;
 
 pub struct Notes {
     /// It has every disk open.
@@ -93,20 +95,25 @@ impl Notes {
         assert!(spare.len() as u64 <= place.len, "a spare of {} bytes", spare.len());
         Some((place.start, spare.into()))
     }
-}
 
-/// Notes the journal's end as it is now. Without a note, damage to the last batch looks like a crash in writing it.
-pub async fn write_now(leader: &Leader) -> Result<JournalPos> {
-    let end = leader.published.read().journal_end;
-    leader.notes.write(end).await.map(|()| end)
-}
+    /// Notes the journal's end as it is now. Without a note, damage to the last batch looks like a crash in writing it.
+    pub async fn write_now(&self, published: &view::Reader) -> Result<JournalPos> {
+        let end = published.read().journal_end;
+        self.write(end).await.map(|()| end)
+    }
 
-pub async fn keep_up(leader: Arc<Leader>) -> Result<()> {
-    let mut noted = leader.published.read().journal_end;
-    loop {
-        leader.env.sleep(leader.settings.heartbeat).await;
-        if leader.published.read().journal_end > noted {
-            noted = write_now(&leader).await?;
+    pub async fn keep_up(
+        self: Arc<Self>,
+        env: Env,
+        interval: Duration,
+        published: view::Reader,
+    ) -> Result<()> {
+        let mut noted = published.read().journal_end;
+        loop {
+            env.sleep(interval).await;
+            if published.read().journal_end > noted {
+                noted = self.write_now(&published).await?;
+            }
         }
     }
 }

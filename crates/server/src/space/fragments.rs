@@ -1,7 +1,7 @@
 //! Gives small pieces of free space back to the disk, once it is clear that nobody wants them.
 //!
 //! Large extents are discarded as they are freed. Small ones are mostly written again within seconds,
-//! by merges, and punching them out would only cost. But files never take crumbs while there is
+//! by merges, and punching them out would only cost. But files never take fragments while there is
 //! anything larger, so those that deleting and overwriting leave would fill a sparse disk in the end.
 //!
 //! What is noted here is only a hint. Nothing is discarded but by a settlement that holds it.
@@ -14,7 +14,7 @@ use shoal_disk::Result;
 use shoal_env::{Instant, Mark};
 use shoal_format::{Extent, ExtentSet};
 
-use crate::leader::Leader;
+use super::Settler;
 
 /// Freed extents this long are always discarded, and at once.
 pub const DISCARD_BYTES: u64 = 4 << 20;
@@ -26,14 +26,14 @@ const AT_ONCE: usize = 32;
 const RESTS: u32 = 3;
 
 /// Space in the pool that may still take up room on the disk, in two generations.
-pub struct Litter {
+pub struct Fragments {
     young: ExtentSet,
     old: ExtentSet,
     /// When the old were last young.
     turned: Instant,
 }
 
-impl Litter {
+impl Fragments {
     /// A new leader can't know what the last one discarded.
     pub fn new(pool: &ExtentSet, now: Instant) -> Self {
         let young = pool.iter().filter(|extent| extent.len < DISCARD_BYTES).collect();
@@ -60,21 +60,21 @@ impl Litter {
 
 /// Discards what has lain in the pool. It is taken out meanwhile, and no `Loan` would do for that:
 /// after a failure a discard may yet land, so the space must stay out until the next leader has fenced us.
-pub async fn sweep_pool(leader: &Leader) -> Result<()> {
-    let Leader { env, settings, treasury, .. } = leader;
+pub async fn sweep_pool(settler: &Settler) -> Result<()> {
+    let Settler { env, settings, allocator, .. } = settler;
     let began = env.now();
     while env.now() - began < ALLOWANCE {
         let borrowed = {
-            let vault = &mut *treasury.vault.lock();
-            let (litter, pool) = (&mut vault.litter, &mut vault.pool);
-            if litter.old.is_empty() && began - litter.turned > settings.rest_time * RESTS {
-                (litter.old, litter.turned) = (std::mem::take(&mut litter.young), began);
+            let state = &mut *allocator.state.lock();
+            let (fragments, pool) = (&mut state.fragments, &mut state.pool);
+            if fragments.old.is_empty() && began - fragments.turned > settings.rest_time * RESTS {
+                (fragments.old, fragments.turned) = (std::mem::take(&mut fragments.young), began);
             }
             let mut borrowed = Vec::new();
             // Never the last of the pool, for which some can't wait.
             while borrowed.len() < AT_ONCE
-                && pool.large_bytes() >= treasury.reserve + DISCARD_BYTES
-                && let Some(extent) = litter.pop_old()
+                && pool.large_bytes() >= allocator.reserve + DISCARD_BYTES
+                && let Some(extent) = fragments.pop_old()
             {
                 borrowed.extend(pool.take_within(extent));
             }
@@ -83,30 +83,30 @@ pub async fn sweep_pool(leader: &Leader) -> Result<()> {
         if borrowed.is_empty() {
             break;
         }
-        discard(leader, &borrowed).await?;
-        let pool = &mut treasury.vault.lock().pool;
+        discard(settler, &borrowed).await?;
+        let pool = &mut allocator.state.lock().pool;
         borrowed.into_iter().for_each(|extent| pool.insert(extent));
     }
     Ok(())
 }
 
 /// Discards the `rested` space that is long, and the longest of what is `leaving` for the free tree.
-pub async fn sweep_settled(leader: &Leader, rested: &ExtentSet, leaving: &ExtentSet) -> Result<()> {
+pub async fn sweep_settled(settler: &Settler, rested: &ExtentSet, leaving: &ExtentSet) -> Result<()> {
     let long = Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES));
     for some in long.chunks(4) {
-        discard(leader, some).await?;
+        discard(settler, some).await?;
     }
     let mut short = Vec::from_iter(leaving.iter().filter(|extent| extent.len < DISCARD_BYTES));
     short.sort_by_key(|extent| Reverse(extent.len));
-    let began = leader.env.now();
-    for some in short.chunks(AT_ONCE).take_while(|_| leader.env.now() - began < ALLOWANCE) {
-        discard(leader, some).await?;
+    let began = settler.env.now();
+    for some in short.chunks(AT_ONCE).take_while(|_| settler.env.now() - began < ALLOWANCE) {
+        discard(settler, some).await?;
     }
     Ok(())
 }
 
-async fn discard(leader: &Leader, extents: &[Extent]) -> Result<()> {
-    try_join_all(Vec::from_iter(extents.iter().map(|extent| leader.volume.discard(*extent)))).await?;
-    leader.env.marks().add(Mark::Discard, extents.len() as u64);
+async fn discard(settler: &Settler, extents: &[Extent]) -> Result<()> {
+    try_join_all(Vec::from_iter(extents.iter().map(|extent| settler.volume.discard(*extent)))).await?;
+    settler.env.marks().add(Mark::Discard, extents.len() as u64);
     Ok(())
 }

@@ -11,13 +11,13 @@ use shoal_format::{Ptr, Settings, Tag, postings};
 use shoal_tree::Cursor;
 use xxhash_rust::xxh3::xxh3_64;
 
-type Sketch = Box<[u32]>;
+type Filter = Box<[u32]>;
 
 /// For each chunk, by its root: the hashes of its tags, sorted. `None` while some search is working them out.
 #[derive(Default)]
-pub struct Sketches(RwLock<HashMap<Ptr, Option<Sketch>, FixedState>>);
+pub struct ChunkFilters(RwLock<HashMap<Ptr, Option<Filter>, FixedState>>);
 
-impl Sketches {
+impl ChunkFilters {
     /// Leaves out chunks that don't have `tag`, if there are many.
     pub async fn sift(&self, volume: &Volume, chunks: &mut Vec<Part>, tag: &Tag, settings: &Settings) {
         if (chunks.len() as u64) < settings.backlog_chunks / 6 {
@@ -39,11 +39,11 @@ impl Sketches {
             new.retain(|root| !known.contains_key(root) && known.insert(*root, None).is_none());
         }
         // The search will meet any damage again, and deal with it.
-        let sketched = join_all(new.iter().map(|root| sketch(volume, *root))).await;
-        self.0.write().extend(new.into_iter().zip(sketched.into_iter().map(Result::ok)));
+        let built = join_all(new.iter().map(|root| build(volume, *root))).await;
+        self.0.write().extend(new.into_iter().zip(built.into_iter().map(Result::ok)));
     }
 
-    /// These chunks wait no longer. A search that is under way may yet sketch a few, hence `waiting`.
+    /// These chunks wait no longer. A search that is under way may yet build filters for a few, hence `waiting`.
     pub fn retire(&self, chunks: impl Iterator<Item = Ptr>, waiting: usize) {
         let mut known = self.0.write();
         chunks.for_each(|root| drop(known.remove(&root)));
@@ -53,7 +53,7 @@ impl Sketches {
     }
 }
 
-async fn sketch(volume: &Volume, root: Ptr) -> Result<Sketch> {
+async fn build(volume: &Volume, root: Ptr) -> Result<Filter> {
     let (mut cursor, mut hashes) = (Cursor::seek(volume, root, &[], Caching::Keep).await?, Vec::new());
     while let Some((key, _)) = cursor.item() {
         hashes.push(xxh3_64(postings::decode_key(key)?.0) as u32);

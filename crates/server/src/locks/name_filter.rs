@@ -2,11 +2,11 @@
 //!
 //! Where names have no pattern each gets a lock of its own, and finding it absent would take a leaf
 //! and some runs. So the leader keeps a Bloom filter of every name that may exist. It needs no word
-//! from commits, because a name is only ever made under an exclusive lock. Invariant: a census holds
+//! from commits, because a name is only ever made under an exclusive lock. Invariant: a filter holds
 //! all that was committed or held exclusively when it began, and all that was granted exclusively since.
 //!
-//! None of this is durable, and nothing waits for it. Without a census, as after a failover, nodes
-//! read; and once they have done enough of that to pay for one, it is taken.
+//! None of this is durable, and nothing waits for it. Without a filter, as after a failover, nodes
+//! read; and once they have done enough of that to pay for one, it is built.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,9 +37,9 @@ const TREES_AT_ONCE: usize = 16;
 const DIRECTORIES_AT_ONCE: usize = 4096;
 const WORDS_AT_ONCE: usize = 64 << 10;
 
-pub struct Censuses {
+pub struct NameFilters {
     directories: BTreeMap<Ino, Directory>,
-    /// Those whose misses have paid for a census.
+    /// Those whose misses have paid for a filter.
     due: BTreeSet<Ino>,
     /// For names, in all filters together.
     room: u64,
@@ -52,29 +52,29 @@ pub struct Censuses {
 
 #[derive(Default)]
 struct Directory {
-    census: Option<Census>,
-    /// What has been granted while the next is being taken.
-    next: Option<Census>,
-    /// Grants that the census did and didn't vouch for.
+    filter: Option<NameFilter>,
+    /// What has been granted while the next is being built.
+    next: Option<NameFilter>,
+    /// Grants that the filter did and didn't vouch for.
     hits: u64,
     misses: u64,
-    /// About how many names there are, and how many trees the last census had to read.
+    /// About how many names there are, and how many trees the last filter had to read.
     names: u64,
     trees: u64,
-    /// Each census that does no good doubles the wait for the next.
+    /// Each filter that does no good doubles the wait for the next.
     setbacks: u32,
     asked: Instant,
 }
 
 impl Directory {
     fn room(&self) -> u64 {
-        self.census.as_ref().map_or(0, Census::room)
+        self.filter.as_ref().map_or(0, NameFilter::room)
     }
 }
 
-struct Census {
+struct NameFilter {
     /// A name sets five bits in one word.
-    filter: Vec<u64>,
+    words: Vec<u64>,
     /// Under a lock on more than one name, any may have been made.
     unknown: RangeSet<Key>,
 }
@@ -83,24 +83,24 @@ fn is_one_name(keys: &KeyRange) -> bool {
     keys.start.kind == Kind::Entry && keys.end == keys.start.next()
 }
 
-impl Census {
+impl NameFilter {
     fn new(room: u64) -> Self {
-        Self { filter: vec![0; room.div_ceil(NAMES_PER_WORD) as usize], unknown: RangeSet::new() }
+        Self { words: vec![0; room.div_ceil(NAMES_PER_WORD) as usize], unknown: RangeSet::new() }
     }
 
     fn room(&self) -> u64 {
-        self.filter.len() as u64 * NAMES_PER_WORD
+        self.words.len() as u64 * NAMES_PER_WORD
     }
 
     fn place(&self, name: &[u8]) -> (usize, u64) {
         let hash = xxh3_64(name);
         let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
-        ((hash >> 32) as usize % self.filter.len(), bits)
+        ((hash >> 32) as usize % self.words.len(), bits)
     }
 
     fn add_name(&mut self, name: &[u8]) {
         let (word, bits) = self.place(name);
-        self.filter[word] |= bits;
+        self.words[word] |= bits;
     }
 
     fn add(&mut self, keys: &KeyRange) {
@@ -109,14 +109,14 @@ impl Census {
 
     fn lacks(&self, key: &Key) -> bool {
         let (word, bits) = self.place(&key.rest);
-        self.filter[word] & bits != bits && !self.unknown.contains(key)
+        self.words[word] & bits != bits && !self.unknown.contains(key)
     }
 }
 
-impl Censuses {
+impl NameFilters {
     pub fn new(settings: &Settings) -> Self {
         let (directories, due, room, next_looked_over) = Default::default();
-        let (least_misses, interval) = (settings.census_misses, settings.heartbeat / 4);
+        let (least_misses, interval) = (settings.name_filter_misses, settings.heartbeat / 4);
         let idle_time = settings.lock_idle_time.max(settings.lease);
         Self { directories, due, room, next_looked_over, least_misses, idle_time, interval }
     }
@@ -126,7 +126,7 @@ impl Censuses {
         let mut is_vacant = false;
         if is_one_name(keys) {
             let dir = self.directories.entry(keys.start.ino).or_default();
-            is_vacant = dir.census.as_ref().is_some_and(|census| census.lacks(&keys.start));
+            is_vacant = dir.filter.as_ref().is_some_and(|filter| filter.lacks(&keys.start));
             *(if is_vacant { &mut dir.hits } else { &mut dir.misses }) += 1;
             (dir.names, dir.asked) = (dir.names + u64::from(mode == Mode::Exclusive), now);
             if dir.misses > (self.least_misses + dir.names / NAMES_PER_MISS + dir.trees) << dir.setbacks {
@@ -137,7 +137,7 @@ impl Censuses {
             for (ino, dir) in self.directories.range_mut(keys.start.ino..=keys.end.ino) {
                 let names = range::clip(keys, &range::kind(*ino, Kind::Entry));
                 if !names.is_empty() {
-                    dir.census.iter_mut().chain(&mut dir.next).for_each(|census| census.add(&names));
+                    dir.filter.iter_mut().chain(&mut dir.next).for_each(|filter| filter.add(&names));
                 }
             }
         }
@@ -156,7 +156,7 @@ impl Censuses {
         self.next_looked_over = next.unwrap_or_default();
     }
 
-    /// Begins a census that is due, and gives its room.
+    /// Begins a filter that is due, and gives its room.
     fn begin(&mut self) -> Option<(Ino, u64)> {
         let spare = MAX_NAMES - self.room;
         let due = self.due.iter().take(DIRECTORIES_AT_ONCE).map(|ino| (*ino, &self.directories[ino]));
@@ -166,56 +166,56 @@ impl Censuses {
         let dir = self.directory(ino);
         let room = (2 * dir.names).max(dir.misses * NAMES_PER_MISS).min(spare + dir.room());
         dir.setbacks = if dir.hits > dir.misses { 0 } else { (dir.setbacks + 1).min(32) };
-        (dir.next, dir.hits, dir.misses) = (Some(Census::new(room)), 0, 0);
+        (dir.next, dir.hits, dir.misses) = (Some(NameFilter::new(room)), 0, 0);
         Some((ino, room))
     }
 
-    /// The one that is being taken.
-    fn next(&mut self, ino: Ino) -> &mut Census {
+    /// The one that is being built.
+    fn next(&mut self, ino: Ino) -> &mut NameFilter {
         self.directory(ino).next.as_mut().expect("it was begun")
     }
 
     fn finish(&mut self, ino: Ino, count: u64, trees: usize, is_whole: bool) {
-        // It was judged by the size that was guessed before this census.
+        // It was judged by the size that was guessed before this filter was built.
         self.due.remove(&ino);
         let dir = self.directory(ino);
-        let census = dir.next.take().expect("it was begun");
+        let filter = dir.next.take().expect("it was begun");
         (dir.names, dir.trees) = (if is_whole { count } else { dir.names.max(2 * count) }, trees as u64);
         if is_whole {
-            let (freed, taken) = (dir.room(), census.room());
-            dir.census = Some(census);
+            let (freed, taken) = (dir.room(), filter.room());
+            dir.filter = Some(filter);
             self.room = self.room - freed + taken;
         }
     }
 
     fn directory(&mut self, ino: Ino) -> &mut Directory {
-        self.directories.get_mut(&ino).expect("none is forgotten during a census")
+        self.directories.get_mut(&ino).expect("none is forgotten while its filter is built")
     }
 }
 
 impl Locks {
-    /// Takes one census at a time.
-    pub async fn take_censuses(self: Arc<Self>) -> Result<()> {
-        let interval = self.state.lock().censuses.interval;
+    /// Builds one filter at a time.
+    pub async fn build_name_filters(self: Arc<Self>) -> Result<()> {
+        let interval = self.state.lock().name_filters.interval;
         loop {
             let begun = self.with(|state| {
-                state.censuses.look_over(self.env.now());
-                state.censuses.begin()
+                state.name_filters.look_over(self.env.now());
+                state.name_filters.begin()
             });
             match begun {
-                Some((ino, room)) => self.take_census(ino, room).await?,
+                Some((ino, room)) => self.build_name_filter(ino, room).await?,
                 None => self.env.sleep(interval).await,
             }
         }
     }
 
-    async fn take_census(&self, ino: Ino, room: u64) -> Result<()> {
+    async fn build_name_filter(&self, ino: Ino, room: u64) -> Result<()> {
         let names = range::kind(ino, Kind::Entry);
         // A lock that is given up before we get to it has been committed, and the view is taken afterwards.
         let mut left = Some(names.clone());
         while let Some(keys) = left {
             left = self.with(|state| {
-                let next = state.censuses.next(ino);
+                let next = state.name_filters.next(ino);
                 state.table.visit_exclusive(&keys, |held| next.add(&held))
             });
             shoal_env::yield_now().await;
@@ -237,7 +237,7 @@ impl Locks {
             root.into_iter().chain(middle.map(|middle| middle.root))
         });
         let trees: Vec<Ptr> = items.runs(&names).map(|run| run.root).chain(merged).collect();
-        let (mut found, mut count) = (Census::new(room), 0);
+        let (mut found, mut count) = (NameFilter::new(room), 0);
         let is_whole = match count_names(&self.volume, &trees, &names, &mut found, &mut count).await {
             Ok(()) => count <= room && items.main.can_read(&names),
             // A merge has overtaken us, or there is damage, which a node that reads will report.
@@ -245,18 +245,18 @@ impl Locks {
             Err(error) => return Err(error),
         };
         if is_whole {
-            for (nth, words) in found.filter.chunks(WORDS_AT_ONCE).enumerate() {
+            for (nth, words) in found.words.chunks(WORDS_AT_ONCE).enumerate() {
                 if nth > 0 {
                     self.env.sleep(PAUSE).await;
                 }
                 self.with(|state| {
-                    let filter = &mut state.censuses.next(ino).filter[nth * WORDS_AT_ONCE..];
+                    let filter = &mut state.name_filters.next(ino).words[nth * WORDS_AT_ONCE..];
                     filter.iter_mut().zip(words).for_each(|(word, found)| *word |= found);
                 });
             }
-            self.env.mark(Mark::CensusTaken);
+            self.env.mark(Mark::NameFilterBuilt);
         }
-        self.with(|state| state.censuses.finish(ino, count, trees.len(), is_whole));
+        self.with(|state| state.name_filters.finish(ino, count, trees.len(), is_whole));
         Ok(())
     }
 }
@@ -266,7 +266,7 @@ async fn count_names(
     volume: &Volume,
     trees: &[Ptr],
     names: &KeyRange,
-    found: &mut Census,
+    found: &mut NameFilter,
     count: &mut u64,
 ) -> Result<()> {
     let (start, end) = (&names.start.encode(), names.end.encode());

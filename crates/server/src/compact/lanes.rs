@@ -1,4 +1,4 @@
-//! When to compact the tag index, and which files. [`crate::slices`] carries that out.
+//! When to compact the tag index, and which files. [`super::slices`] carries that out.
 //!
 //! Each tier has a lane of its own, which merges that tier's oldest files into one of the next. So
 //! only neighbours in commit order are ever merged, no two lanes want the same file, and a huge
@@ -7,9 +7,8 @@
 //! Chunks cost several times as much an entry as sorted files do, so their lane runs a few jobs side by
 //! side. These are published oldest first, which keeps the files in order of tier.
 //!
-//! A removal meets its addition only as new entries push it up the tiers. When none come, [`crate::purge`] does it.
+//! A removal meets its addition only as new entries push it up the tiers. When none come, [`super::purge`] does it.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,28 +18,25 @@ use shoal_format::Settings;
 use shoal_format::catalog::{Catalog, SortedFile};
 use tracing::error;
 
-use crate::backlog::Load;
-use crate::leader::Leader;
-use crate::pace::look_interval;
-use crate::slices::{Job, compact};
-use crate::{Work, backlog};
+use super::Compactor;
+use super::slices::{Job, compact};
+use crate::backlog::{self, Load, most_inputs};
+use crate::pace::{Work, look_interval};
 
-/// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
-pub const TIERS: Range<u8> = 0..40;
 /// For so long a lane starts slices without waiting for the last to be published. A failover loses at
 /// most this and one slice, and a purge or a rebuild waits no longer for the lane.
 const STRETCH: Duration = Duration::from_secs(1);
 
-pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
-    let Leader { env, .. } = &*leader;
-    let mut settings = leader.settings.clone();
+pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
+    let env = &compactor.tools.env;
+    let mut settings = compactor.tools.settings.clone();
     let mut has_worked = false;
     loop {
-        leader.compacted.when(|| tier == 0 || !due_jobs(&leader, tier).is_empty()).await;
-        let working = leader.reindexer.compactions.read().await;
-        let jobs = due_jobs(&leader, tier);
+        compactor.compacted.when(|| tier == 0 || !due_jobs(&compactor, tier).is_empty()).await;
+        let working = compactor.reindexer.compactions.read().await;
+        let jobs = due_jobs(&compactor, tier);
         let Some((oldest, newest)) =
-            jobs.first().zip(jobs.last()).filter(|_| !leader.server.holds(Work::Compacting))
+            jobs.first().zip(jobs.last()).filter(|_| !compactor.tools.holds.holds(Work::Compacting))
         else {
             drop(working);
             env.sleep(look_interval(settings.compact_delay)).await;
@@ -53,21 +49,21 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
         let segments = || jobs.iter().flat_map(|job| job.inputs.iter().flatten());
         if tier == 0 && !oldest.begun {
             let load = Load { count: segments().count() as u64, size: segments().map(|s| s.entries).sum() };
-            leader.published.write().compacting.begin(newest.last, load, env.now());
+            compactor.tools.backlog.begin_step(newest.last, load);
         }
-        let outcome = compact(&leader, &jobs, &settings, STRETCH).await;
+        let outcome = compact(&compactor, &jobs, &settings, STRETCH).await;
         if let Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) = outcome {
-            leader.reindexer.report_damage();
+            compactor.reindexer.report_damage();
         }
         drop(working);
         if tier == 0 {
-            let waiting = leader.published.read().chunks();
-            leader.sketches.retire(segments().map(|chunk| chunk.part.root), waiting);
+            let waiting = compactor.tools.published.read().chunks();
+            compactor.tools.chunk_filters.retire(segments().map(|chunk| chunk.part.root), waiting);
         }
         match outcome {
             Ok(()) => {
                 settings.compact_slice_entries =
-                    leader.settings.compact_slice_entries.min(2 * settings.compact_slice_entries)
+                    compactor.tools.settings.compact_slice_entries.min(2 * settings.compact_slice_entries)
             }
             Err(Error::NoSpace) if settings.compact_slice_entries > 1024 => {
                 settings.compact_slice_entries /= 4
@@ -81,22 +77,17 @@ pub async fn run(leader: Arc<Leader>, tier: u8) -> Result<()> {
     }
 }
 
-/// A lane above the chunks that has fallen behind catches up by taking this many files at once.
-pub fn most_inputs(settings: &Settings) -> u64 {
-    4 * settings.compact_fan_in
-}
-
 /// Oldest first. Those that are begun are finished before any other begins.
-fn due_jobs(leader: &Leader, tier: u8) -> Vec<Job> {
-    let settings = &leader.settings;
-    let published = leader.published.read();
+fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
+    let settings = &compactor.tools.settings;
+    let published = compactor.tools.published.read();
     let catalog = &published.state.catalog;
     let begun: Vec<_> =
         of_tier(catalog, tier + 1).filter(|file| file.is_unfinished()).map(Job::rest_of).collect();
     if !begun.is_empty() {
         begun
     } else if tier == 0 {
-        let is_old = |arrival| leader.env.now() - arrival >= settings.compact_delay;
+        let is_old = |arrival| compactor.tools.env.now() - arrival >= settings.compact_delay;
         let is_due = published.oldest_chunk().is_some_and(is_old)
             || published.chunks() as u64 >= settings.compact_max_chunks
             || backlog::of_chunks(&published, settings) > 0;

@@ -6,18 +6,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_disk::{Area, BlockWriter, Caching, Error, Packing, Result, Volume};
-use shoal_env::Mark;
+use shoal_disk::{Area, BlockWriter, Caching, Packing, Result, Volume};
+use shoal_env::{Env, Mark};
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::MIN_LOG_EXTENT;
-use shoal_format::record::{Record, Turnover};
+use shoal_format::record::Record;
 use shoal_format::superblock::{self, SUPERBLOCK_OFFSETS, Superblock};
-use shoal_format::{DiskAddr, ExtentSet, codec};
-use tracing::warn;
+use shoal_format::{DiskAddr, ExtentSet, Settings, codec};
 
-use crate::leader::Leader;
-use crate::notes;
-use crate::space::{Loan, Need};
+use super::{Journal, Notes};
+use crate::view;
 
 /// Small beside an area's extents, so that little is lost at the end of each.
 const BLOCK_BYTES: usize = 32 << 10;
@@ -27,56 +25,54 @@ pub fn area_for(state_bytes: usize) -> u64 {
     (state_bytes as u64 * 5 / 2).next_multiple_of(MIN_LOG_EXTENT) + MIN_LOG_EXTENT
 }
 
-pub async fn keep_up(leader: Arc<Leader>, mut current: Superblock, mut at_once: bool) -> Result<()> {
+pub struct Checkpointer {
+    pub env: Env,
+    pub settings: Settings,
+    pub volume: Volume,
+    pub published: view::Reader,
+    pub journal: Arc<Journal>,
+    pub notes: Arc<Notes>,
+}
+
+/// `grow` tries to replace an area, which has the given space, with one of so many bytes.
+pub async fn keep_up<Growing: Future<Output = Result<()>>>(
+    checkpointer: Checkpointer,
+    mut current: Superblock,
+    mut at_once: bool,
+    grow: impl Fn(usize, ExtentSet, u64) -> Growing,
+) -> Result<()> {
     loop {
         if !at_once {
-            leader.journal.checkpoint_due(leader.settings.backlog_extents / 2).await;
+            checkpointer.journal.checkpoint_due(checkpointer.settings.backlog_extents / 2).await;
         }
-        if !leader.journal.ahead(|accounts| accounts.checkpointing).0 {
-            note(&leader, true).await;
+        if !checkpointer.journal.ahead(|accounts| accounts.checkpointing).0 {
+            note(&checkpointer.journal, true).await;
         }
         let area = 1 - current.area;
         let (state, journal) = {
-            let published = leader.published.read();
+            let published = checkpointer.published.read();
             (published.state.clone(), published.journal_end)
         };
         let (encoded, space) = (Bytes::from(codec::encode(&state)), &state.accounts.checkpoint_areas[area]);
         if space.bytes() < area_for(encoded.len()) {
-            grow(&leader, area, space, area_for(encoded.len() * 2)).await?;
+            grow(area, space.clone(), area_for(encoded.len() * 2)).await?;
             continue;
         }
-        leader.env.mark(Mark::CheckpointBegun);
-        current = write(&leader.volume, encoded, space, area, current.generation + 1, journal).await?;
+        checkpointer.env.mark(Mark::CheckpointBegun);
+        current = write(&checkpointer.volume, encoded, space, area, current.generation + 1, journal).await?;
         // The checkpoint stands for the batches before it, and so this must say all that they did.
-        notes::write_now(&leader).await?;
-        install(&leader.volume, &current).await?;
-        leader.journal.checkpointed(journal);
-        note(&leader, false).await;
-        leader.env.mark(Mark::Checkpoint);
+        checkpointer.notes.write_now(&checkpointer.published).await?;
+        install(&checkpointer.volume, &current).await?;
+        checkpointer.journal.checkpointed(journal);
+        note(&checkpointer.journal, false).await;
+        checkpointer.env.mark(Mark::Checkpoint);
         at_once = false;
     }
 }
 
 /// So that a copy of the superblock that a crash tore can be told from one that has rotted.
-async fn note(leader: &Leader, under_way: bool) {
-    leader.journal.append(Record::Checkpointing { under_way }).await.expect("it is short, and never refused");
-}
-
-async fn grow(leader: &Arc<Leader>, area: usize, old: &ExtentSet, bytes: u64) -> Result<()> {
-    let loan = Loan::new(&leader.treasury, Need::Checkpoint);
-    match loan.gather(bytes, usize::MAX).await {
-        Ok(used) if used.bytes() >= bytes / 2 => {
-            let space = Turnover::from_pool(used.clone(), old.clone());
-            Ok(loan.spend(&used, Record::CheckpointGrown { area, space }).await?)
-        }
-        Ok(_) | Err(Error::NoSpace) => {
-            warn!("no room for a larger checkpoint; commits will stall unless files are deleted");
-            drop(loan);
-            leader.env.sleep(leader.settings.lease).await;
-            Ok(())
-        }
-        Err(error) => Err(error),
-    }
+async fn note(journal: &Journal, under_way: bool) {
+    journal.append(Record::Checkpointing { under_way }).await.expect("it is short, and never refused");
 }
 
 /// Writes an encoded state into `space`, flushes it, and gives the superblock that would name it.

@@ -9,64 +9,63 @@ use shoal_format::record::{Commit, Record, Refusal};
 use shoal_format::wire::{Call, Reply};
 use tracing::{error, info};
 
-use super::{Session, broken};
-use crate::leader::Leader;
-use crate::{reindex, snapshot, space};
+use super::{Parts, Session, broken, snapshot};
+use crate::{compact, space};
 
 impl Session<'_> {
     /// `None` if the answer was a grant, which has been sent.
     pub(super) async fn answer(&self, id: u64, call: Call) -> io::Result<Option<Reply>> {
-        let leader = self.leader;
+        let parts = self.parts;
         let reply = match call {
-            Call::Heartbeat { .. } if leader.has_evicted(self.who) => {
+            Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
             Call::Heartbeat { stamped, urgent, has_unsafe_sendfile } => {
-                let now = leader.env.now();
+                let now = parts.env.now();
                 self.with_roster(|roster| {
                     roster.seats.entry(self.who).and_modify(|seat| {
                         seat.last_heard = now;
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
                     });
                 })?;
-                leader.locks.note_stamps(stamped);
+                parts.locks.note_stamps(stamped);
                 if urgent {
-                    leader.pulse.confirm().await
+                    parts.heartbeat.confirm().await
                 } else {
-                    leader.pulse.confirm_at_leisure().await
+                    parts.heartbeat.confirm_at_leisure().await
                 }
-                Ok(Reply::News(leader.news()))
+                Ok(Reply::News(parts.backlog.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit, progress) => match leader.notes.depend_on(&progress).await {
+            Call::Commit(commit, progress) => match parts.notes.depend_on(&progress).await {
                 Ok(()) => self.commit(commit).await,
                 Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
                 Err(error) => return Err(broken(error)),
             },
-            Call::Space(call) => space::grant(leader, self.who, call).await,
+            Call::Space(call) => space::grant(&parts.allocator, self.who, call).await,
             Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
             Call::CompactIndex => {
-                leader.purge_wish.make().await;
+                parts.compactor.purge().await;
                 Ok(Reply::Done)
             }
             Call::Damaged(ptr) => {
-                reindex::examine(leader, ptr);
+                compact::examine(&parts.compactor, ptr);
                 Ok(Reply::Done)
             }
             Call::Recheck(key) => {
-                leader.merger.recheck(key).await.map_err(broken)?;
-                Ok(Reply::News(leader.news()))
+                parts.merger.recheck(key).await.map_err(broken)?;
+                Ok(Reply::News(parts.backlog.news()))
             }
             Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            Call::Snapshot(sought) => Ok(snapshot::take(leader, &sought).await),
-            Call::Locate { ranges, view } => Ok(snapshot::locate(leader, &ranges, view).await),
+            Call::Snapshot(sought) => Ok(snapshot::take(&parts.searches, &sought).await),
+            Call::Locate { ranges, view } => Ok(snapshot::locate(&parts.searches, &ranges, view).await),
             // Refused only if it was done already.
             Call::Swept(who) => {
-                leader.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)
+                parts.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)
             }
             Call::Leave { has_orphans } => {
                 info!(event = "node_left", incarnation = self.who.0, "a node is leaving");
-                leader
+                parts
                     .journal
                     .append(Record::Closed { who: self.who, has_orphans })
                     .await
@@ -76,7 +75,7 @@ impl Session<'_> {
         match reply {
             Ok(reply) => Ok(Some(reply)),
             // It learns that it is fenced, and how far it got, when it reconnects.
-            Err(refusal) if leader.journal.ahead(|accounts| accounts.open(self.who).is_err()).0 => {
+            Err(refusal) if parts.journal.ahead(|accounts| accounts.open(self.who).is_err()).0 => {
                 Err(broken(refusal))
             }
             Err(refusal) => {
@@ -87,7 +86,7 @@ impl Session<'_> {
     }
 
     async fn commit(&self, commit: Commit) -> Result<Reply, Refusal> {
-        let Leader { env, journal, .. } = &**self.leader;
+        let Parts { env, journal, .. } = &**self.parts;
         let (by, counter) = (self.who, commit.counter);
         let (number, ticket) =
             match journal.enqueue(Record::Committed { by, commit }, |accounts| accounts.last_commit).await {
@@ -107,17 +106,17 @@ impl Session<'_> {
                 }
             };
         journal.durable(ticket).await;
-        Ok(Reply::Committed { number, news: self.leader.news() })
+        Ok(Reply::Committed { number, news: self.parts.backlog.news() })
     }
 
     async fn grant_inodes(&self, id: u64, count: u64) -> io::Result<()> {
         let count = count.clamp(1, 1 << 24).next_multiple_of(INODE_GROUP);
-        let journal = &self.leader.journal;
+        let journal = &self.parts.journal;
         loop {
             let (end, ticket) =
                 journal.enqueue(Record::InodesGranted { count }, |a| a.next_ino).await.map_err(broken)?;
             journal.durable(ticket).await;
-            if self.leader.locks.grant_fresh(self.holder, id, Ino(end.0 - count)..end)? {
+            if self.parts.locks.grant_fresh(self.holder, id, Ino(end.0 - count)..end)? {
                 return Ok(());
             }
         }

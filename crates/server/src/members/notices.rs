@@ -15,9 +15,9 @@ use shoal_env::Signal;
 use shoal_format::wire::{Notice, Reply, Ticket, ToNode};
 use shoal_format::{Incarnation, Ino};
 
-use crate::leader::Leader;
+use super::Members;
+use super::roster::{Roster, Seat};
 use crate::locks::Holder;
-use crate::roster::{Roster, Seat};
 
 #[derive(Default)]
 pub struct Notices {
@@ -43,7 +43,7 @@ impl Notices {
 
 /// A notice that is under way.
 pub struct Posted {
-    leader: Arc<Leader>,
+    members: Arc<Members>,
     by: Incarnation,
     ticket: Ticket,
     notice: Notice,
@@ -56,24 +56,25 @@ pub struct Posted {
 
 impl Drop for Posted {
     fn drop(&mut self) {
-        self.leader.notices.posted.lock().remove(&self.ticket.number);
+        self.members.notices.posted.lock().remove(&self.ticket.number);
     }
 }
 
 impl Posted {
-    pub fn new(leader: &Arc<Leader>, roster: &Roster, by: Incarnation, ino: Ino, notice: Notice) -> Self {
+    pub fn new(members: &Arc<Members>, roster: &Roster, by: Incarnation, ino: Ino, notice: Notice) -> Self {
         let (ticket, (told, awaited, lapsed)) =
-            (Ticket { ino, number: leader.env.random() }, Default::default());
+            (Ticket { ino, number: members.env.random() }, Default::default());
         let answers = Arc::<Answers>::default();
-        leader.notices.posted.lock().insert(ticket.number, answers.clone());
-        let mut posted = Self { leader: leader.clone(), by, ticket, notice, told, answers, awaited, lapsed };
+        members.notices.posted.lock().insert(ticket.number, answers.clone());
+        let mut posted =
+            Self { members: members.clone(), by, ticket, notice, told, answers, awaited, lapsed };
         posted.tell(roster);
         posted.notice.make_timeless();
         posted
     }
 
     fn tell(&mut self, roster: &Roster) {
-        let (openers, now) = (self.leader.locks.openers(self.ticket.ino), self.leader.env.now());
+        let (openers, now) = (self.members.locks.openers(self.ticket.ino), self.members.env.now());
         let is_opener = |seat: &Seat| seat.holder.map_or(seat.undeclared, |holder| openers.contains(&holder));
         let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
         (self.awaited, self.lapsed) = Default::default();
@@ -91,7 +92,7 @@ impl Posted {
     /// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
     /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
     pub async fn answered(mut self) -> Reply {
-        let leader = self.leader.clone();
+        let members = self.members.clone();
         loop {
             let all_noted = self.answers.arrived.until(|| {
                 let noted = self.answers.noted.lock();
@@ -99,10 +100,10 @@ impl Posted {
                 let is_heeded = || !self.lapsed.is_empty() || noted.values().any(|is_heeded| *is_heeded);
                 self.awaited.is_empty().then(is_heeded)
             });
-            match leader.env.timeout(leader.settings.heartbeat, all_noted).await {
+            match members.env.timeout(members.settings.heartbeat, all_noted).await {
                 Ok(true) => return Reply::Done,
                 Ok(false) => return Reply::Unheeded,
-                Err(_) => leader.with_roster(|roster| self.tell(roster)),
+                Err(_) => members.with_roster(|roster| self.tell(roster)),
             }
         }
     }

@@ -11,10 +11,10 @@ use shoal_env::{Mark, Signal};
 use shoal_format::Settings;
 use shoal_format::catalog::SortedFile;
 
-use crate::Work;
-use crate::compacting::TIERS;
-use crate::leader::Leader;
-use crate::slices::{Job, compact};
+use super::Compactor;
+use super::slices::{Job, compact};
+use crate::backlog::TIERS;
+use crate::pace::Work;
 
 /// The index is at rest when nothing has been added for this many times `compact_delay`.
 const REST_DELAYS: u32 = 16;
@@ -27,7 +27,6 @@ pub struct Wish {
 }
 
 impl Wish {
-    /// Waits until the purge has begun, durably, or has turned out to have nothing to do.
     pub async fn make(&self) {
         self.set(true);
         self.changed.when(|| !self.stands()).await;
@@ -43,14 +42,14 @@ impl Wish {
     }
 }
 
-pub async fn run(leader: Arc<Leader>) -> Result<()> {
-    let Leader { env, reindexer, purge_wish: wish, .. } = &*leader;
+pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
+    let (env, Compactor { reindexer, purge_wish: wish, .. }) = (&compactor.tools.env, &*compactor);
     // All lanes wait for the first slice, so it is short.
-    let compact_slice_entries = leader.settings.compact_slice_entries.min(1024);
-    let settings = Settings { compact_slice_entries, ..leader.settings.clone() };
+    let compact_slice_entries = compactor.tools.settings.compact_slice_entries.min(1024);
+    let settings = Settings { compact_slice_entries, ..compactor.tools.settings.clone() };
     let delay = settings.compact_delay.max(settings.heartbeat);
     let tags = || {
-        let catalog = &leader.published.read().state.catalog;
+        let catalog = &compactor.tools.published.read().state.catalog;
         (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
     };
     loop {
@@ -61,7 +60,7 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
             _ = env.timeout(REST_DELAYS * delay, wish.changed.when(|| wish.stands())).await;
         }
         let is_wished = wish.stands();
-        let is_due = || is_free(&leader) && (is_wished || tags() == before && is_mostly_dead(&leader));
+        let is_due = || is_free(&compactor) && (is_wished || tags() == before && is_mostly_dead(&compactor));
         if !is_due() {
             continue;
         }
@@ -69,10 +68,10 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
         if !is_due() {
             continue;
         }
-        if let Some(job) = everything(&leader) {
+        if let Some(job) = everything(&compactor) {
             let (first, last) = (job.first, job.last);
-            let is_there = || leader.published.read().state.catalog.files_of(first, last).len() > 1;
-            match compact(&leader, &[job], &settings, Duration::ZERO).await {
+            let is_there = || compactor.tools.published.read().state.catalog.files_of(first, last).len() > 1;
+            match compact(&compactor, &[job], &settings, Duration::ZERO).await {
                 // A helping server's slice was refused.
                 Ok(()) if is_there() => continue,
                 Ok(()) => env.mark(Mark::IndexPurged),
@@ -88,15 +87,15 @@ pub async fn run(leader: Arc<Leader>) -> Result<()> {
 }
 
 /// Whether no compaction is in the way.
-fn is_free(leader: &Leader) -> bool {
-    let files = &leader.published.read().state.catalog.files;
+fn is_free(compactor: &Compactor) -> bool {
+    let files = &compactor.tools.published.read().state.catalog.files;
     let is_being_made = |file: &SortedFile| file.is_unfinished() && file.tier != SortedFile::FROZEN;
-    !leader.server.holds(Work::Compacting) && !files.iter().any(is_being_made)
+    !compactor.tools.holds.holds(Work::Compacting) && !files.iter().any(is_being_made)
 }
 
 /// Whether half the entries would cancel. Then a purge reads at most two for each that it drops.
-fn is_mostly_dead(leader: &Leader) -> bool {
-    let files = &leader.published.read().state.catalog.files;
+fn is_mostly_dead(compactor: &Compactor) -> bool {
+    let files = &compactor.tools.published.read().state.catalog.files;
     let segments = || files.iter().flat_map(SortedFile::segments);
     let (entries, removals): (u64, u64) =
         (segments().map(|s| s.entries).sum(), segments().map(|s| s.removals).sum());
@@ -105,8 +104,8 @@ fn is_mostly_dead(leader: &Leader) -> bool {
 }
 
 /// `None` unless there are two files or more.
-fn everything(leader: &Leader) -> Option<Job> {
-    let files = &leader.published.read().state.catalog.files;
+fn everything(compactor: &Compactor) -> Option<Job> {
+    let files = &compactor.tools.published.read().state.catalog.files;
     let files = || files.iter().filter(|file| is_in_a_lane(file));
     files().nth(1).and_then(|_| Job::of(files()))
 }

@@ -5,17 +5,18 @@
 //! itself reaches every disk*. So a leader that is cut off from any disk is replaced, and a disk that is down for
 //! everybody replaces nobody.
 
+mod heartbeat;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
-use parking_lot::Mutex;
 use shoal_disk::{Access, Disk, Error, Lead, Result, Volume, read_signpost};
-use shoal_env::{Env, Instant, Mark, Signal};
-use shoal_format::Term;
+use shoal_env::{Env, Mark};
 use shoal_format::superblock::Signpost;
+use shoal_format::{Settings, Term};
 
-use crate::Server;
+pub use self::heartbeat::Heartbeat;
 
 /// How many times as long a beat may stand still on a disk other than the first. The leader is then known to be
 /// alive, and if the store has only been away, the leader may take longer to dial it again than we did.
@@ -28,8 +29,7 @@ const LOOKS_PER_SEARCH: u32 = 8;
 const LONGEST_LOOK: Duration = Duration::from_secs(30);
 
 /// Waits until the lead is vacant or abandoned, and takes it on every founder.
-pub async fn win(server: &Server, volume: &Volume, address: &str) -> Result<Term> {
-    let (env, settings) = (&server.env, &server.settings);
+pub async fn win(env: &Env, settings: &Settings, volume: &Volume, address: &str) -> Result<Term> {
     let interval = settings.heartbeat / 2;
     let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
     let mut lookout = Lookout::default();
@@ -133,83 +133,4 @@ pub async fn withdraw(observer: &Volume, address: &str) -> Result<()> {
         observer.reopen(Access::Leader(lead.term), 0).await?.arbiter().resign().await?;
     }
     Ok(())
-}
-
-/// Shows standbys that the leader is alive, and the leader that it still leads.
-///
-/// A lease or a snapshot from a deposed leader would be a lie, so each waits for a beat that
-/// *started* after it was asked for. One beat serves all who are waiting.
-#[derive(Default)]
-pub struct Pulse {
-    beats: Mutex<Beats>,
-    hurried: Signal,
-    beaten: Signal,
-}
-
-#[derive(Default)]
-struct Beats {
-    started: u64,
-    finished: u64,
-    hurry: bool,
-    /// When the other disks were asked for a beat that they haven't all answered.
-    others_asked: Option<Instant>,
-}
-
-impl Pulse {
-    /// Runs until this server is deposed.
-    pub async fn run(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
-        try_join(self.beat_first(env, volume, interval), self.beat_others(env, volume, interval))
-            .await
-            .map(drop)
-    }
-
-    /// Apart from the first, so that leases are renewed while one of these is away.
-    async fn beat_others(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
-        loop {
-            self.beats.lock().others_asked = Some(env.now());
-            try_join_all(volume.disks().skip(1).map(|disk| disk.confirm_lead())).await?;
-            self.beats.lock().others_asked = None;
-            env.sleep(interval).await;
-        }
-    }
-
-    async fn beat_first(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
-        loop {
-            let beat = {
-                let mut beats = self.beats.lock();
-                beats.hurry = false;
-                beats.started += 1;
-                beats.started
-            };
-            volume.arbiter().confirm_lead().await?;
-            self.beats.lock().finished = beat;
-            self.beaten.raise();
-            // A standby gets the lead only if no beat comes between its look and its bid, so leave it room.
-            let lacks_a_disk =
-                self.beats.lock().others_asked.is_some_and(|asked| env.now() - asked > 4 * interval);
-            let _ =
-                env.timeout(interval, self.hurried.when(|| !lacks_a_disk && self.beats.lock().hurry)).await;
-        }
-    }
-
-    /// Returns once we are known to have led at some moment after the call.
-    pub async fn confirm(&self) {
-        let started = {
-            let mut beats = self.beats.lock();
-            beats.hurry = true;
-            beats.started
-        };
-        self.hurried.raise();
-        self.after(started).await;
-    }
-
-    /// The same, for a caller that can wait for the next regular beat.
-    pub async fn confirm_at_leisure(&self) {
-        let started = self.beats.lock().started;
-        self.after(started).await;
-    }
-
-    async fn after(&self, beat: u64) {
-        self.beaten.when(|| self.beats.lock().finished > beat).await;
-    }
 }

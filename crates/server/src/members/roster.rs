@@ -7,8 +7,7 @@ use shoal_format::accounts::Accounts;
 use shoal_format::wire::ToNode;
 use shoal_format::{Incarnation, Settings};
 
-use crate::leader::Leader;
-use crate::leases::Leases;
+use super::leases::Leases;
 use crate::locks::Holder;
 
 pub struct Roster {
@@ -98,11 +97,5 @@ impl Roster {
         if let Some(outbox) = self.outboxes.get(&to) {
             outbox.send(message);
         }
-    }
-}
-
-impl Leader {
-    pub fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> T {
-        change(&mut self.roster.lock())
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use shoal_env::Instant;
 use shoal_format::{Incarnation, Settings};
 
-use crate::roster::Seat;
+use super::roster::Seat;
 
 pub struct Outages {
     /// A gap that is longer than this is an outage.

@@ -4,52 +4,85 @@
 //! Nothing that a peer sends can make the server panic. A peer that breaks the protocol is cut off.
 
 mod calls;
+mod changes;
 mod greeting;
+mod snapshot;
 
 use std::io;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use shoal_env::{FrameReader, Outbox, Side, Stream};
+use shoal_disk::Volume;
+use shoal_env::{Env, FrameReader, Outbox, Side, Stream};
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode, Need};
 use shoal_format::record::Refusal;
 use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
-use shoal_format::{Incarnation, Ino, KeyRange};
+use shoal_format::{Incarnation, Ino, KeyRange, Settings, Term};
 use tokio::sync::{mpsc, oneshot};
 use tracing::debug;
 
 use self::greeting::{Peer, greet};
-use crate::leader::Leader;
-use crate::locks::{Disconnected, Holder};
-use crate::notices::Posted;
-use crate::roster::Roster;
+pub use self::snapshot::Searches;
+use crate::backlog::Backlog;
+use crate::compact::Compactor;
+use crate::election::Heartbeat;
+use crate::journal::{Journal, Notes};
+use crate::locks::{Disconnected, Holder, Locks};
+use crate::members::{Members, Posted, Roster};
+use crate::merge::Merger;
+use crate::space::{Allocator, DiskAdder};
+use crate::status::Reporter;
+use crate::view;
+use crate::workers::hiring::Hiring;
 
 /// Calls of one connection that are in progress at once. Beyond it, we stop reading.
 const MAX_CALLS: usize = 4096;
 /// After reading so many messages we let others have the thread, and heartbeats be answered.
 const MESSAGES_AT_ONCE: usize = 64;
 
+/// Those that a request can be for.
+pub struct Parts {
+    pub env: Env,
+    pub settings: Settings,
+    pub volume: Volume,
+    pub term: Term,
+    pub heartbeat: Arc<Heartbeat>,
+    pub published: view::Reader,
+    pub journal: Arc<Journal>,
+    pub notes: Arc<Notes>,
+    pub allocator: Arc<Allocator>,
+    pub disk_adder: Arc<DiskAdder>,
+    pub backlog: Arc<Backlog>,
+    pub locks: Arc<Locks>,
+    pub members: Arc<Members>,
+    pub hiring: Arc<Hiring>,
+    pub merger: Arc<Merger>,
+    pub compactor: Arc<Compactor>,
+    pub reporter: Arc<Reporter>,
+    pub searches: Searches,
+}
+
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
-pub async fn secure(leader: Arc<Leader>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
-    let stream = leader.env.secure(stream, Side::Server).await?;
+pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
+    let stream = parts.env.secure(stream, Side::Server).await?;
     Ok(async move {
-        if let Err(error) = converse(&leader, stream).await {
+        if let Err(error) = converse(&parts, stream).await {
             debug!(%error, "a connection has ended");
         }
     })
 }
 
-async fn converse(leader: &Arc<Leader>, stream: Stream) -> io::Result<()> {
-    let (env, patience) = (&leader.env, leader.settings.absence_timeout);
+async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
+    let (env, patience) = (&parts.env, parts.settings.absence_timeout);
     let (mut reader, outbox, writing) = shoal_env::split(stream);
     outbox.send(&Invitation);
     let reading = async move {
         let hello = env.timeout(patience, reader.read_bytes()).await??;
-        match greet(leader, &hello, &outbox).await? {
-            Some(Peer::Node(who, holder)) => Session { leader, who, holder, outbox }.run(reader).await,
-            Some(Peer::Helper { name, threads }) => leader.hiring.employ(name, threads, reader, outbox).await,
+        match greet(parts, &hello, &outbox).await? {
+            Some(Peer::Node(who, holder)) => Session { parts, who, holder, outbox }.run(reader).await,
+            Some(Peer::Helper { name, threads }) => parts.hiring.employ(name, threads, reader, outbox).await,
             None => Ok(()),
         }
     };
@@ -78,7 +111,7 @@ enum Errand {
 }
 
 struct Session<'a> {
-    leader: &'a Arc<Leader>,
+    parts: &'a Arc<Parts>,
     who: Incarnation,
     holder: Holder,
     outbox: Outbox,
@@ -86,8 +119,8 @@ struct Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        self.leader.roster.lock().outboxes.remove(&self.holder);
-        self.leader.locks.hang_up(self.holder);
+        self.parts.members.roster.lock().outboxes.remove(&self.holder);
+        self.parts.locks.hang_up(self.holder);
     }
 }
 
@@ -117,7 +150,7 @@ impl Session<'_> {
         // A peer that vanished without a word would otherwise keep this task for ever.
         let watching = async {
             loop {
-                self.leader.env.sleep(self.leader.settings.lease).await;
+                self.parts.env.sleep(self.parts.settings.lease).await;
                 self.with_roster(|_| ())?;
             }
         };
@@ -135,7 +168,7 @@ impl Session<'_> {
             Errand::Notice(posted) => Some(Box::pin(posted.answered()).await),
             Errand::Refuse(ino) => {
                 // A successor may have given out that number, while the node's lease from us still runs.
-                Box::pin(self.leader.pulse.confirm()).await;
+                Box::pin(self.parts.heartbeat.confirm()).await;
                 Some(Reply::Refused(Refusal(format!("there is no inode {ino}"))))
             }
             Errand::Look(keys, granted) => {
@@ -143,7 +176,7 @@ impl Session<'_> {
                     Some(granted) => granted.await.map_err(broken)?,
                     None => Some(Mode::Shared),
                 };
-                let found = mode.map(|mode| self.leader.locks.look(self.holder, id, keys, mode));
+                let found = mode.map(|mode| self.parts.locks.look(self.holder, id, keys, mode));
                 Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
             }
         };
@@ -165,7 +198,7 @@ impl Session<'_> {
 
     /// Fails once this connection no longer speaks for its member.
     fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> io::Result<T> {
-        self.leader.with_roster(|roster| match roster.seat(self.who, self.holder) {
+        self.parts.members.with_roster(|roster| match roster.seat(self.who, self.holder) {
             Some(_) => Ok(change(roster)),
             None => Err(Disconnected.into()),
         })
@@ -173,7 +206,7 @@ impl Session<'_> {
 
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
-        let (locks, holder) = (&self.leader.locks, self.holder);
+        let (locks, holder) = (&self.parts.locks, self.holder);
         match message {
             ToServer::Call { id, call: Call::FileLock(call) } => {
                 if call.subject().1.is_empty() {
@@ -182,13 +215,15 @@ impl Session<'_> {
                 locks.call_file_lock(holder, id, call)?;
             }
             ToServer::Call { id, call: Call::Announce(ino, notice) } => {
-                let posted =
-                    self.with_roster(|roster| Posted::new(self.leader, roster, self.who, ino, notice))?;
+                let posted = self
+                    .with_roster(|roster| Posted::new(&self.parts.members, roster, self.who, ino, notice))?;
                 return Ok(Some((id, Errand::Notice(posted.into()))));
             }
             ToServer::Withdraw { id } => locks.withdraw_file_lock(holder, id)?,
             ToServer::CaughtUp(doubt) => locks.caught_up(holder, doubt)?,
-            ToServer::Noted { ticket, is_heeded } => self.leader.notices.note(ticket, self.who, is_heeded),
+            ToServer::Noted { ticket, is_heeded } => {
+                self.parts.members.notices.note(ticket, self.who, is_heeded)
+            }
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
             ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
@@ -217,7 +252,7 @@ impl Session<'_> {
     fn unused_inode(&self, needs: &[Need]) -> io::Result<Option<Ino>> {
         let ino = inode_of(needs).ok_or_else(|| broken("a malformed request for locks"))?;
         // Unused numbers are granted without a look at who holds them, even during recovery.
-        Ok((ino >= self.leader.published.read().state.accounts.next_ino).then_some(ino))
+        Ok((ino >= self.parts.published.read().state.accounts.next_ino).then_some(ino))
     }
 }
 

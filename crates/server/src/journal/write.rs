@@ -1,0 +1,86 @@
+//! Writes the queued records to the disk, one batch at a time, and publishes each batch once it is flushed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use shoal_disk::{Result, Volume, Writes};
+use shoal_env::{Env, Mark};
+use shoal_format::journal::{self, HORIZON_OFFSETS, Horizon, JournalPos};
+use shoal_format::limits::SECTOR;
+use shoal_format::record::Record;
+use shoal_format::{DiskAddr, Term, superblock};
+
+use super::{Journal, Notes};
+use crate::view::Publisher;
+
+pub struct Writer {
+    pub env: Env,
+    pub term: Term,
+    /// With connections of its own, since its writes must not queue behind a merge's.
+    pub volume: Volume,
+    pub journal: Arc<Journal>,
+    pub notes: Arc<Notes>,
+    pub publisher: Publisher,
+}
+
+/// Calls `on_published` with each batch, before anybody who waits for it goes on.
+pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record])) -> Result<()> {
+    let Writer { env, term, ref volume, journal, notes, mut publisher } = writer;
+    // Our predecessor's may have been torn, or be in one copy only.
+    let mut horizon = JournalPos(0);
+    for number in 0.. {
+        let (records, bytes, promised) =
+            journal.queued.until(|| journal.queue.lock().next_batch(journal.max_record())).await;
+        let pos = journal.queue.lock().end;
+        let (batch, end) = loop {
+            let batch = Bytes::from(journal::seal(volume.id(), pos, term, &notes.progress().await?, &bytes));
+            let end = JournalPos(pos.0 + batch.len() as u64);
+            if end < horizon {
+                break (batch, end);
+            }
+            // The batch depends on that write too, and so is sealed anew.
+            horizon = move_horizon(volume, end).await?;
+        };
+        let pieces =
+            (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
+        let mut writes = Writes::new(volume);
+        for (addr, piece) in pieces.into_iter().chain(notes.spare(number, pos, &batch)) {
+            writes.start(addr, vec![piece]).await?;
+        }
+        // What the records point to was flushed before they were queued.
+        writes.flush().await?;
+
+        publisher.publish(&records, end, env.now());
+        on_published(&records);
+        {
+            let mut queue = journal.queue.lock();
+            queue.end = end;
+            queue.promised -= promised;
+            queue.extents += records.iter().map(extents_moved).sum::<usize>() as u64;
+            queue.durable.0 += records.len() as u64;
+        }
+        journal.advanced.raise();
+        env.mark(Mark::JournalBatch);
+    }
+    unreachable!("no leader writes so many batches")
+}
+
+/// To well beyond `end`: a thousand batches, as a rule, pay for one more flush.
+async fn move_horizon(volume: &Volume, end: JournalPos) -> Result<JournalPos> {
+    let pos = JournalPos(end.0 + (volume.label().journal_bytes / 16).next_multiple_of(SECTOR));
+    let sector = Bytes::from(superblock::seal(&Horizon { volume: volume.id(), pos }));
+    try_join_all(HORIZON_OFFSETS.map(|offset| volume.write(DiskAddr(offset), sector.clone()))).await?;
+    volume.arbiter().flush().await?;
+    Ok(pos)
+}
+
+/// Roughly: those that are freed can be many more than those that are used.
+fn extents_moved(record: &Record) -> usize {
+    match record {
+        Record::Settled(settlement) => {
+            settlement.rested.len() + settlement.spilled.len() + settlement.drawn.len()
+        }
+        _ => record.freed().map_or(0, |freed| freed.len()),
+    }
+}
