@@ -41,7 +41,7 @@ pub async fn update(
     let root = match root {
         Some(ptr) => {
             let page = pages::read(&volume, ptr, None, Caching::Skip).await?;
-            Some(Root { ptr, page, bounds: Bounds::default() })
+            Some(Root { ptr, page, bounds: Bounds::default(), lost: Vec::new() })
         }
         None => None,
     };
@@ -104,6 +104,8 @@ pub struct Root {
     pub ptr: Ptr,
     pub page: Page,
     pub bounds: Bounds,
+    /// Pages that were given up. Those below them may have been reused, so one that has to be opened is dropped.
+    pub lost: Vec<Ptr>,
 }
 
 /// `changes` are all within `stretch`. Without a `policy`, none waits.
@@ -115,9 +117,11 @@ pub async fn rewrite(
     policy: Option<&Policy>,
 ) -> Result<Outcome> {
     let volume = &builder.volume().clone();
-    let mut walk = Walk { volume, builder, stretch, changes, policy, outcome: Outcome::default() };
+    let mut walk =
+        Walk { volume, builder, stretch, changes, policy, lost: Vec::new(), outcome: Outcome::default() };
     match root {
-        Some(Root { ptr, page, bounds }) => {
+        Some(Root { ptr, page, bounds, lost }) => {
+            walk.lost = lost;
             let (mut steps, level) = (Vec::new(), page.child_level());
             walk.open(Visit { ptr, bounds, changes: changes.all() }, page, &mut steps).await?;
             walk.take(steps, level).await?;
@@ -136,6 +140,8 @@ struct Visit {
 
 enum Step {
     Open(Visit),
+    /// Add these changes, in place of a lost page.
+    Apply(Range<usize>),
     /// Graft `count` children of a page, from this one on, which starts at `low`.
     Keep {
         from: Reader,
@@ -150,6 +156,7 @@ struct Walk<'a, 'w> {
     stretch: &'a Bounds,
     changes: &'a Changes,
     policy: Option<&'a Policy>,
+    lost: Vec<Ptr>,
     outcome: Outcome,
 }
 
@@ -246,6 +253,7 @@ impl Walk<'_, '_> {
                 (None, Some(Step::Keep { count, .. })) if is_keeping => *count += 1,
                 (Some(from), _) if is_keeping => steps.push(Step::Keep { from, low: low.clone(), count: 1 }),
                 _ if high.is_some_and(|high| high <= &self.stretch.low[..]) => {}
+                _ if self.lost.contains(&ptr) => steps.push(Step::Apply(changes)),
                 _ => {
                     let bounds = Bounds { low: low.clone(), high: high.map(<[u8]>::to_vec) };
                     steps.push(Step::Open(Visit { ptr, bounds, changes }));
@@ -268,6 +276,7 @@ impl Walk<'_, '_> {
                 }
                 Ok(())
             }
+            Some(Step::Apply(changes)) => self.apply(changes).await,
             Some(Step::Open(_)) => unreachable!("nothing is below a leaf"),
             None => Ok(()),
         }

@@ -90,6 +90,7 @@ impl<'a> Merge<'a> {
             let bounds = Bounds::of(&self.shards[place].keys);
             if let Some((block, bounds)) =
                 find_damage(&self.output.volume, root, bounds, &key.encode()).await?
+                && !lost_blocks(&self.shards[place]).any(|lost| lost == block)
             {
                 self.note_page(place, block, &bounds);
             }
@@ -103,7 +104,7 @@ impl<'a> Merge<'a> {
         // What one attempt can't load, the next may. So that damage is noted afresh each time.
         let mut shards = self.shards.clone();
         let (layers, old_pages) = self.load_layers(&mut shards, scrutiny).await?;
-        self.output.untouchable = shards.iter().flat_map(awaited_blocks).collect();
+        self.output.untouchable = shards.iter().flat_map(|it| &it.damage).map(|it| it.block).collect();
 
         let mut tasks = Vec::new();
         for (shard, root) in shards.iter().zip(roots) {
@@ -113,7 +114,14 @@ impl<'a> Merge<'a> {
             // With no upper bound the right edge is rewritten, so its underfull pages don't end up inside a joined tree.
             bounds.high.take_if(|_| self.shards.len() > 1 && shard.is_healthy());
             let (segments, policy) = (points::segments(shard), Policy::new(shard.middle, &self.job.limits));
-            let source = Arc::new(Source { root, bounds, segments, policy, is_healthy: shard.is_healthy() });
+            let source = Arc::new(Source {
+                root,
+                bounds,
+                lost: lost_blocks(shard).collect(),
+                segments,
+                policy,
+                is_healthy: shard.is_healthy(),
+            });
             let start = |keys| {
                 let stretch = Bounds::of(&keys);
                 let layers = layers.iter().filter_map(|layer| layer.within(&keys, &stretch)).collect();
@@ -144,7 +152,7 @@ impl<'a> Merge<'a> {
         let mut roots = Vec::new();
         for place in 0..self.shards.len() {
             let shard = &self.shards[place];
-            let Some(ptr) = shard.root else {
+            let Some(ptr) = shard.root.filter(|root| !lost_blocks(shard).any(|lost| lost == *root)) else {
                 roots.push(None);
                 continue;
             };
@@ -281,12 +289,12 @@ impl<'a> Merge<'a> {
     }
 }
 
-/// The damaged blocks that haven't been given up.
-fn awaited_blocks(shard: &Shard) -> impl Iterator<Item = Ptr> {
-    shard.damage.iter().filter(|damage| !damage.is_given_up).map(|damage| damage.block)
+/// Those that were given up.
+fn lost_blocks(shard: &Shard) -> impl Iterator<Item = Ptr> {
+    shard.damage.iter().filter(|damage| damage.is_given_up).map(|damage| damage.block)
 }
 
 /// One that was given up is dropped instead.
 fn has_damaged_root(shard: &Shard) -> bool {
-    awaited_blocks(shard).any(|block| Some(block) == shard.root)
+    shard.damage.iter().any(|damage| !damage.is_given_up && Some(damage.block) == shard.root)
 }

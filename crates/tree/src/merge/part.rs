@@ -31,6 +31,7 @@ pub struct Output {
 pub struct Source {
     pub root: Option<(Ptr, Page)>,
     pub bounds: Bounds,
+    pub lost: Vec<Ptr>,
     pub segments: Vec<Segment>,
     pub policy: Policy,
     /// Otherwise the leader can't tell what the ledger should come to, so each part checks its own.
@@ -68,7 +69,8 @@ impl Output {
             overlay(layers, &stretch, &source.segments, !source.is_healthy)?;
         let mut writer = self.writer();
         let mut builder = self.builder(&mut writer);
-        let root = source.root.clone().map(|(ptr, page)| Root { ptr, page, bounds: source.bounds.clone() });
+        let (bounds, lost) = (source.bounds.clone(), source.lost.clone());
+        let root = source.root.clone().map(|(ptr, page)| Root { ptr, page, bounds, lost });
         let outcome = rewrite(&mut builder, root, &stretch, &changes, Some(&source.policy)).await?;
         let tree = Piece { edge: builder.suspend(), used: writer.finish().await? };
 

@@ -3,9 +3,9 @@
 use futures::executor::block_on;
 use shoal_disk::{Caching, Error, Packing};
 use shoal_format::page::{PageWriter, encode_child};
-use shoal_format::shard::Place;
+use shoal_format::shard::{Place, Shard};
 use shoal_format::{CommitNo, Ino, Key, Malformed};
-use shoal_tree::{Cursor, get};
+use shoal_tree::{Cursor, get, give_up};
 
 use crate::subject::{MANY_PARTS, ONE_PART, Subject, deletions, key, puts};
 
@@ -117,6 +117,27 @@ fn a_damaged_leaf_that_outlives_its_neighbours_loses_none_of_their_keys() {
             subject.merge(&[]).await;
             subject.audit_contents().await;
         }
+    });
+}
+
+/// A rebuilt free tree takes what is below it for free.
+#[test]
+fn a_page_that_was_given_up_is_never_opened_or_freed_though_it_reads_right() {
+    block_on(async {
+        let mut subject = Subject::new(256, ONE_PART).await;
+        subject.merge(&[puts(0..20_000, b"old")]).await;
+        let before = subject.audit().await;
+        let victim = before.level(1)[1];
+        subject.rig.damage(victim.ptr).await;
+        subject.merge(&[deletions(0..19_000)]).await;
+        let mut shard = Shard::clone(&subject.catalog.main.shards[0]);
+        give_up(&mut shard, &[victim.ptr]);
+        subject.publish(vec![shard.into()], Default::default(), Default::default()).await;
+        subject.rig.damage(victim.ptr).await;
+
+        subject.merge(&[puts([0, 18_000], b"new")]).await;
+        assert!(subject.survey().await.items == subject.model);
+        assert!(subject.rig.in_use().contains(victim.ptr.extent()) && subject.catalog.kept.is_empty());
     });
 }
 
