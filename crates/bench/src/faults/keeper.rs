@@ -91,17 +91,22 @@ impl Keeper {
         self.state.lock().deaths.clone()
     }
 
-    /// From the servers' logs, since a leader's counters die with it. Reasons are cut before any number in them.
+    /// From the servers' logs, since a leader's counters die with it. Numbers are left out of the reasons.
     pub fn dismissals(&self) -> BTreeMap<String, u64> {
         let mut counts = BTreeMap::new();
         for server in self.cluster.ps().iter().filter(|process| process.role == Role::Server) {
             let log = std::fs::read_to_string(self.cluster.log(&server.name)).unwrap_or_default();
             for (_, rest) in log.lines().filter_map(|line| line.split_once("a server no longer helps: ")) {
-                let why =
-                    rest.split(|letter: char| letter.is_ascii_digit() || "\"=(".contains(letter)).next();
-                *counts
-                    .entry(why.unwrap_or_default().trim_end_matches("event").trim().into())
-                    .or_default() += 1;
+                let words = rest
+                    .split(['"', '='])
+                    .next()
+                    .unwrap_or_default()
+                    .trim_end_matches("event")
+                    .split_whitespace();
+                let why = Vec::from_iter(
+                    words.filter(|word| !word.contains(|letter: char| letter.is_ascii_digit())),
+                );
+                *counts.entry(why.join(" ")).or_default() += 1;
             }
         }
         counts
