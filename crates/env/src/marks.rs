@@ -32,8 +32,11 @@ pub enum Mark {
     Commit,
     DuplicateCommit,
     DuplicateGrant,
+    /// A message that asks for locks, or for items.
+    LockRequest,
     LockGranted,
     LockRecalled,
+    LockReleased,
     /// A step of the work that was too much for the request that caused it.
     LockWorkDeferred,
     /// A node has looked whether it can answer a recall, or give up a lock unasked.

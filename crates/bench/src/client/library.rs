@@ -1,8 +1,11 @@
 //! A node in this process.
 
+use std::cell::Cell;
 use std::ffi::CStr;
+use std::future::poll_fn;
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -46,8 +49,23 @@ impl Library {
     }
 }
 
+thread_local! {
+    static WAITS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How often this thread's calls to the library have had to wait.
+pub fn waits_so_far() -> u64 {
+    WAITS.get()
+}
+
 fn wait<T>(call: impl Future<Output = Result<T, Error>>) -> io::Result<T> {
-    block_on(call).map_err(to_io)
+    let mut call = pin!(call);
+    let counted = poll_fn(|context| {
+        let poll = call.as_mut().poll(context);
+        WAITS.set(WAITS.get() + u64::from(poll.is_pending()));
+        poll
+    });
+    block_on(counted).map_err(to_io)
 }
 
 fn to_io(error: Error) -> io::Error {

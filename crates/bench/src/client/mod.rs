@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use shoal_format::Tag;
 
-pub use library::{Library, join};
+pub use library::{Library, join, waits_so_far};
 pub use mount::Mounted;
 
 /// How a process gets to its node.

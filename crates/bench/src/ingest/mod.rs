@@ -9,6 +9,7 @@ mod archive;
 pub(crate) mod args;
 mod blows;
 mod board;
+mod costs;
 mod earlier;
 mod gauge;
 mod hold;

@@ -14,10 +14,12 @@ use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::board::{Edit, Stage, View};
+use super::costs::Spent;
 use super::oracle::{Answer, Bounds, Hits, Query, Reading};
 use super::worker::{Event, Worker, or_fail};
 use super::workload::{FileId, Label, Workload};
-use crate::client::Client;
+use super::writer::Step;
+use crate::client::{Client, waits_so_far};
 use crate::clock::Clock;
 use crate::crew::say;
 use crate::draw::mix;
@@ -66,7 +68,7 @@ impl<'a, C: Client> Prober<'a, C> {
                     let rng = &mut SmallRng::seed_from_u64(noise);
                     clock.sleep_until(due);
                     or_fail(if is_read {
-                        self.read_any(rng).and_then(|()| say(&Event::Read { due, returned: clock.now() }))
+                        self.timed_read(rng, due, clock)
                     } else {
                         self.search(self.pick_for_search(rng), entry - entry / READ_EVERY, clock)
                             .and_then(|(returned, hits)| say(&Event::Searched { due, returned, hits }))
@@ -74,6 +76,15 @@ impl<'a, C: Client> Prober<'a, C> {
                 });
             }
         });
+    }
+
+    fn timed_read(&self, rng: &mut SmallRng, due: Duration, clock: Clock) -> Result<()> {
+        let (waits, mut spent) = (waits_so_far(), Spent::default());
+        self.read_any(rng)?;
+        let returned = clock.now();
+        spent.count(Step::Read, waits, returned.saturating_sub(due));
+        say(&Event::Read { due, returned })?;
+        say(&Event::Spent(spent))
     }
 
     /// When all is synced, and every answer is known exactly.

@@ -8,6 +8,7 @@ use serde::Serialize;
 use shoal_disk::Traffic;
 
 use super::args::{Args, Shape};
+use super::costs::{LockCosts, StepCost};
 use super::judge::Verdicts;
 use super::machines::first::Contact;
 use super::tally::{Second, Stalls, Tally};
@@ -49,6 +50,8 @@ pub struct Report {
     /// When the fault came.
     struck_at_s: Option<f64>,
     writer_stalls: BTreeMap<Step, Stalls>,
+    steps: BTreeMap<Step, StepCost>,
+    per_1000_files: Option<LockCosts>,
 
     searches: u64,
     search_p50_ms: Option<f64>,
@@ -174,6 +177,16 @@ impl Report {
             read_max_ms: tally.reads.quantile_ms(1.0),
             struck_at_s: tally.struck_at.map(|at| at.as_secs_f64()),
             writer_stalls: tally.stalls,
+            steps: tally.spent.means(matches!(args.site.via(), Via::Library)),
+            per_1000_files: marks.as_ref().map(|marks| {
+                let bytes_read = seen.traffic.map(|traffic| traffic.bytes_read);
+                LockCosts::new(
+                    marks,
+                    tally.files_written,
+                    tally.syncs.count() + u64::from(job.nodes),
+                    bytes_read,
+                )
+            }),
             verdicts,
 
             max_unmerged_runs: leaders.map(|leaders| leaders.worst.runs),
@@ -251,6 +264,9 @@ impl fmt::Display for Report {
         line("Scan", (self.scans > 0).then(|| format!("{:.0} paths a second", self.scan_hits_per_s)))?;
         line("Reads", spread(self.read_p50_ms, self.read_p99_ms))?;
         line("Longest", self.longest())?;
+        let steps = self.steps.iter().map(|(step, cost)| format!("{step:?} {cost}"));
+        line("Steps", steps.reduce(|all, next| format!("{all}, {next}")))?;
+        line("Locks", self.per_1000_files.as_ref().map(ToString::to_string))?;
         line("Backlog", self.backlog())?;
         let lags =
             self.merge_lag_s_by_quarter.map(|lag| lag.map_or("unknown".into(), |lag| format!("{lag:.1} s")));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use super::costs::Spent;
 use super::gauge::Timing;
 use super::worker::Event;
 use super::writer::Step;
@@ -99,6 +100,7 @@ pub struct Tally {
     pub reads: Latencies,
     pub struck_at: Option<Duration>,
     pub stalls: BTreeMap<Step, Stalls>,
+    pub spent: Spent,
     pub search_hits: u64,
     /// Of searches and scans.
     pub retries: u64,
@@ -137,6 +139,7 @@ impl Tally {
                 self.search_hits += hits;
             }
             Event::Read { due, returned } => self.reads.record(due, returned),
+            Event::Spent(ref spent) => self.spent.add(spent),
             Event::Stalled { step, took } => {
                 let stalls = self.stalls.entry(step).or_default();
                 (stalls.count, stalls.max_ms) =

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::board::{Board, Stage};
+use super::costs::Spent;
 use super::earlier::Earlier;
 use super::oracle::{Answer, Bounds, Reading};
 use super::pen::Places;
@@ -66,6 +67,8 @@ pub enum Event {
         step: Step,
         took: Duration,
     },
+    /// What some steps of the timed run have cost.
+    Spent(Spent),
     /// Hits that belong to this worker's next [`Event::Scanned`].
     Scanning {
         at: Duration,

@@ -14,10 +14,11 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::board::{Edit, Progress, Stage};
+use super::costs::Spent;
 use super::pen::Pen;
 use super::worker::{Event, Worker};
 use super::workload::{Change, FileId};
-use crate::client::{Client, errno};
+use crate::client::{Client, errno, waits_so_far};
 use crate::clock::Clock;
 use crate::crew::say;
 use crate::draw::mix;
@@ -27,7 +28,7 @@ const SHORTEST_SLEEP: Duration = Duration::from_millis(10);
 /// A step that takes this long is reported.
 const STALL: Duration = Duration::from_secs(1);
 
-/// What a writer can be held up in.
+/// What a writer, or a reader, can be held up in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
@@ -36,6 +37,8 @@ pub enum Step {
     /// With its first file.
     NewDirectory,
     Change,
+    /// Of another node's file.
+    Read,
 }
 
 pub struct Writer<'a, C: Client> {
@@ -47,6 +50,7 @@ pub struct Writer<'a, C: Client> {
     done: Progress,
     changed: HashSet<(Option<usize>, FileId)>,
     pen: Pen<'a, C>,
+    spent: Spent,
 }
 
 impl<'a, C: Client> Writer<'a, C> {
@@ -64,6 +68,7 @@ impl<'a, C: Client> Writer<'a, C> {
             done: Progress::default(),
             changed: HashSet::default(),
             pen: Pen::new(&worker.workload, &worker.client, &worker.places),
+            spent: Spent::default(),
         }
     }
 
@@ -74,10 +79,10 @@ impl<'a, C: Client> Writer<'a, C> {
             let file = FileId::new(self.id, self.done.files);
             self.done.files += 1;
             board.post(self.id, Stage::Begun, self.done);
-            let mut began = clock.now();
+            let mut began = (clock.now(), waits_so_far());
             let step = self.pen.write(file)?;
             board.post(self.id, Stage::Done, self.done);
-            began = time(step, began, clock)?;
+            began = self.time(step, began, clock)?;
 
             // A change for which there is no file yet stays owed.
             while self.done.changes < self.done.files * orders.job.shape.change_percent / 100
@@ -94,10 +99,20 @@ impl<'a, C: Client> Writer<'a, C> {
                     )
                 })?;
                 board.post(self.id, Stage::Done, self.done);
-                began = time(Step::Change, began, clock)?;
+                began = self.time(Step::Change, began, clock)?;
             }
         }
-        Ok(())
+        say(&Event::Spent(self.spent))
+    }
+
+    /// Counts a step, and reports it if it has stalled. Gives the time and the waits at which the next begins.
+    fn time(&mut self, step: Step, (began, waits): (Duration, u64), clock: Clock) -> Result<(Duration, u64)> {
+        let now = clock.now();
+        self.spent.count(step, waits, now - began);
+        if now - began >= STALL {
+            say(&Event::Stalled { step, took: now - began })?;
+        }
+        Ok((now, waits_so_far()))
     }
 
     /// False when the time is up. A paced writer that has been held up makes up for it.
@@ -166,13 +181,4 @@ impl<'a, C: Client> Writer<'a, C> {
             Err(error)
         }
     }
-}
-
-/// Reports a step that has stalled, and gives the time.
-fn time(step: Step, began: Duration, clock: Clock) -> Result<Duration> {
-    let now = clock.now();
-    if now - began >= STALL {
-        say(&Event::Stalled { step, took: now - began })?;
-    }
-    Ok(now)
 }

@@ -139,6 +139,7 @@ impl Locks {
     }
 
     pub fn release(&self, holder: Holder, release: Release) -> Result<(), Disconnected> {
+        self.env.mark(Mark::LockReleased);
         self.with_holder(holder, |state| state.table.release(holder, release))
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use shoal_disk::Volume;
-use shoal_env::{Env, FrameReader, Outbox, Side, Stream};
+use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode, Need};
 use shoal_format::record::Refusal;
@@ -207,6 +207,9 @@ impl Session<'_> {
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
         let (locks, holder) = (&self.parts.locks, self.holder);
+        if let ToServer::Acquire { .. } | ToServer::Look { .. } = message {
+            self.parts.env.mark(Mark::LockRequest);
+        }
         match message {
             ToServer::Call { id, call: Call::FileLock(call) } => {
                 if call.subject().1.is_empty() {
