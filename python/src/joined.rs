@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shoal_format::Ino;
-use shoal_node::{Error, FileType, New, Node, Owner, Result};
+use shoal_node::{Aim, Error, FileType, New, Node, Owner, Result};
 
 use crate::text::Xattrs;
 
@@ -50,8 +50,8 @@ impl Joined {
     }
 
     /// On a mount it is the kernel that keeps tags off other kinds of file.
-    pub async fn taggable(&self, path: &[u8]) -> Result<Ino> {
-        let found = self.node.resolve(path).await?;
+    pub async fn taggable(&self, path: &[u8], aim: Aim) -> Result<Ino> {
+        let found = self.node.resolve_for(path, aim).await?;
         match found.file_type {
             FileType::Regular | FileType::Directory => Ok(found.ino),
             _ => Err(Error::Invalid("only files and directories have tags")),

@@ -10,8 +10,9 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
 use shoal_cluster::Config;
 use shoal_env::Threads;
+use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
-use shoal_node::{Error, Existing, FileType, Node, Owner, Result};
+use shoal_node::{Aim, Error, Existing, FileType, Node, Owner, Result};
 
 use crate::conveyor::Conveyor;
 use crate::errors::{os_error, value_error};
@@ -156,14 +157,14 @@ impl Library {
 
     fn remove(&self, path: &Bound<PyString>) -> PyResult<()> {
         self.call(path, async |joined, path| {
-            let (dir, name) = split(&path);
-            joined.node.unlink(joined.node.resolve(dir).await?.ino, name).await
+            let (_, name) = split(&path);
+            joined.node.unlink(joined.node.walk(Ino::ROOT, &path, Aim::Remove).await?, name).await
         })
     }
 
     fn tags<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyDict>> {
         let found = self.call(path, async |joined, path| {
-            let (ino, mut tags) = (joined.taggable(&path).await?, Vec::new());
+            let (ino, mut tags) = (joined.taggable(&path, Aim::Read).await?, Vec::new());
             for name in joined.node.list_xattrs(ino).await? {
                 let Some(key) = name.strip_prefix(XATTR_PREFIX) else { continue };
                 match joined.node.get_xattr(ino, &name).await {
@@ -182,7 +183,7 @@ impl Library {
     /// A value of `None` removes the attribute, if it is there.
     fn change(&self, path: &Bound<PyString>, xattrs: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> PyResult<()> {
         self.call(path, async move |joined, path| {
-            let ino = joined.taggable(&path).await?;
+            let ino = joined.taggable(&path, Aim::Write).await?;
             for (name, value) in xattrs {
                 match value {
                     Some(value) => joined.node.set_xattr(ino, &name, &value, Existing::Either).await?,

@@ -43,6 +43,10 @@ pub enum Mark {
     RecallExamined,
     IdleLockExamined,
     Look,
+    /// The leader has followed a path for a node.
+    Walk,
+    /// It had to wait for a name that somebody might have changed.
+    WalkWaited,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,

@@ -133,6 +133,11 @@ pub enum ToServer {
         keys: KeyRange,
         need: Option<Need>,
     },
+    /// Follows a path. Any locks come by [`Grant`]s with this id. Then comes [`Reply::Walked`].
+    Walk {
+        id: u64,
+        walk: Walk,
+    },
     Release(Release),
     /// Has the [`Call::FileLock`] with this id answered now: by [`Reply::Busy`], if it still waits.
     Withdraw {
@@ -145,6 +150,47 @@ pub enum ToServer {
         ticket: Ticket,
         is_heeded: bool,
     },
+}
+
+/// A path, from the directory `from`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Walk {
+    pub from: Ino,
+    pub names: Vec<Vec<u8>>,
+    pub aim: Aim,
+}
+
+impl Walk {
+    pub const MAX_NAMES: usize = 64;
+}
+
+/// What is about to be done at the end of a path.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aim {
+    /// It is a directory, and only its number is wanted.
+    Pass,
+    Read,
+    Write,
+    /// The last name is to be made.
+    Add,
+    /// The last name is to be removed.
+    Remove,
+}
+
+impl Aim {
+    /// If so, that name isn't followed, and the path ends at its directory.
+    pub fn changes_name(self) -> bool {
+        matches!(self, Aim::Add | Aim::Remove)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Walked {
+    /// How many names were followed, and where they led.
+    pub steps: usize,
+    pub at: Ino,
+    /// For names and inodes that were granted on the way.
+    pub found: Vec<Found>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -210,7 +256,9 @@ impl ToNode {
                 Reply::Located { shards, runs, leaves, .. } => {
                     shard::are_sound(shards) && are_sound(runs) && are_in_order(leaves)
                 }
-                Reply::Found(all) => all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0)),
+                Reply::Found(all) | Reply::Walked(Walked { found: all, .. }) => {
+                    all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0))
+                }
                 Reply::Snapshot { sources, .. } => {
                     sources.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0))
                 }
@@ -302,6 +350,7 @@ pub enum Reply {
     },
     /// At most one for the keys that were asked for, and one for a further grant.
     Found(Vec<Found>),
+    Walked(Walked),
     /// Try again later.
     Busy,
     Done,

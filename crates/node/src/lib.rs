@@ -52,6 +52,7 @@ pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
+pub use shoal_format::wire::Aim;
 
 /// Cheap to clone. Dropping the last clone without [`Node::leave`] is a crash, as far as the cluster can tell.
 #[derive(Clone)]

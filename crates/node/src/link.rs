@@ -10,8 +10,8 @@ use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
 use shoal_format::key::range;
 use shoal_format::lock::{Need, Release};
-use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer};
-use shoal_format::{Ino, KeyRange};
+use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
+use shoal_format::{Ino, KeyRange, Kind};
 
 use crate::locks::OpId;
 use crate::look::Awaited;
@@ -117,6 +117,10 @@ impl Link {
         self.request(|id| ToServer::Acquire { id, needs }, Some(op), now)
     }
 
+    pub fn walk(&mut self, walk: Walk, now: Instant) -> Answer {
+        self.request(|id| ToServer::Walk { id, walk }, None, now)
+    }
+
     /// With no connection there is nobody to tell: the next hello says what we hold.
     pub fn release(&self, range: KeyRange, keep_shared: bool) {
         self.send(&ToServer::Release(Release { range, keep_shared, seen: self.seen }));
@@ -145,8 +149,10 @@ impl Link {
     fn request(&mut self, message: impl FnOnce(u64) -> ToServer, op: Option<OpId>, sent: Instant) -> Answer {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
-        match (&self.outbox, op) {
-            (Some(outbox), Some(_)) => outbox.queue(&message),
+        match &self.outbox {
+            Some(outbox) if op.is_some() || matches!(message, ToServer::Walk { .. }) => {
+                outbox.queue(&message)
+            }
             _ => self.send(&message),
         }
         let awaits_close =
@@ -205,6 +211,13 @@ impl State {
             self.take_in(awaited, found);
             return drop(answer.send(Reply::Done));
         }
+        if let Reply::Walked(mut walked) = reply {
+            self.take_in(awaited, std::mem::take(&mut walked.found));
+            // A leader that has been replaced knows nothing of what its successor has granted. The successor
+            // grants nothing while we have a lease and haven't gone over to it.
+            let is_true = self.has_lease(self.env.now());
+            return drop(answer.send(if is_true { Reply::Walked(walked) } else { Reply::Busy }));
+        }
         match (message, &reply) {
             (ToServer::Call { call: Call::Recheck(_), .. }, Reply::News(news)) => self.hear(news.clone()),
             (_, Reply::News(news)) => {
@@ -244,30 +257,36 @@ impl State {
         let mut pending = self.link.take(grant.id);
         let (op, needs, looked_at) = match &mut pending {
             Some(Pending { op, message: ToServer::Acquire { needs, .. }, .. }) => {
-                (*op, std::mem::take(needs), None)
+                (*op, std::mem::take(needs), Vec::new())
             }
             // If it is sent again, it must not queue behind those who wait for what it has pinned.
             Some(Pending { op, message: ToServer::Look { keys, need, .. }, .. }) => match need.take() {
-                Some(need) => (*op, vec![need], Some(keys.clone())),
+                Some(need) => (*op, vec![need], vec![keys.clone()]),
                 None => {
                     let named = grant.ranges.first().map(|named| named.range.start.ino);
                     named.inspect(|ino| self.locks.note_offer(*ino, self.env.now()));
-                    (None, Vec::new(), named.map(range::body))
+                    (None, Vec::new(), Vec::from_iter(named.map(range::body)))
                 }
             },
-            _ => (None, Vec::new(), None),
+            Some(Pending { message: ToServer::Walk { .. }, .. }) => {
+                let firsts = grant.ranges.iter().map(|granted| &granted.range.start);
+                let read =
+                    firsts.map(|key| if key.kind == Kind::Entry { key.only() } else { range::body(key.ino) });
+                (None, Vec::new(), read.collect())
+            }
+            _ => (None, Vec::new(), Vec::new()),
         };
         self.take_locks(grant.ranges, grant.main.0.version, grant.fresh.is_some(), op, &needs);
         if let Some(fresh) = grant.fresh {
             self.receive_inos(fresh);
         }
-        match (pending, looked_at) {
-            (Some(mut pending), Some(keys)) => {
-                self.await_items(&mut pending.awaited, &keys);
+        match pending {
+            Some(mut pending) if !looked_at.is_empty() => {
+                looked_at.iter().for_each(|keys| self.await_items(&mut pending.awaited, keys));
                 self.link.pending.insert(grant.id, pending);
             }
-            (Some(pending), None) => _ = pending.answer.send(Reply::Done),
-            (None, _) => {}
+            Some(pending) => _ = pending.answer.send(Reply::Done),
+            None => {}
         }
     }
 }

@@ -20,6 +20,10 @@ const MAX_UNANSWERED: usize = 256;
 pub struct Awaited(SmallVec<[(Key, FillId); 2]>);
 
 impl State {
+    pub fn may_look(&self) -> bool {
+        self.link.unanswered_count() < MAX_UNANSWERED
+    }
+
     /// Whether to have the server read what we are about to lock. Whoever walks through many files or
     /// names does better to read their leaves itself.
     pub fn should_look_with(&self, need: &Need) -> bool {
@@ -29,7 +33,7 @@ impl State {
             Kind::Entry => keys.end == keys.start.next(),
             _ => false,
         };
-        is_one && self.items.get(&keys.start).is_err() && self.link.unanswered_count() < MAX_UNANSWERED
+        is_one && self.items.get(&keys.start).is_err() && self.may_look()
     }
 
     /// Likewise for a name that we hold. Not among names that we are adding: the server has no part in that.
@@ -38,7 +42,7 @@ impl State {
         key.kind == Kind::Entry
             && self.locks.at(key).is_some_and(|lock| lock.mode == Mode::Shared)
             && !self.locks.is_walking(self.env.now())
-            && self.link.unanswered_count() < MAX_UNANSWERED
+            && self.may_look()
     }
 
     /// Begins a fill of as much of `keys` as their first lock covers.

@@ -17,7 +17,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Overtaken, ReadAhead, SectorCache};
+use crate::fs::{Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Growth, Locks, Notices, Promises, Sizes, Tails};
@@ -106,6 +106,7 @@ pub struct State {
     /// How many handles each open file has here.
     pub opens: BTreeMap<Ino, u32>,
     pub overtaken: Overtaken,
+    pub recent_walks: RecentWalks,
     pub orphans: Orphans,
     /// Where the last search's paths began. Only a guess at what the next will need.
     pub top_directories: Vec<Ino>,
@@ -147,6 +148,7 @@ impl Core {
                 unused_inos: VecDeque::new(),
                 opens: BTreeMap::new(),
                 overtaken: Overtaken::default(),
+                recent_walks: RecentWalks::default(),
                 orphans: Orphans::default(),
                 top_directories: Vec::new(),
                 meters: Meters::default(),

@@ -32,6 +32,9 @@ pub const OLD_STORE_SEEDS: Range<u64> = 1 << 38..QUERY_SEEDS.start;
 /// In these seeds there are many shards and several servers, and faults are aimed at those that help.
 pub const HELPER_SEEDS: Range<u64> = 1 << 37..OLD_STORE_SEEDS.start;
 
+/// In these seeds directories are made and moved more often, and many calls follow whole paths.
+pub const WALK_SEEDS: Range<u64> = 1 << 36..HELPER_SEEDS.start;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -87,7 +90,8 @@ impl Plan {
         let has_queries = QUERY_SEEDS.contains(&seed);
         let lease = shape.settings.lease;
         let mut weight = |usual: u32| usual * one_of(random, &[0, 1, 1, 1, 4]);
-        let mut deeds: Vec<_> = Deed::iter().map(|deed| (deed, weight(deed.usual_weight()))).collect();
+        let usual = Deed::iter().filter(|deed| *deed != Deed::Follow);
+        let mut deeds: Vec<_> = usual.map(|deed| (deed, weight(deed.usual_weight()))).collect();
         let usual = Fault::iter().filter(|fault| *fault != Fault::Succession);
         let mut faults: Vec<_> = usual.map(|fault| (fault, weight(1))).collect();
         faults.shuffle(random);
@@ -102,6 +106,13 @@ impl Plan {
             shape.servers = random.random_range(2..=4);
             let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
             faults.push((Fault::AmbushHelper, 1 + all * one_of(random, &[1, 1, 8])));
+        }
+        if WALK_SEEDS.contains(&seed) {
+            deeds.extend([
+                (Deed::Follow, 1 + all),
+                (Deed::Mkdir, 1 + all / 8),
+                (Deed::RenameDir, 1 + all / 8),
+            ]);
         }
         Self {
             nodes: one_of(random, &[1, 2, 2, 3, 3, 4, 6]),

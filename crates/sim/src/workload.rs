@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_format::limits::{MAX_NAME, MAX_TAG_VALUE, MAX_XATTR_VALUE, SECTOR, SPAN_BYTES};
 use shoal_format::{Filter, Ino, Tag};
 use shoal_node::{
-    Caller, Error, Existing, Family, FileLock, FileType, LockOwner, Query, Rename, Result, Whence,
+    Aim, Caller, Error, Existing, Family, FileLock, FileType, LockOwner, Query, Rename, Result, Whence,
 };
 use strum::EnumIter;
 
@@ -57,6 +57,8 @@ pub enum Deed {
     Seek,
     GetXattr,
     Search,
+    /// Follows a path, and does at its end what it said it would.
+    Follow,
 }
 
 impl Deed {
@@ -111,6 +113,7 @@ impl Worker {
             Deed::Ingest => return self.ingest().await,
             Deed::Fill => return self.fill().await,
             Deed::Search => return self.search().await,
+            Deed::Follow => return self.follow().await,
             Deed::Lock => return self.lock().await,
             Deed::Sync => {
                 let client = self.client.clone();
@@ -234,6 +237,37 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    async fn follow(&mut self) -> Result<()> {
+        let (mut from, last) = self.place_of(Self::either);
+        let mut names = vec![last];
+        while from != Ino::ROOT
+            && self.chance(0.9)
+            && let Some((dir, name)) = self.look(from, |dir, _| dir.names.first().cloned())
+        {
+            from = dir;
+            names.insert(0, name);
+        }
+        // The name may well be made, or moved, while the call goes on.
+        let aim = self.one_of(&[Aim::Pass, Aim::Read, Aim::Write, Aim::Add, Aim::Remove]);
+        if self.chance(if aim == Aim::Add { 0.8 } else { 0.1 }) {
+            names.push(self.new_place().1);
+        }
+        let last = names[names.len() - 1].clone();
+        let Answer::Ino(ino) = self.call(Op::Follow { from, names, aim }).await? else {
+            unreachable!("a path gives an inode")
+        };
+        let op = match aim {
+            Aim::Pass => return Ok(()),
+            Aim::Read => Op::Glance(ino),
+            Aim::Write => self.tag(ino),
+            Aim::Add => {
+                Op::Create { at: (ino, last), kind: FileType::Directory, mode: 0o755, uid: 0, open: false }
+            }
+            Aim::Remove => Op::Unlink((ino, last)),
+        };
+        self.call(op).await.map(drop)
     }
 
     async fn fill(&mut self) -> Result<()> {

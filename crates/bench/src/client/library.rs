@@ -12,7 +12,7 @@ use futures::executor::block_on;
 use shoal_cluster::Config;
 use shoal_env::Threads;
 use shoal_format::{Ino, Tag};
-use shoal_node::{Error, Existing, New, Node, Query};
+use shoal_node::{Aim, Error, Existing, New, Node, Query};
 
 use super::Client;
 
@@ -34,18 +34,11 @@ impl Library {
     }
 
     /// The directory that holds the last name of `path`, and that name.
-    async fn parent<'a>(&self, mut dir: Ino, path: &'a [u8]) -> Result<(Ino, &'a [u8]), Error> {
-        let mut names = path.split(|&byte| byte == b'/');
-        let last = names.next_back().expect("a split gives at least one part");
-        for name in names {
-            dir = self.0.lookup(dir, name).await?.ino;
+    async fn parent<'a>(&self, at: Ino, path: &'a [u8], aim: Aim) -> Result<(Ino, &'a [u8]), Error> {
+        match path.iter().rposition(|&byte| byte == b'/') {
+            Some(slash) => Ok((self.0.walk(at, path, aim).await?, &path[slash + 1..])),
+            None => Ok((at, path)),
         }
-        Ok((dir, last))
-    }
-
-    async fn find(&self, at: Ino, path: &[u8]) -> Result<Ino, Error> {
-        let (dir, name) = self.parent(at, path).await?;
-        Ok(self.0.lookup(dir, name).await?.ino)
     }
 }
 
@@ -80,12 +73,12 @@ impl Client for Library {
     }
 
     fn open_dir(&self, at: &Ino, path: &[u8]) -> io::Result<Ino> {
-        wait(self.find(*at, path))
+        wait(self.0.walk(*at, path, Aim::Pass))
     }
 
     fn make_dir(&self, at: &Ino, path: &[u8]) -> io::Result<()> {
         wait(async {
-            let (dir, name) = self.parent(*at, path).await?;
+            let (dir, name) = self.parent(*at, path, Aim::Add).await?;
             self.0.create(dir, name, New::directory(0o755)).await.map(drop)
         })
     }
@@ -98,7 +91,7 @@ impl Client for Library {
         xattrs: impl Iterator<Item = (&'a CStr, &'a [u8])>,
     ) -> io::Result<()> {
         wait(async {
-            let (dir, name) = self.parent(*at, path).await?;
+            let (dir, name) = self.parent(*at, path, Aim::Add).await?;
             let xattrs: Vec<_> = xattrs.map(|(name, value)| (name.to_bytes(), value)).collect();
             let (contents, rest) = contents.split_at(contents.len().min(1 << 20));
             let file =
@@ -116,7 +109,7 @@ impl Client for Library {
         sync: bool,
     ) -> io::Result<()> {
         wait(async {
-            let (dir, name) = self.parent(*at, path).await?;
+            let (dir, name) = self.parent(*at, path, Aim::Add).await?;
             let ino = self.0.create(dir, name, New::file(0o644)).await?.ino;
             for piece in pieces {
                 self.0.append(ino, &piece).await?;
@@ -127,7 +120,7 @@ impl Client for Library {
 
     fn starts_with(&self, at: &Ino, path: &[u8], pieces: impl Iterator<Item = Bytes>) -> io::Result<bool> {
         wait(async {
-            let (ino, mut offset) = (self.find(*at, path).await?, 0);
+            let (ino, mut offset) = (self.0.walk(*at, path, Aim::Read).await?, 0);
             for piece in pieces {
                 if self.0.read(ino, offset, piece.len()).await? != piece {
                     return Ok(false);
@@ -140,20 +133,20 @@ impl Client for Library {
 
     fn replace_xattr(&self, at: &Ino, path: &[u8], name: &CStr, value: &[u8]) -> io::Result<()> {
         wait(async {
-            let ino = self.find(*at, path).await?;
+            let ino = self.0.walk(*at, path, Aim::Write).await?;
             self.0.set_xattr(ino, name.to_bytes(), value, Existing::Required).await
         })
     }
 
     fn remove(&self, at: &Ino, path: &[u8]) -> io::Result<()> {
         wait(async {
-            let (dir, name) = self.parent(*at, path).await?;
+            let (dir, name) = self.parent(*at, path, Aim::Remove).await?;
             self.0.unlink(dir, name).await
         })
     }
 
     fn read(&self, at: &Ino, path: &[u8]) -> io::Result<(Vec<u8>, Vec<Tag>)> {
-        let ino = wait(self.find(*at, path))?;
+        let ino = wait(self.0.walk(*at, path, Aim::Read))?;
         let mut contents = Vec::new();
         loop {
             let piece = wait(self.0.read(ino, contents.len() as u64, 1 << 20))?;

@@ -12,7 +12,7 @@ use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
 use super::{Attr, File, New};
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Step, Stop, Txn};
 use crate::{Error, Node, Result};
 
 /// Locks a name, and gives its key and what it names.
@@ -31,7 +31,16 @@ pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key,
 
 /// Locks a name that must not exist, in a directory that must.
 fn vacancy(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<(File, Key)> {
-    let parent = File::load_dir(txn, dir, Intent::Stamp)?;
+    let parent = File::load_dir(txn, dir, Intent::Stamp);
+    // A kernel has looked the name up first, so we know all that we need, and lack only the right to change it.
+    if matches!(parent, Err(Stop::Missed(_)))
+        && txn.state.items.knows(&Key::inode(dir))
+        && matches!(txn.state.items.get(&Key::entry(dir, name)), Ok(None))
+        && name.len() <= MAX_NAME
+    {
+        txn.lock_both([(range::body(dir), Intent::Stamp), (Key::entry(dir, name).only(), Intent::Write)])?;
+    }
+    let parent = parent?;
     match entry(txn, dir, name, Intent::Write)? {
         (key, None) => Ok((parent, key)),
         _ => Err(Error::Exists.into()),
@@ -115,19 +124,6 @@ impl Node {
             _ => Err(Error::NotFound.into()),
         });
         finding.await
-    }
-
-    /// Follows a path from the root. Symbolic links are not followed.
-    pub async fn resolve(&self, path: &[u8]) -> Result<Attr> {
-        let mut at = self.glance(Ino::ROOT).await?;
-        for name in path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
-            at = match name {
-                _ if at.file_type != FileType::Directory => return Err(Error::NotDir),
-                b".." => self.glance(self.parent(at.ino).await?).await?,
-                _ => self.lookup(at.ino, name).await?,
-            };
-        }
-        Ok(at)
     }
 
     pub async fn parent(&self, dir: Ino) -> Result<Ino> {

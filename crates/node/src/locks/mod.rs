@@ -15,6 +15,7 @@ mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
@@ -308,6 +309,11 @@ impl State {
         self.bound_cache();
     }
 
+    /// How long an unused lock is kept, if we have no reason to expect to want it again.
+    pub fn short_idle_time(&self) -> Duration {
+        self.settings.lock_idle_time / 20
+    }
+
     /// Gives up locks that have been idle, or that are too many.
     ///
     /// Most are wanted once, and a release among others costs far less than a recall. So a lock goes
@@ -330,9 +336,9 @@ impl State {
             let mut used: Vec<Instant> = held.iter().map(|(_, lock)| lock.used).collect();
             *used.select_nth_unstable(held.len() - 1 - most * 7 / 8).1
         });
-        let long = self.settings.lock_idle_time;
+        let (long, short) = (self.settings.lock_idle_time, self.short_idle_time());
         let is_idle = |lock: &Lock| {
-            now - lock.used > if lock.is_lasting { long } else { long / 20 }
+            now - lock.used > if lock.is_lasting { long } else { short }
                 || crowded_out.is_some_and(|time| lock.used <= time)
         };
         let idle = held

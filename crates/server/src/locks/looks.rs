@@ -53,7 +53,7 @@ impl Locks {
         mode.try_recv().ok()?
     }
 
-    async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {
+    pub(super) async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {
         let mut window = mode.readable(keys);
         let items = self.published.read().items();
         let (shard, runs) = (items.main.shard_of(&window.start), items.runs(&window).collect());

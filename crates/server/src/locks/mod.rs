@@ -13,6 +13,7 @@ mod file_locks;
 mod looks;
 mod name_filter;
 mod table;
+mod walks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

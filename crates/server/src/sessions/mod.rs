@@ -16,9 +16,10 @@ use futures::{StreamExt, future};
 use shoal_disk::Volume;
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
 use shoal_format::key::range;
+use shoal_format::limits::MAX_NAME;
 use shoal_format::lock::{Intent, Mode, Need};
 use shoal_format::record::Refusal;
-use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Incarnation, Ino, KeyRange, Settings, Term};
 use tokio::sync::{mpsc, oneshot};
 use tracing::debug;
@@ -108,6 +109,7 @@ enum Errand {
     Refuse(Ino),
     /// Once the keys are granted, if they had to be.
     Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
+    Walk(Walk),
 }
 
 struct Session<'a> {
@@ -171,6 +173,9 @@ impl Session<'_> {
                 Box::pin(self.parts.heartbeat.confirm()).await;
                 Some(Reply::Refused(Refusal(format!("there is no inode {ino}"))))
             }
+            Errand::Walk(walk) => {
+                Some(Reply::Walked(Box::pin(self.parts.locks.walk(self.holder, id, walk)).await?))
+            }
             Errand::Look(keys, granted) => {
                 let mode = match granted {
                     Some(granted) => granted.await.map_err(broken)?,
@@ -207,7 +212,7 @@ impl Session<'_> {
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
         let (locks, holder) = (&self.parts.locks, self.holder);
-        if let ToServer::Acquire { .. } | ToServer::Look { .. } = message {
+        if let ToServer::Acquire { .. } | ToServer::Look { .. } | ToServer::Walk { .. } = message {
             self.parts.env.mark(Mark::LockRequest);
         }
         match message {
@@ -236,6 +241,16 @@ impl Session<'_> {
                     return Ok(Some((id, Errand::Refuse(ino))));
                 }
                 locks.acquire(holder, id, needs, None)?;
+            }
+            ToServer::Walk { id, walk } => {
+                if walk.names.len() > Walk::MAX_NAMES || walk.names.iter().any(|name| name.len() > MAX_NAME) {
+                    return Err(broken("too long a path"));
+                }
+                let is_unused = walk.from >= self.parts.published.read().state.accounts.next_ino;
+                return Ok(Some((
+                    id,
+                    if is_unused { Errand::Refuse(walk.from) } else { Errand::Walk(walk) },
+                )));
             }
             ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
             ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),

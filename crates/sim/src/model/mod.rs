@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_env::Milestone;
 use shoal_format::{Incarnation, Ino};
-use shoal_node::{Error, FileLock};
+use shoal_node::{Aim, Error, FileLock};
 
 pub use self::contents::Blob;
 use self::kernel::Kernel;
@@ -92,10 +92,15 @@ struct Call {
     op: Op,
     answers: Vec<Answer>,
     errors: Vec<Error>,
+    /// For a path: after how many names it may have come to which inode.
+    reached: BTreeSet<(usize, Ino)>,
 }
 
 impl Call {
     fn look(&mut self, tree: &Tree, node: &Node) {
+        if let Op::Follow { .. } = self.op {
+            return self.follow(tree);
+        }
         let mut errors = tree.refusals(&self.op);
         if errors.is_empty() && !self.op.is_change() && !node.has_lost {
             let answer = tree.answer(&self.op);
@@ -107,6 +112,33 @@ impl Call {
         errors.extend(self.op.subject().filter(|ino| !is_kept(*ino)).map(|_| Error::Stale));
         errors.retain(|error| !self.errors.contains(error));
         self.errors.extend(errors);
+    }
+
+    /// Goes on from wherever the call may have come to so far.
+    fn follow(&mut self, tree: &Tree) {
+        let Op::Follow { from, ref names, aim } = self.op else { return };
+        let followed = names.len() - usize::from(aim.changes_name());
+        let at_depth = |reached: &BTreeSet<(usize, Ino)>, depth| {
+            Vec::from_iter(reached.iter().filter(|(steps, _)| *steps == depth).map(|(_, ino)| *ino))
+        };
+        self.reached.insert((0, from));
+        for (depth, name) in names[..followed].iter().enumerate() {
+            let must_be_dir = depth + 1 < names.len() || aim == Aim::Pass;
+            for dir in at_depth(&self.reached, depth) {
+                let error = match tree.at(&(dir, name.clone())) {
+                    None => Error::NotFound,
+                    Some(ino) if must_be_dir && !tree.files[&ino].is_dir() => Error::NotDir,
+                    Some(ino) => {
+                        self.reached.insert((depth + 1, ino));
+                        continue;
+                    }
+                };
+                if !self.errors.contains(&error) {
+                    self.errors.push(error);
+                }
+            }
+        }
+        self.answers = at_depth(&self.reached, followed).into_iter().map(Answer::Ino).collect();
     }
 }
 
@@ -131,7 +163,7 @@ impl Model {
     }
 
     pub fn begin(&mut self, by: NodeId, op: Op) -> Moment {
-        let mut call = Call { by, op, answers: Vec::new(), errors: Vec::new() };
+        let mut call = Call { by, op, answers: Vec::new(), errors: Vec::new(), reached: BTreeSet::new() };
         call.look(&self.tree, &self.nodes[by.0]);
         let began = self.now();
         self.calls.insert(began, call);
@@ -144,7 +176,7 @@ impl Model {
     }
 
     pub fn end(&mut self, began: Moment, outcome: Result<&Answer, &Error>) -> Verdict {
-        let Call { by, op, answers, errors } = self.calls.remove(&began).expect("it has begun");
+        let Call { by, op, answers, errors, .. } = self.calls.remove(&began).expect("it has begun");
         let got = match outcome {
             Ok(got) => got,
             Err(Error::NoSpace) if self.may_be_full && op.is_change() => return Ok(()),

@@ -1,7 +1,7 @@
 //! The calls of the node's library, and their answers, as values.
 
 use shoal_format::Ino;
-use shoal_node::{Attr, Existing, FileType, New, Node, Owner, Rename, Result, SetAttr, Whence};
+use shoal_node::{Aim, Attr, Existing, FileType, New, Node, Owner, Rename, Result, SetAttr, Whence};
 
 use super::contents::{Blob, Contents};
 
@@ -66,6 +66,12 @@ pub enum Op {
 
     Open(Ino),
     Lookup(Place),
+    /// The only one that isn't atomic: each name is true at some moment, and those are in order.
+    Follow {
+        from: Ino,
+        names: Vec<String>,
+        aim: Aim,
+    },
     Stat(Ino),
     Glance(Ino),
     Parent(Ino),
@@ -209,6 +215,9 @@ impl Op {
             Op::RemoveXattr { ino, name } => node.remove_xattr(*ino, name.as_bytes()).await.map(done),
             Op::Open(ino) => node.open(*ino).await.map(done),
             Op::Lookup((dir, name)) => node.lookup(*dir, name.as_bytes()).await.map(facts),
+            Op::Follow { from, names, aim } => {
+                Ok((Answer::Ino(node.walk(*from, names.join("/").as_bytes(), *aim).await?), None))
+            }
             Op::Stat(ino) => node.stat(*ino).await.map(facts),
             Op::Glance(ino) => node.glance(*ino).await.map(facts),
             Op::Parent(dir) => Ok((Answer::Ino(node.parent(*dir).await?), None)),

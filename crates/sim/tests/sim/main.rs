@@ -20,6 +20,7 @@ mod seeds;
 mod space;
 mod stores;
 mod streams;
+mod walks;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, run};
+use shoal_sim::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, WALK_SEEDS, run};
 
 use crate::pass;
 
@@ -32,6 +32,12 @@ fn seeds_with_any_queries_keep_every_promise() {
     let batch = pass(QUERY_SEEDS.start..QUERY_SEEDS.start + 200, run);
     assert!(batch.seeds_with.get(Mark::SearchRestarted) > 20);
     assert!(batch.seeds_with.get(Mark::SearchLed) > 20);
+}
+
+#[test]
+fn seeds_that_follow_paths_keep_every_promise() {
+    let batch = pass(WALK_SEEDS.start..WALK_SEEDS.start + 200, run);
+    assert!(batch.seeds_with.get(Mark::WalkWaited) > 50);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use shoal_env::Instant;
 use shoal_format::key::range;
-use shoal_format::lock::{Mode, Need, Recall, Release};
+use shoal_format::lock::{Intent, Mode, Need, Recall, Release};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tracing::trace;
 
@@ -120,6 +120,17 @@ impl Table {
     /// Those that may have `ino` open.
     pub fn openers(&self, ino: Ino) -> BTreeSet<Holder> {
         self.holds.all_holders(&Key::open(ino).only())
+    }
+
+    /// Whether it is certain that no node has an uncommitted change in `keys`.
+    pub fn is_settled(&self, keys: &KeyRange) -> bool {
+        !self.recovering && self.holds.holders(keys, Mode::Exclusive).is_empty()
+    }
+
+    /// Whether `holder` has `key` in a mode that serves for `intent`.
+    pub fn serves(&self, holder: Holder, key: &Key, intent: Intent) -> bool {
+        let (keys, modes) = (key.only(), [Mode::Shared, Mode::Joint, Mode::Exclusive]);
+        modes.into_iter().any(|mode| intent.is_met_by(mode) && self.holds.has(holder, &keys, mode))
     }
 
     /// Visits some of the parts of `keys` that a node may be changing. Gives the part that is left to look at.

@@ -1,0 +1,143 @@
+//! Follows a whole path for a node, and locks only its end.
+//!
+//! A lock on each name and directory on the way would cost a round trip to get, and a recall or a release
+//! to be rid of. But a path needs each name to be true only at one moment, and the moments to be in order,
+//! as on one machine. And a name that nobody holds exclusively has no uncommitted change, so what is
+//! published is true.
+//!
+//! Invariant: a name is read from what was published after a moment, during the walk, at which nobody
+//! held it exclusively. The node keeps nothing of such a name, and believes it only within its lease.
+//!
+//! What is locked at the end only saves the node from asking. It isn't pinned, and may be recalled at once.
+
+use shoal_env::Mark;
+use shoal_format::inode::FileType;
+use shoal_format::item::Entry;
+use shoal_format::key::range;
+use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::wire::{Aim, Found, Walk, Walked};
+use shoal_format::{Ino, Key, KeyRange};
+use tokio::sync::oneshot;
+
+use super::{Disconnected, Holder, Locks};
+
+/// One walk, for one request of one node.
+struct Walker<'a> {
+    locks: &'a Locks,
+    holder: Holder,
+    id: u64,
+    /// The items under the locks that it has granted.
+    found: Vec<Found>,
+}
+
+impl Locks {
+    /// It stops short at anything unusual, which the node then meets for itself.
+    pub async fn walk(&self, holder: Holder, id: u64, walk: Walk) -> Result<Walked, Disconnected> {
+        self.env.mark(Mark::Walk);
+        let mut walker = Walker { locks: self, holder, id, found: Vec::new() };
+        let (mut steps, mut at) = (0, walk.from);
+        for name in &walk.names {
+            let aim = if steps + 1 == walk.names.len() { walk.aim } else { Aim::Pass };
+            let key = Key::entry(at, name);
+            if aim.changes_name() {
+                let is_removed = |entry: &Entry| aim == Aim::Remove && entry.file_type != FileType::Directory;
+                if let Some(file) = walker.lock_name(key).await?.filter(is_removed) {
+                    walker.lock_file(file, Intent::Write).await?;
+                }
+                break;
+            }
+            let Some(entry) = walker.follow(key).await? else { break };
+            match aim {
+                Aim::Read => walker.lock_file(entry, Intent::Pass).await?,
+                Aim::Write => walker.lock_file(entry, Intent::Write).await?,
+                _ if entry.file_type != FileType::Directory => break,
+                _ => {}
+            }
+            (steps, at) = (steps + 1, entry.ino);
+        }
+        Ok(Walked { steps, at, found: walker.found })
+    }
+}
+
+fn exactly(range: KeyRange, intent: Intent) -> Need {
+    Need { wish: range.clone(), range, intent }
+}
+
+impl Walker<'_> {
+    /// What a name leads to. `None` if it doesn't exist, or if the node itself may have changed it.
+    async fn follow(&mut self, name: Key) -> Result<Option<Entry>, Disconnected> {
+        let keys = name.only();
+        let (is_settled, is_own) = self.locks.with_holder(self.holder, |state| {
+            let is_settled = state.table.is_settled(&keys);
+            (is_settled, !is_settled && state.table.serves(self.holder, &name, Intent::Write))
+        })?;
+        if is_own {
+            return Ok(None);
+        }
+        if !is_settled {
+            // The holder commits what it has changed there, and the name is then settled for those who follow.
+            self.locks.env.mark(Mark::WalkWaited);
+            self.acquire(vec![exactly(keys.clone(), Intent::Read)]).await?;
+        }
+        Ok(self.entry_in(self.locks.read(keys, Mode::Shared).await.as_ref()))
+    }
+
+    async fn lock_file(
+        &mut self,
+        Entry { ino, file_type }: Entry,
+        intent: Intent,
+    ) -> Result<(), Disconnected> {
+        // A deletion needs to know that the file is open nowhere. A directory's names are other nodes' business.
+        let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
+        let need = Need { range: range::body(ino), intent, wish };
+        if !self.is_met(&need)? {
+            let mode = self.acquire(vec![need]).await?;
+            self.found.extend(self.read_body(ino, mode).await);
+        }
+        Ok(())
+    }
+
+    /// Locks a name and its directory for a change, and gives what the name leads to, if that was read.
+    async fn lock_name(&mut self, name: Key) -> Result<Option<Entry>, Disconnected> {
+        let of_dir = exactly(range::body(name.ino), Intent::Stamp);
+        let of_name = exactly(name.only(), Intent::Write);
+        if self.is_met(&of_name)? {
+            return Ok(None);
+        }
+        let dir_mode = if !self.is_met(&of_dir)? {
+            self.acquire(vec![of_dir, of_name]).await?
+        } else if self.acquire(vec![of_name]).await?.is_some() {
+            None
+        } else {
+            // The grant says that the name is vacant.
+            return Ok(None);
+        };
+        let (dir, name) =
+            futures::join!(self.read_body(name.ino, dir_mode), self.locks.read(name.only(), Mode::Exclusive));
+        let entry = self.entry_in(name.as_ref());
+        self.found.extend(dir.into_iter().chain(name));
+        Ok(entry)
+    }
+
+    fn is_met(&self, need: &Need) -> Result<bool, Disconnected> {
+        self.locks
+            .with_holder(self.holder, |state| state.table.serves(self.holder, &need.range.start, need.intent))
+    }
+
+    /// Waits until the grant is on its way. Gives the mode of the first need, if there is anything to read there.
+    async fn acquire(&self, needs: Vec<Need>) -> Result<Option<Mode>, Disconnected> {
+        let (granted, mode) = oneshot::channel();
+        self.locks.acquire(self.holder, self.id, needs, Some(granted))?;
+        mode.await.map_err(|_| Disconnected)
+    }
+
+    async fn read_body(&self, ino: Ino, mode: Option<Mode>) -> Option<Found> {
+        self.locks.read(range::body(ino), mode?).await
+    }
+
+    /// Only a number that has been given out may be locked.
+    fn entry_in(&self, name: Option<&Found>) -> Option<Entry> {
+        let entry = Entry::decode(&name?.items.first()?.1).ok()?;
+        (entry.ino < self.locks.published.read().state.accounts.next_ino).then_some(entry)
+    }
+}

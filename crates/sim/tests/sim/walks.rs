@@ -1,0 +1,163 @@
+//! Paths that the leader follows with no lock on the way.
+
+use futures::FutureExt;
+use shoal_env::Mark;
+use shoal_node::{Aim, Rename};
+use shoal_sim::model::{Answer, Op};
+
+use super::*;
+
+async fn follow(node: &Client, path: &str, aim: Aim) -> Result<Ino, Error> {
+    let names = path.split('/').map(String::from).collect();
+    match node.call(Op::Follow { from: Ino::ROOT, names, aim }).await? {
+        Answer::Ino(ino) => Ok(ino),
+        other => unreachable!("a path gave {other:?}"),
+    }
+}
+
+/// Makes `a/b/file`, and waits until its maker has let it all go.
+async fn cold_path(cluster: &Cluster, maker: &Client) -> [Ino; 3] {
+    let a = maker.create(Ino::ROOT, "a", FileType::Directory).await.unwrap();
+    let b = maker.create(a, "b", FileType::Directory).await.unwrap();
+    let file = maker.create(b, "file", FileType::Regular).await.unwrap();
+    // Unused inode numbers keep their neighbours locked, so these use up the first lot.
+    for n in 0..shoal_format::limits::INODE_GROUP {
+        maker.create(Ino::ROOT, &n.to_string(), FileType::Regular).await.unwrap();
+    }
+    maker.sync().await.unwrap();
+    cluster.world.sleep(2 * cluster.shape.settings.lock_idle_time).await;
+    [a, b, file]
+}
+
+/// Renames `b`, and doesn't commit that.
+async fn rename(node: &Client, a: Ino) {
+    let op = Op::Rename { from: (a, "b".into()), to: (a, "c".into()), how: Rename::Replace };
+    node.call(op).await.unwrap();
+}
+
+fn counts(cluster: &Cluster) -> [u64; 3] {
+    [Mark::LockRequest, Mark::LockGranted, Mark::LockRecalled].map(|mark| cluster.world.count(mark))
+}
+
+/// The requests, grants and recalls since `before`.
+fn cost(cluster: &Cluster, before: [u64; 3]) -> [u64; 3] {
+    std::array::from_fn(|nth| counts(cluster)[nth] - before[nth])
+}
+
+#[test]
+fn a_retag_is_one_request_and_leaves_nothing_on_its_path_to_be_recalled() {
+    play(0..3, small(), async |cluster, [maker, tagger]| {
+        let [a, ..] = cold_path(cluster, &maker).await;
+        let before = counts(cluster);
+        let file = follow(&tagger, "a/b/file", Aim::Write).await.unwrap();
+        tagger.tag(file, "a", "x").await.unwrap();
+        assert_eq!(cost(cluster, before), [1, 1, 0]);
+        rename(&maker, a).await;
+        assert_eq!(cost(cluster, before)[2], 0);
+    });
+}
+
+#[test]
+fn a_deletion_is_one_request() {
+    play(0..3, small(), async |cluster, [maker, remover]| {
+        cold_path(cluster, &maker).await;
+        let before = counts(cluster);
+        let dir = follow(&remover, "a/b/file", Aim::Remove).await.unwrap();
+        remover.call(Op::Unlink((dir, "file".into()))).await.unwrap();
+        assert_eq!(cost(cluster, before), [1, 2, 0]);
+    });
+}
+
+#[test]
+fn a_new_name_is_one_request_by_path_and_one_after_a_lookup() {
+    play(0..3, small(), async |cluster, [maker, linked, mounted]| {
+        let [a, ..] = cold_path(cluster, &maker).await;
+        let before = counts(cluster);
+        let dir = follow(&linked, "a/b/new", Aim::Add).await.unwrap();
+        linked.create(dir, "new", FileType::Directory).await.unwrap();
+        // The other grant is of the node's first inode numbers.
+        assert_eq!(cost(cluster, before), [1, 2, 0]);
+
+        mounted.call(Op::Lookup((Ino::ROOT, "a".into()))).await.unwrap();
+        assert_eq!(mounted.call(Op::Lookup((a, "new".into()))).await, Err(Error::NotFound));
+        let before = counts(cluster);
+        mounted.create(a, "new", FileType::Directory).await.unwrap();
+        assert_eq!(cost(cluster, before)[0], 1);
+    });
+}
+
+#[test]
+fn a_path_that_is_in_use_soon_costs_no_request() {
+    play(0..3, small(), async |cluster, [maker, user]| {
+        cold_path(cluster, &maker).await;
+        for _ in 0..2 {
+            follow(&user, "a/b", Aim::Pass).await.unwrap();
+        }
+        let before = counts(cluster);
+        follow(&user, "a/b", Aim::Pass).await.unwrap();
+        assert_eq!(cost(cluster, before), [0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_path_shows_a_rename_that_another_node_has_not_committed() {
+    play(0..3, small(), async |cluster, [maker, walker]| {
+        let [a, _, file] = cold_path(cluster, &maker).await;
+        rename(&maker, a).await;
+        assert_eq!(follow(&walker, "a/b/file", Aim::Read).await, Err(Error::NotFound));
+        assert_eq!(follow(&walker, "a/c/file", Aim::Read).await, Ok(file));
+        assert!(cluster.world.count(Mark::WalkWaited) > 0);
+    });
+}
+
+#[test]
+fn a_path_shows_a_rename_that_its_own_node_has_not_committed() {
+    play(0..3, small(), async |cluster, [maker, walker]| {
+        let [a, _, file] = cold_path(cluster, &maker).await;
+        rename(&walker, a).await;
+        assert_eq!(follow(&walker, "a/b/file", Aim::Read).await, Err(Error::NotFound));
+        assert_eq!(follow(&walker, "a/c/file", Aim::Read).await, Ok(file));
+        assert!(cluster.world.count(Mark::Walk) > 0);
+    });
+}
+
+#[test]
+fn a_new_leader_follows_no_path_until_it_knows_who_holds_what() {
+    play(0..3, small(), async |cluster, [maker, walker]| {
+        let [a, ..] = cold_path(cluster, &maker).await;
+        rename(&maker, a).await;
+        sever(cluster, maker.process.machine, cluster.servers());
+        cluster.leader().await.strike(Blow::Kill);
+        let (followed, ()) = futures::join!(follow(&walker, "a/b", Aim::Pass), async {
+            let has_one = |status: &Status| status.members.iter().any(|member| member.connected);
+            assert!(cluster.until("half recovered", has_one).await.recovering);
+            cluster.world.sleep(SECOND / 2).await;
+            cluster.world.heal();
+        });
+        assert_eq!(followed, Err(Error::NotFound));
+        assert!(cluster.world.count(Mark::WalkWaited) > 0);
+    });
+}
+
+#[test]
+fn a_leader_that_has_been_replaced_is_not_believed_about_a_path() {
+    play(0..10, small(), async |cluster, [maker, walker]| {
+        let [a, ..] = cold_path(cluster, &maker).await;
+        // The leader can then answer from its cache.
+        follow(&maker, "a/b", Aim::Pass).await.unwrap();
+        let old = cluster.leader().await;
+        for sleeper in [&old, &walker.process] {
+            sleeper.strike(Blow::Pause(LONG));
+            sever(cluster, sleeper.machine, cluster.stores());
+        }
+        cluster.world.sleep(2 * cluster.shape.settings.lease).await;
+        rename(&maker, a).await;
+        maker.sync().await.unwrap();
+
+        old.relieve();
+        walker.process.relieve();
+        let healing = cluster.world.sleep(SECOND).map(|()| cluster.world.heal());
+        let (followed, ()) = futures::join!(follow(&walker, "a/b", Aim::Pass), healing);
+        assert_eq!(followed, Err(Error::NotFound));
+    });
+}
