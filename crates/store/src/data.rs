@@ -84,10 +84,14 @@ impl Data {
         session: Session,
         writes: Vec<(u64, Bytes)>,
     ) -> Result<(), Refusal> {
-        self.change(session, move |medium| {
-            writes.iter().try_for_each(|(offset, bytes)| medium.write(*offset, bytes))
+        let writer = session.clone();
+        self.change(session.clone(), move |medium| {
+            // A fence waits for the write that is under way, but not for those behind it.
+            let mut allowed = writes.iter().take_while(|_| writer.check().is_ok());
+            allowed.try_for_each(|(offset, bytes)| medium.write(*offset, bytes))
         })
-        .await
+        .await?;
+        session.check()
     }
 
     pub async fn discard(self: Arc<Self>, session: Session, offset: u64, len: u64) -> Result<(), Refusal> {
