@@ -99,6 +99,14 @@ impl MainTree {
         &self.shards[self.shards.partition_point(|shard| shard.keys.start <= *key) - 1]
     }
 
+    /// Where a run's range that starts at `key` had better end. If it went on into the next shard, the two would have to
+    /// be merged together. If it went on into damage, the run would be kept for as long as that lasts.
+    pub fn border_after(&self, key: &Key) -> &Key {
+        let shard = self.shard_of(key);
+        let damage = shard.unreadable().map(|keys| &keys.start).filter(|start| *start > key);
+        damage.fold(&shard.keys.end, Ord::min)
+    }
+
     /// The places of the shards that hold any of `keys`.
     pub fn places_of(&self, keys: &KeyRange) -> Range<usize> {
         let first = self.shards.partition_point(|shard| shard.keys.end <= keys.start);

@@ -244,12 +244,13 @@ async fn write_data(writes: &mut Writes, changes: &Changes) -> Result<()> {
     Ok(())
 }
 
-/// Joins neighbouring ranges until all can be encoded in `bytes`. One that crosses from shard to shard has those
-/// merged together, so that is the last resort.
+/// Joins neighbouring ranges until all can be encoded in `bytes`. Crossing a [border](MainTree::border_after) is the
+/// last resort.
 fn coarsen(ranges: &mut Vec<KeyRange>, bytes: u64, main: &MainTree) {
     while ranges.len() > 1 && (codec::encode(ranges).len() + ranges.len() * TOUCH_OVERHEAD) as u64 > bytes {
-        let may_cross = ranges.len() <= main.shards.len();
-        let alike = ranges.chunk_by(|a, b| may_cross || b.start < main.shard_of(&a.start).keys.end);
+        let are_alike = |a: &KeyRange, b: &KeyRange| b.start < *main.border_after(&a.start);
+        let may_cross = !ranges.windows(2).any(|pair| are_alike(&pair[0], &pair[1]));
+        let alike = ranges.chunk_by(|a, b| may_cross || are_alike(a, b));
         let pairs = alike.flat_map(|alike| alike.chunks(2));
         *ranges = pairs.map(|pair| pair[0].start.clone()..pair[pair.len() - 1].end.clone()).collect();
     }

@@ -177,13 +177,13 @@ impl Locks {
     /// Ranges that hold all of `keys`, which are sorted: one for each series of inodes within
     /// one lock. So a run is said to touch no range that another node could have been writing, and
     /// hardly an inode that it doesn't hold. A directory's entries start a new range, since its inode is
-    /// in every run that adds to it, and any one name is not. No range crosses a shard's border, or a
-    /// place that is likely to become one.
+    /// in every run that adds to it, and any one name is not. No range crosses damage, a shard's border,
+    /// or a place that is likely to become one.
     pub fn ranges_of<'a>(&self, keys: impl Iterator<Item = &'a Key>, main: &MainTree) -> Vec<KeyRange> {
         let (mut ranges, mut keys) = (Vec::new(), keys.peekable());
         while let Some(first) = keys.next() {
             let end = &self.at(first).expect("changes are under a lock").end;
-            let end = end.min(&main.shard_of(first).keys.end);
+            let end = end.min(main.border_after(first));
             let mut last = first;
             let follows = |last: &Key, key: &Key| {
                 key < end

@@ -11,7 +11,7 @@ use shoal_format::settings::Deferral;
 use shoal_format::shard::MainTree;
 use shoal_format::wire::Order;
 use shoal_format::{Key, Ptr, Settings, Tag};
-use shoal_node::{Node, Query};
+use shoal_node::{New, Node, Query};
 
 use crate::damage::{File, add, contents, copy_of, failures};
 use crate::rig::{Harm, Rig, run};
@@ -54,6 +54,8 @@ enum Target {
     InnerPage,
     Leaf,
     LastLeaf,
+    /// A leaf in the middle of the directory.
+    Names,
     MiddleRoot,
     MiddleLeaf,
     RunRoot,
@@ -65,6 +67,7 @@ impl Target {
         let (volume, catalog) = (rig.volume().await, rig.recovered().await.state.catalog);
         let key = match self {
             Target::LastLeaf => Key::entry(files[599].ino, b"beyond"),
+            Target::Names => Key::entry(files[VICTIM].dir, VICTIM.to_string().as_bytes()),
             _ => Key::inode(files[VICTIM].ino),
         };
         let shard = catalog.main.shard_of(&key);
@@ -265,5 +268,32 @@ fn giving_up_frees_the_kept_runs_for_good_and_nothing_else() {
         node.leave().await.unwrap();
         running.stop().await;
         assert_eq!(rig.recovered().await.state.catalog.all_runs().count(), 0);
+    });
+}
+
+/// Kept runs slow no writer, so nothing else would bound them.
+#[test]
+fn no_run_is_kept_for_changes_on_either_side_of_the_damage() {
+    run(None, async |env| {
+        let (sample, files) = sample(env).await;
+        let (rig, block) = (copy_of(&sample, settings()).await, Target::Names.locate(&sample, &files).await);
+        flip(&rig, block);
+        let (running, node, dir) = (rig.serve(false, None).await, rig.join().await, files[VICTIM].dir);
+        assert!(node.lookup(dir, VICTIM.to_string().as_bytes()).await.is_err());
+        until_damage_is(&rig, &node, |listed| listed == [(block, false)]).await;
+        rig.drain(&node).await;
+        node.leave().await.unwrap();
+
+        let node = rig.join().await;
+        for round in 0..20 {
+            for name in [format!("0x{round}"), format!("9x{round}")] {
+                node.create(dir, name.as_bytes(), New::file(0o644)).await.unwrap();
+            }
+            node.sync().await.unwrap();
+        }
+        rig.drain(&node).await;
+        node.leave().await.unwrap();
+        running.stop().await;
+        assert_eq!(rig.recovered().await.state.catalog.kept.len(), 0);
     });
 }
