@@ -2,6 +2,7 @@
 //! refused, clearly and without harm, and one of the present format is made afresh.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use futures::executor::block_on;
 use shoal_disk::recover::{Recovered, recover};
@@ -87,8 +88,18 @@ fn a_volume_of_format_4_is_refused_by_every_command_and_left_as_it_was() {
 
 #[test]
 fn a_volume_with_every_kind_of_state_is_clean_reads_as_it_did_and_can_be_changed() {
+    let maker = Scratch::new();
+    maker.ok(&format!("{VOLUMES}/make made.tar.xz"));
+    // Only one that was kept shows a change of format that left the version as it was.
+    let kept = PathBuf::from(format!("{VOLUMES}/{FORMAT_VERSION}.tar.xz"));
+    for archive in [maker.path("made.tar.xz")].into_iter().chain(kept.exists().then_some(kept)) {
+        read_and_change(&archive);
+    }
+}
+
+fn read_and_change(archive: &Path) {
     let scratch = Scratch::new();
-    scratch.ok(&format!("{VOLUMES}/make made.tar.xz; tar -xf made.tar.xz; mkdir mnt"));
+    scratch.ok(&format!("tar -xf {}; mkdir mnt", archive.display()));
     block_on(assert_has_everything(&scratch));
     let (_stores, flags) = serve(&scratch);
     let before = scratch.json(&format!("shoal check --json {flags}"));

@@ -404,8 +404,9 @@ fn the_leader_dies_as_it_evicts_the_only_node() {
             cluster.order(Order::Evict(who)).await.unwrap();
             assert!(!leader.is_alive() && node.sync().await.is_err());
             assert_eq!([Mark::Rejoined, Mark::SteppedAside].map(|mark| cluster.world.count(mark)), [0, 0]);
-            // Helping servers take numbers too, but not this many.
-            assert!(cluster.order(Order::Evict(Incarnation(who.0 + 100))).await.is_err());
+            // Helping servers take numbers too, but the only standby now leads.
+            let unborn = state(cluster).await.accounts.next_incarnation;
+            assert!(cluster.order(Order::Evict(unborn)).await.is_err());
         });
     }
 }

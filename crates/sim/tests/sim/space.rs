@@ -92,7 +92,6 @@ fn a_deletion_in_many_steps_is_finished_by_another_node() {
     });
 }
 
-/// Deleting needs room too, since it is a commit like any other.
 #[test]
 fn renaming_to_long_names_leaves_the_room_that_deleting_needs() {
     play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [node, other]| {
@@ -124,6 +123,7 @@ fn renaming_to_long_names_leaves_the_room_that_deleting_needs() {
     });
 }
 
+/// Deleting needs room too, since it is a commit like any other.
 #[test]
 fn a_volume_that_is_full_of_tiny_files_can_be_emptied() {
     play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [node, other]| {

@@ -79,7 +79,7 @@ def a_search_shows_what_its_caller_could_find():
         inodes = sorted(set(readable.values()))
         same(sorted(readable[path] for path in search()), inodes)
         same((sorted(map(int, search("--inodes"))), search("--count")), (inodes, [str(len(inodes))]))
-        same(len(search("--limit", "2")), 2)
+        same(len(search("--limit", "3")), 3)
         same(run("tags", mount), [str(len(inodes)), "k"])
         return len(inodes)
 
