@@ -185,12 +185,14 @@ pub enum Misdeed {
     FreesLiveBlock,
     /// It answers a merge with a slice of a compaction, or the other way round.
     OtherKind,
+    /// A merge says that a sound root is damaged, and gives its keys up.
+    FalseDamage,
 }
 
 impl Misdeed {
-    pub const EACH: [Self; 7] = {
+    pub const EACH: [Self; 8] = {
         use Misdeed::*;
-        [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, OtherKind]
+        [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, OtherKind, FalseDamage]
     };
 }
 

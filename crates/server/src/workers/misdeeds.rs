@@ -7,6 +7,7 @@ use std::sync::Arc;
 use shoal_env::Env;
 use shoal_format::limits::SECTOR;
 use shoal_format::settings::Misdeed;
+use shoal_format::shard::{Damage, Place};
 use shoal_format::work::{Job, Merged, Product, Sliced};
 use shoal_format::{DiskAddr, Extent, Ledger};
 
@@ -62,6 +63,12 @@ pub fn spoil_product(misdeed: Misdeed, job: &Job, product: &mut Product) -> bool
         (Misdeed::FreesLiveBlock, _, Product::Merged(merged)) => {
             let Some(root) = merged.shards[0].root else { return false };
             merged.space.freed.insert(root.extent());
+        }
+        (Misdeed::FalseDamage, _, Product::Merged(merged)) => {
+            let shard = Arc::make_mut(&mut merged.shards[0]);
+            let Some(block) = shard.root else { return false };
+            let keys = vec![shard.keys.clone()];
+            shard.damage.push(Damage { block, place: Place::Tree, keys, is_given_up: true });
         }
         (Misdeed::OtherKind, Job::Merge(_), _) => *product = sliced(None),
         (Misdeed::OtherKind, Job::Compact(_), _) => *product = merged(Vec::new()),

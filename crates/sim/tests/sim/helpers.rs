@@ -148,6 +148,22 @@ fn a_helping_server_is_paused_at_work() {
     strike_at_work(Blow::Pause(LONG));
 }
 
+/// It has no job that could be late, so only its silence gives it away.
+#[test]
+fn an_idle_helping_server_that_falls_silent_loses_its_place_and_its_space() {
+    play(0..3, sharded(), async |cluster, [node]| {
+        let helper = helper(cluster).await;
+        keep_busy(cluster, &node, "before", &helper).await;
+        cluster.world.sleep(20 * SECOND).await;
+        helper.strike(Blow::Pause(LONG));
+        let Settings { leader_timeout, heartbeat, .. } = cluster.shape.settings;
+        cluster.world.sleep(leader_timeout + heartbeat).await;
+        assert_eq!([Mark::HelperDismissed, Mark::HelperJobRedone].map(|it| cluster.world.count(it)), [1, 0]);
+        assert_reclaimed(cluster).await;
+        helper.relieve();
+    });
+}
+
 #[test]
 fn a_helping_server_is_cut_off_at_work_from_the_leader_or_one_store_either_way() {
     let ways = [(true, true), (true, false), (false, true)];
@@ -175,8 +191,9 @@ fn a_helping_server_is_cut_off_at_work_from_the_leader_or_one_store_either_way()
 #[test]
 fn nothing_that_a_helping_server_gets_wrong_is_published() {
     for (work, test_misdeed) in WORKS.into_iter().flat_map(|work| Misdeed::EACH.map(|it| (work, it))) {
-        // The leader works out for itself what a slice frees.
-        if (work, test_misdeed) == (Work::Compacting, Misdeed::FreesLiveBlock) {
+        // The leader works out for itself what a slice frees, and a slice can't report damage.
+        if work == Work::Compacting && [Misdeed::FreesLiveBlock, Misdeed::FalseDamage].contains(&test_misdeed)
+        {
             continue;
         }
         let settings = Settings { test_misdeed, ..sharded().settings };
