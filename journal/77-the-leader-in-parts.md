@@ -26,6 +26,31 @@ We chose the fourth. The table in `server/src/lib.rs` says which part may use wh
 
 The durable state now has two handles. The journal's writer owns the only `Publisher`, and all others have a `Reader`.
 
+## Before and after
+
+Counted in `crates/server/src` by an independent check. Shards and helping servers came first, and made it worse.
+
+| | `b80757e` | Just before "Take the leader apart…" | With it |
+|---|---|---|---|
+| Files | 43 | 62 | 66 |
+| Lines | 6,138 | 10,028 | 10,471 |
+| Public fields of `Leader` | 22 | 27 | 0 |
+
+Outside `leader.rs`, only `lib.rs` now names the type. The modules' `use` lines form no circle, and agree with the table in `lib.rs`.
+
+## What still takes too much
+
+| Who | Is handed | Too much, because |
+|---|---|---|
+| `sessions` | `Parts`, with 18 public fields, in four files | It is most of the old `Leader`, though no other module can reach it |
+| `status` | 12 things | It only reads, but gets the handles that can also change locks, members and merges |
+| `compact` | 11 things | |
+| `merge` | 8 things | It needs a view, some space and a way to publish. It gets the whole journal and allocator, and so could queue any record |
+
+The job itself, `shoal_tree::merge`, takes only a volume, a source of space and its description. That is what lets another server run it.
+
+The node has not been taken apart. Its `State` has 32 fields, and methods in 20 files.
+
 ## How we know that nothing changed
 
 We hoped that each seed of the simulation would give the same trace as before. None of twelve did. We compared the logs of three, and each agreed until
