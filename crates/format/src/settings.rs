@@ -183,6 +183,8 @@ pub enum Misdeed {
     Unreadable,
     /// A merge frees the root of a shard that it returns.
     FreesLiveBlock,
+    /// A merge frees a run, which other shards may yet need.
+    FreesRun,
     /// It answers a merge with a slice of a compaction, or the other way round.
     OtherKind,
     /// A merge says that a sound root is damaged, and gives its keys up.
@@ -190,9 +192,9 @@ pub enum Misdeed {
 }
 
 impl Misdeed {
-    pub const EACH: [Self; 8] = {
+    pub const EACH: [Self; 9] = {
         use Misdeed::*;
-        [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, OtherKind, FalseDamage]
+        [Slow, Stale, Unbalanced, ForeignSpace, Unreadable, FreesLiveBlock, FreesRun, OtherKind, FalseDamage]
     };
 }
 

@@ -64,6 +64,10 @@ pub fn spoil_product(misdeed: Misdeed, job: &Job, product: &mut Product) -> bool
             let Some(root) = merged.shards[0].root else { return false };
             merged.space.freed.insert(root.extent());
         }
+        (Misdeed::FreesRun, Job::Merge(job), Product::Merged(merged)) => {
+            let Some(run) = job.runs.first() else { return false };
+            merged.space.freed.insert(run.root.extent());
+        }
         (Misdeed::FalseDamage, _, Product::Merged(merged)) => {
             let shard = Arc::make_mut(&mut merged.shards[0]);
             let Some(block) = shard.root else { return false };

@@ -192,7 +192,8 @@ fn a_helping_server_is_cut_off_at_work_from_the_leader_or_one_store_either_way()
 fn nothing_that_a_helping_server_gets_wrong_is_published() {
     for (work, test_misdeed) in WORKS.into_iter().flat_map(|work| Misdeed::EACH.map(|it| (work, it))) {
         // The leader works out for itself what a slice frees, and a slice can't report damage.
-        if work == Work::Compacting && [Misdeed::FreesLiveBlock, Misdeed::FalseDamage].contains(&test_misdeed)
+        if work == Work::Compacting
+            && [Misdeed::FreesLiveBlock, Misdeed::FreesRun, Misdeed::FalseDamage].contains(&test_misdeed)
         {
             continue;
         }
