@@ -6,6 +6,7 @@ mod bounds;
 mod cache;
 mod error;
 mod label;
+mod meter;
 mod nbd;
 pub mod notes;
 #[cfg_attr(not(feature = "ceph"), path = "rbd/absent.rs")]
@@ -24,6 +25,7 @@ pub use address::{device, devices, is_rbd};
 pub use cache::Caching;
 pub use error::{Error, Result};
 pub use label::{read_label, read_signpost};
+pub use meter::Meter;
 pub use nbd::device_over;
 #[cfg(feature = "ceph")]
 #[doc(hidden)]

@@ -12,18 +12,19 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use shoal_format::limits::SECTOR;
 use shoal_format::superblock::{Label, Signpost};
+use shoal_format::wire::Cost;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
 
 use crate::added::Named;
 use crate::cache::{BlockCache, Caching, new_cache};
 use crate::label::{read_label, read_signpost};
-use crate::{Access, Device, Disk, Error, Progress, Result};
+use crate::{Access, Device, Disk, Error, Meter, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Volume(Arc<Inner>);
+pub struct Volume(Arc<Inner>, Option<Arc<Meter>>);
 
 struct Inner {
     founders: Vec<Member>,
@@ -102,7 +103,15 @@ impl Volume {
     }
 
     fn assemble(founders: Vec<Opened>, origin: Option<(Arc<Named>, Access)>, cache: Arc<BlockCache>) -> Self {
-        Self(Arc::new(Inner { founders: founders.into_iter().map(Member::new).collect(), origin, cache }))
+        Self(
+            Arc::new(Inner { founders: founders.into_iter().map(Member::new).collect(), origin, cache }),
+            None,
+        )
+    }
+
+    /// The same connections and cache, with the reads that are made through this handle counted.
+    pub fn metered(&self, meter: &Arc<Meter>) -> Self {
+        Self(self.0.clone(), Some(meter.clone()))
     }
 
     fn origin(&self) -> Result<&(Arc<Named>, Access)> {
@@ -199,7 +208,13 @@ impl Volume {
     /// The same, and the sectors that couldn't be read.
     pub(crate) async fn salvage(&self, addr: DiskAddr, len: usize) -> Result<(Bytes, ExtentSet)> {
         let disk = &self.holder(addr, len as u64).await?.disk;
-        match disk.read(addr.offset(), len).await {
+        let reading = disk.read(addr.offset(), len);
+        let cost = Cost { reads: 1, bytes_read: len as u64, ..Cost::ROUND_TRIP };
+        let read = match &self.1 {
+            Some(meter) => meter.count(reading, |_| cost).await,
+            None => reading.await,
+        };
+        match read {
             Err(Error::BadSector { .. }) => Box::pin(read_singly(&**disk, addr, len)).await,
             read => Ok((read?, ExtentSet::default())),
         }

@@ -16,6 +16,12 @@ pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8>
     postcard::to_extend(value, buffer).expect("our types serialise, and a Vec never fills")
 }
 
+/// The length of the encoding of `value`.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> u64 {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("our types serialise") as u64
+}
+
 /// Lends the encoding of `value`, which is on the stack if it is short.
 pub fn with_encoded<T: Serialize, R>(value: &T, use_bytes: impl FnOnce(&[u8]) -> R) -> R {
     match postcard::to_slice(value, &mut [0; 384]) {

@@ -340,6 +340,7 @@ pub enum Reply {
         sources: Vec<Sources>,
         /// No file has this inode number yet, or a later one.
         end: Ino,
+        cost: Cost,
     },
     Located {
         view: View,
@@ -359,6 +360,50 @@ pub enum Reply {
     Deadlock,
     /// The notice concerned nobody.
     Unheeded,
+}
+
+impl Reply {
+    /// What the leader spent on answering a search.
+    pub fn cost(&self) -> Cost {
+        match self {
+            Reply::Snapshot { cost, .. } => *cost,
+            _ => Cost::default(),
+        }
+    }
+}
+
+/// What a search has taken, in all processes together. It is only reported.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost {
+    /// In a row: to the leader and to the disks, and the leader's own to the disks.
+    pub round_trips: u64,
+    /// Between the node and the leader, either way.
+    pub messages: u64,
+    pub message_bytes: u64,
+    pub reads: u64,
+    pub bytes_read: u64,
+    /// How often it had its own node commit first. What that took is in none of the other counts.
+    pub syncs: u64,
+}
+
+impl Cost {
+    pub const ROUND_TRIP: Cost =
+        Cost { round_trips: 1, messages: 0, message_bytes: 0, reads: 0, bytes_read: 0, syncs: 0 };
+}
+
+impl std::ops::Add for Cost {
+    type Output = Cost;
+
+    fn add(self, other: Cost) -> Cost {
+        Cost {
+            round_trips: self.round_trips.saturating_add(other.round_trips),
+            messages: self.messages.saturating_add(other.messages),
+            message_bytes: self.message_bytes.saturating_add(other.message_bytes),
+            reads: self.reads.saturating_add(other.reads),
+            bytes_read: self.bytes_read.saturating_add(other.bytes_read),
+            syncs: self.syncs.saturating_add(other.syncs),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

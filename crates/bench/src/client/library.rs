@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use shoal_cluster::Config;
 use shoal_env::Threads;
+use shoal_format::wire::Cost;
 use shoal_format::{Ino, Tag};
 use shoal_node::{Aim, Error, Existing, New, Node, Query};
 
@@ -169,13 +170,18 @@ impl Client for Library {
         wait(self.0.sync())
     }
 
-    fn search(&self, tags: Vec<Tag>, limit: Option<u64>, mut found: impl FnMut(Vec<u8>)) -> io::Result<()> {
+    fn search(
+        &self,
+        tags: Vec<Tag>,
+        limit: Option<u64>,
+        mut found: impl FnMut(Vec<u8>),
+    ) -> io::Result<Option<Cost>> {
         wait(async {
             let mut search = self.0.search(Query { limit, ..Query::tags(tags) });
             while let Some(batch) = search.next().await? {
                 batch.into_iter().for_each(|hit| found(hit.path));
             }
-            Ok(())
+            Ok(Some(search.cost().await))
         })
     }
 

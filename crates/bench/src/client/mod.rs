@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use shoal_format::Tag;
+use shoal_format::wire::Cost;
 
 pub use library::{Library, join, waits_so_far};
 pub use mount::Mounted;
@@ -67,7 +68,13 @@ pub trait Client: Sync {
     fn sync(&self) -> io::Result<()>;
 
     /// Gives `found` the paths from [`Client::root`], as they come. The retry error is `WouldBlock`.
-    fn search(&self, tags: Vec<Tag>, limit: Option<u64>, found: impl FnMut(Vec<u8>)) -> io::Result<()>;
+    /// A mount doesn't tell what a search cost.
+    fn search(
+        &self,
+        tags: Vec<Tag>,
+        limit: Option<u64>,
+        found: impl FnMut(Vec<u8>),
+    ) -> io::Result<Option<Cost>>;
 
     fn leave(&self) -> io::Result<()>;
 }

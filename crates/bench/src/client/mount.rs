@@ -11,6 +11,7 @@ use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
 use shoal_format::limits::{MAX_TAG_VALUE, MAX_XATTR_NAMES};
+use shoal_format::wire::Cost;
 
 use super::Client;
 
@@ -130,11 +131,16 @@ impl Client for Mounted {
         Ok(if self.is_shoal { fs::fsync(&self.root) } else { fs::syncfs(&self.root) }?)
     }
 
-    fn search(&self, tags: Vec<Tag>, limit: Option<u64>, mut found: impl FnMut(Vec<u8>)) -> io::Result<()> {
+    fn search(
+        &self,
+        tags: Vec<Tag>,
+        limit: Option<u64>,
+        mut found: impl FnMut(Vec<u8>),
+    ) -> io::Result<Option<Cost>> {
         for batch in shoal_fuse::search(&self.path, &tags, true, limit)? {
             batch?.into_iter().for_each(|hit| found(hit.path));
         }
-        Ok(())
+        Ok(None)
     }
 
     fn leave(&self) -> io::Result<()> {

@@ -20,6 +20,7 @@ mod oracle;
 pub(crate) mod pen;
 mod prober;
 mod report;
+mod search_cost;
 mod tally;
 pub(crate) mod worker;
 pub(crate) mod workload;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use shoal_format::wire::Cost;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::board::{Edit, Stage, View};
@@ -70,8 +71,9 @@ impl<'a, C: Client> Prober<'a, C> {
                     or_fail(if is_read {
                         self.timed_read(rng, due, clock)
                     } else {
-                        self.search(self.pick_for_search(rng), entry - entry / READ_EVERY, clock)
-                            .and_then(|(returned, hits)| say(&Event::Searched { due, returned, hits }))
+                        self.search(self.pick_for_search(rng), entry - entry / READ_EVERY, clock).and_then(
+                            |(returned, hits, cost)| say(&Event::Searched { due, returned, hits, cost }),
+                        )
                     });
                 });
             }
@@ -125,7 +127,7 @@ impl<'a, C: Client> Prober<'a, C> {
                 or_fail(say(&Event::Scanning { at: clock.now(), files: std::mem::take(&mut hits.files) }));
             };
             let (mut hits, sure) = (Hits::default(), self.sure_of_search());
-            let complete = self.try_search(workload, &query, |path| {
+            let (complete, _) = self.try_search(workload, &query, |path| {
                 hits.add(workload, path);
                 if hits.files.len() == SCAN_BATCH {
                     pass_on(&mut hits);
@@ -141,13 +143,13 @@ impl<'a, C: Client> Prober<'a, C> {
         Ok(())
     }
 
-    /// Searches for a file's tags until there is an answer. Returns when that was, and its size.
+    /// Searches for a file's tags until there is an answer. Returns when that was, its size and its cost.
     fn search(
         &self,
         (earlier, file): (Option<usize>, FileId),
         number: u32,
         clock: Clock,
-    ) -> Result<(Duration, u64)> {
+    ) -> Result<(Duration, u64, Option<(Cost, bool)>)> {
         let (workload, _) = self.worker.run(earlier);
         let query = if number.is_multiple_of(10) {
             Query {
@@ -161,7 +163,7 @@ impl<'a, C: Client> Prober<'a, C> {
         let began = clock.now();
         loop {
             let (mut paths, sure) = (Vec::new(), self.sure_of_search());
-            let complete = self.try_search(workload, &query, |path| paths.push(path))?;
+            let (complete, cost) = self.try_search(workload, &query, |path| paths.push(path))?;
             let returned = clock.now();
             let bounds = self.bounds(sure);
             let (mut hits, count) = (Hits::default(), paths.len() as u64);
@@ -171,7 +173,7 @@ impl<'a, C: Client> Prober<'a, C> {
                 answer: Answer { query: query.clone(), hits, complete, bounds },
             })?;
             if complete {
-                return Ok((returned, count));
+                return Ok((returned, count, cost.map(|cost| (cost, query.labels.len() > 1))));
             }
             ensure!(returned - began < RETRY_TIME, "a search was refused for {RETRY_TIME:?}");
             thread::sleep(RETRY_PAUSE);
@@ -200,11 +202,16 @@ impl<'a, C: Client> Prober<'a, C> {
     }
 
     /// False if it ended with the retry error.
-    fn try_search(&self, workload: &Workload, query: &Query, found: impl FnMut(Vec<u8>)) -> Result<bool> {
+    fn try_search(
+        &self,
+        workload: &Workload,
+        query: &Query,
+        found: impl FnMut(Vec<u8>),
+    ) -> Result<(bool, Option<Cost>)> {
         let tags: Vec<_> = query.labels.iter().map(|&label| workload.tag(label)).collect();
         match self.worker.client.search(tags.clone(), query.limit, found) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
-            outcome => outcome.map(|()| true).with_context(|| format!("can't search for {tags:?}")),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok((false, None)),
+            outcome => outcome.map(|cost| (true, cost)).with_context(|| format!("can't search for {tags:?}")),
         }
     }
 

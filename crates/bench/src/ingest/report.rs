@@ -11,6 +11,7 @@ use super::args::{Args, Shape};
 use super::costs::{LockCosts, StepCost};
 use super::judge::Verdicts;
 use super::machines::first::Contact;
+use super::search_cost::SearchCost;
 use super::tally::{Second, Stalls, Tally};
 use super::workload::Job;
 use super::writer::Step;
@@ -59,6 +60,9 @@ pub struct Report {
     search_max_ms: Option<f64>,
     search_retries: u64,
     hits_per_search: f64,
+    /// By library only.
+    station_search_cost: Option<SearchCost>,
+    and_search_cost: Option<SearchCost>,
     scans: u64,
     scan_hits_per_s: f64,
     /// Of another node's files, half of them just written.
@@ -170,6 +174,8 @@ impl Report {
             search_max_ms: tally.searches.quantile_ms(1.0),
             search_retries: tally.retries,
             hits_per_search: tally.search_hits as f64 / tally.searches.count().max(1) as f64,
+            station_search_cost: SearchCost::of(&tally.search_costs[0]),
+            and_search_cost: SearchCost::of(&tally.search_costs[1]),
             scans: tally.scans,
             scan_hits_per_s: per_s(tally.scan_hits),
             read_p50_ms: tally.reads.quantile_ms(0.5),
@@ -261,6 +267,8 @@ impl fmt::Display for Report {
         line("Syncs", spread(self.sync_p50_ms, self.sync_p99_ms))?;
         let searches = |spread| format!("{spread}; {} made, {} retries", self.searches, self.search_retries);
         line("Searches", spread(self.search_p50_ms, self.search_p99_ms).map(searches))?;
+        line(" station", self.station_search_cost.as_ref().map(SearchCost::to_string))?;
+        line(" AND", self.and_search_cost.as_ref().map(SearchCost::to_string))?;
         line("Scan", (self.scans > 0).then(|| format!("{:.0} paths a second", self.scan_hits_per_s)))?;
         line("Reads", spread(self.read_p50_ms, self.read_p99_ms))?;
         line("Longest", self.longest())?;

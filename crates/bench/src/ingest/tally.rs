@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::Serialize;
+use shoal_format::wire::Cost;
 
 use super::costs::Spent;
 use super::gauge::Timing;
@@ -102,6 +103,8 @@ pub struct Tally {
     pub stalls: BTreeMap<Step, Stalls>,
     pub spent: Spent,
     pub search_hits: u64,
+    /// Of the searches for one tag, and of those for two.
+    pub search_costs: [Vec<Cost>; 2],
     /// Of searches and scans.
     pub retries: u64,
     pub scans: u64,
@@ -131,12 +134,15 @@ impl Tally {
                     self.changes += changes;
                 }
             }
-            Event::Searched { due, returned, hits } => {
+            Event::Searched { due, returned, hits, cost } => {
                 let second = self.second(due).expect("searches are due in the window");
                 second.slowest_search_ms = second.slowest_search_ms.max((returned - due).as_millis() as u64);
                 second.search_ms.add(returned - due);
                 self.searches.record(due, returned);
                 self.search_hits += hits;
+                if let Some((cost, has_two_tags)) = cost {
+                    self.search_costs[usize::from(has_two_tags)].push(cost);
+                }
             }
             Event::Read { due, returned } => self.reads.record(due, returned),
             Event::Spent(ref spent) => self.spent.add(spent),

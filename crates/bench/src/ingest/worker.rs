@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use shoal_format::wire::Cost;
 
 use super::board::{Board, Stage};
 use super::costs::Spent;
@@ -56,6 +57,8 @@ pub enum Event {
         due: Duration,
         returned: Duration,
         hits: u64,
+        /// Of the last try, and whether the search was for two tags.
+        cost: Option<(Cost, bool)>,
     },
     /// A read of the timed run.
     Read {

@@ -17,6 +17,7 @@ use shoal_format::wire::Sought;
 use shoal_format::{Ino, Ptr, postings, tag};
 use shoal_tags::Terms;
 
+use super::metered::Metered;
 use super::sifter::Sifter;
 use super::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
@@ -32,7 +33,7 @@ pub struct Count {
 }
 
 pub struct Counts {
-    node: Node,
+    core: Metered,
     caller: Caller,
     top: Ino,
     by_value: bool,
@@ -58,16 +59,16 @@ struct Batch {
 impl Node {
     /// The values of `key`, or with none the keys, beneath `top` and as of no earlier than this call.
     pub fn counts(&self, key: Option<&[u8]>, top: Ino, caller: Caller) -> Counts {
-        let (node, by_value, rest) = (self.clone(), key.is_some(), Some(stretch_of_key(key)));
+        let (core, by_value, rest) = (Metered::new(&self.core), key.is_some(), Some(stretch_of_key(key)));
         let (is_synced, terms, snapshots, open) = Default::default();
-        Counts { node, caller, top, by_value, rest, is_synced, terms, snapshots, open }
+        Counts { core, caller, top, by_value, rest, is_synced, terms, snapshots, open }
     }
 }
 
 impl Counts {
     /// The next few, or `None` once there are no more. After [`Error::Retry`] it can be called again.
     pub async fn next(&mut self) -> Result<Option<Vec<Count>>> {
-        let core = self.node.core.clone();
+        let core = self.core.clone();
         if !self.is_synced && core.with(|state| state.items.uncommitted().any(|set| !set.tags.is_empty())) {
             core.sync().await?;
         }
@@ -122,7 +123,7 @@ impl Counts {
         rest: Range<Position>,
         suspect: Option<Ptr>,
     ) -> Result<Walked> {
-        let core = &self.node.core;
+        let core = &self.core;
         let terms = match self.terms.take() {
             Some(terms) => Ok(terms),
             None => {

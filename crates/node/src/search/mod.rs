@@ -7,6 +7,7 @@
 
 mod counts;
 mod found;
+mod metered;
 mod paths;
 mod plan;
 mod sifter;
@@ -20,11 +21,13 @@ use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Instant, Lane, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_format::wire::Cost;
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
 pub use self::counts::{Count, Counts};
 use self::found::Found;
+use self::metered::Metered;
 use self::plan::Plan;
 use self::sifter::Sifter;
 use self::snapshot::Snapshots;
@@ -76,7 +79,7 @@ pub struct Hit {
 pub struct Search(Arc<Mutex<Progress>>);
 
 struct Progress {
-    node: Node,
+    core: Metered,
     query: Query,
     plan: Plan,
     /// Whether the work for each hit is small and sure, as it mostly is for exact tags.
@@ -107,7 +110,7 @@ impl Node {
         let left = query.limit.unwrap_or(u64::MAX);
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
         Search(Arc::new(Mutex::new(Progress {
-            node: self.clone(),
+            core: Metered::new(&self.core),
             is_steady: query.top == Ino::ROOT
                 && query.under.is_none()
                 && query.filter.is_anchored()
@@ -145,18 +148,23 @@ impl Search {
             let progress = &mut *shared.lock().await;
             if progress.found.is_none() {
                 let found = progress.find().await;
-                progress.node.core.with(|state| state.count_search(&mut progress.began, &found));
+                progress.core.with(|state| state.count_search(&mut progress.began, &found));
                 progress.found = found?;
             }
             Ok::<_, Error>(())
         };
-        let env = self.0.lock().await.node.env().clone();
+        let env = self.0.lock().await.core.env.clone();
         if self.is_awaited() {
             env.start(Lane::Prompt, finding).await?
         } else {
             finding.await?
         }
         Ok(self.0.lock().await.found.take())
+    }
+
+    /// What it has taken so far. That tells of matches which the caller may not know of, so a mount never passes it on.
+    pub async fn cost(&self) -> Cost {
+        self.0.lock().await.core.cost()
     }
 
     /// Whether [`Search::next`] is known to have no more.
@@ -201,11 +209,11 @@ impl Progress {
     }
 
     async fn find_more(&mut self) -> Result<()> {
-        self.plan.choose(&self.node.core).await?;
+        self.plan.choose(&self.core).await?;
         let (inos, after, matches) = self.next_matches().await?;
         let Query { ref filter, top, under, paths, ref caller, .. } = self.query;
         let sifter = Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths };
-        let (all, sifted) = sifter.sift(&self.node.core, &inos).await?;
+        let (all, sifted) = sifter.sift(&self.core, &inos).await?;
         for mut found in all {
             found.hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
             self.left -= found.hits.len() as u64;
@@ -228,7 +236,7 @@ impl Progress {
     /// The next matches, and where the search stands once they are dealt with. Until then it stands
     /// where it stood, so an error or a cancellation loses nothing.
     async fn next_matches(&mut self) -> Result<(Vec<Ino>, Ino, Matches)> {
-        let core = self.node.core.clone();
+        let core = self.core.clone();
         let (mut restarts, mut suspect, mut broken) = (0, None, None);
         loop {
             let mut matches = match self.matches.take() {
@@ -266,7 +274,7 @@ impl Progress {
 
     /// Takes a snapshot. `suspect` is a block of the last one that didn't match its pointer.
     async fn start(&mut self, suspect: Option<Ptr>) -> Result<Matches> {
-        let (core, filter) = (&self.node.core, self.plan.for_the_index().clone());
+        let (core, filter) = (&self.core, self.plan.for_the_index().clone());
         let sought = filter.conditions().iter().map(|(condition, _)| condition.sought()).collect();
         let (sources, end) = self.snapshots.take(core, sought, suspect).await?;
         let mut sources = sources.into_iter();

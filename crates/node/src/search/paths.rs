@@ -21,9 +21,9 @@ use shoal_tree::Layers;
 use smallvec::SmallVec;
 
 use super::found::{Found, PathId};
+use super::metered::Metered;
 use super::sifter::Sifter;
 use crate::fs::ACCESS_ACL;
-use crate::state::Core;
 use crate::{Caller, Error, Result};
 
 /// Inodes this close are located as one range.
@@ -111,7 +111,7 @@ struct Way {
 }
 
 pub struct Batch<'a> {
-    core: &'a Core,
+    core: &'a Metered,
     sifter: &'a Sifter<'a>,
     /// Fixed by the first read.
     view: Option<View>,
@@ -125,7 +125,7 @@ pub struct Batch<'a> {
 
 impl<'a> Batch<'a> {
     /// `inodes` are laid over the view.
-    pub fn new(core: &'a Core, sifter: &'a Sifter<'a>, inodes: Inodes) -> Self {
+    pub fn new(core: &'a Metered, sifter: &'a Sifter<'a>, inodes: Inodes) -> Self {
         let (view, ways, found) = Default::default();
         Self { core, sifter, view, inodes, ways, found, failed: None }
     }

@@ -21,9 +21,10 @@ use shoal_format::wire::Sources;
 use shoal_format::{Filter, Ino};
 use shoal_tags::is_wide;
 
+use super::metered::Metered;
 use super::snapshot::Snapshots;
 use crate::Result;
-use crate::state::{Core, State};
+use crate::state::State;
 
 /// A condition, and whether the files that this node had changed but not committed met it at the start.
 type Overridden = (Condition, Vec<(Ino, bool)>);
@@ -49,7 +50,7 @@ impl Plan {
     }
 
     /// Chooses the lead, the first time. Any choice gives the same answer.
-    pub async fn choose(&mut self, core: &Core) -> Result<()> {
+    pub async fn choose(&mut self, core: &Metered) -> Result<()> {
         if self.is_chosen {
             return Ok(());
         }
@@ -105,7 +106,7 @@ fn ranges(filter: &Filter<Overridden>) -> Vec<&Condition> {
 }
 
 /// Those that have more entries than we would try files.
-async fn wide_among<'a>(core: &Core, ranges: Vec<&'a Condition>) -> Result<Vec<&'a Condition>> {
+async fn wide_among<'a>(core: &Metered, ranges: Vec<&'a Condition>) -> Result<Vec<&'a Condition>> {
     let sought = ranges.iter().map(|range| range.sought()).collect();
     let (sources, _) = Snapshots::default().take(core, sought, None).await?;
     let weigh = |(range, sources): (&'a Condition, Sources)| async move {

@@ -10,8 +10,9 @@ use shoal_format::{Filter, Ino, Key, Malformed};
 use tracing::error;
 
 use super::found::Found;
+use super::metered::Metered;
 use super::paths::{Batch, Inodes, Known};
-use crate::state::{Core, State};
+use crate::state::State;
 use crate::{Caller, Error, Result};
 
 /// More files than this are read as several batches side by side, so that one is worked on while the
@@ -44,7 +45,7 @@ impl Sifter<'_> {
     }
 
     /// The hits among the first of `inos`, and how many were dealt with: all, unless the tree is very deep.
-    pub async fn sift(&self, core: &Core, inos: &[Ino]) -> Result<(Vec<Found>, usize)> {
+    pub async fn sift(&self, core: &Metered, inos: &[Ino]) -> Result<(Vec<Found>, usize)> {
         if self.passes_all() && !self.paths {
             return Ok((vec![Found::without_paths(inos)], inos.len()));
         }
@@ -68,7 +69,7 @@ impl Sifter<'_> {
 }
 
 /// The hits that still exist, and that the caller may know of, among the first so many of `inos`.
-async fn resolve(core: &Core, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
+async fn resolve(core: &Metered, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
     let mut patching = true;
     let mut suspects = Vec::new();
     for _ in 0..=core.settings.search_restarts {

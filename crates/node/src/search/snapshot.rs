@@ -5,7 +5,7 @@ use shoal_format::wire::{Call, Reply, Sought, Sources};
 use shoal_format::{Ino, Ptr};
 use tracing::error;
 
-use crate::state::Core;
+use super::metered::Metered;
 use crate::{Error, Result};
 
 /// The roots of the segments in a reader's last snapshot.
@@ -17,13 +17,13 @@ impl Snapshots {
     /// `suspect` is a block of the last snapshot that didn't match its pointer.
     pub async fn take(
         &mut self,
-        core: &Core,
+        core: &Metered,
         sought: Vec<Sought>,
         suspect: Option<Ptr>,
     ) -> Result<(Vec<Sources>, Ino)> {
         let count = sought.len();
         let (sources, end) = match core.call(Call::Snapshot(sought)).await? {
-            Reply::Snapshot { sources, end } if sources.len() == count => (sources, end),
+            Reply::Snapshot { sources, end, .. } if sources.len() == count => (sources, end),
             Reply::Busy => return Err(Error::Retry),
             _ => return Err(Error::unexpected()),
         };

@@ -63,15 +63,16 @@ impl Heartbeat {
         }
     }
 
-    /// Returns once we are known to have led at some moment after the call.
-    pub async fn confirm(&self) {
-        let started = {
+    /// Returns once we are known to have led at some moment after the call. Gives how many beats that took.
+    pub async fn confirm(&self) -> u64 {
+        let (started, finished) = {
             let mut beats = self.beats.lock();
             beats.hurry = true;
-            beats.started
+            (beats.started, beats.finished)
         };
         self.hurried.raise();
         self.after(started).await;
+        started + 1 - finished
     }
 
     /// The same, for a caller that can wait for the next regular beat.

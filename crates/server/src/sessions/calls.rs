@@ -30,9 +30,9 @@ impl Session<'_> {
                 })?;
                 parts.locks.note_stamps(stamped);
                 if urgent {
-                    parts.heartbeat.confirm().await
+                    parts.heartbeat.confirm().await;
                 } else {
-                    parts.heartbeat.confirm_at_leisure().await
+                    parts.heartbeat.confirm_at_leisure().await;
                 }
                 Ok(Reply::News(parts.backlog.news()))
             }

@@ -38,7 +38,7 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
         match codec::decode::<Hello>(hello, "hello").map_err(broken)? {
             Hello { volume, .. } if volume != parts.volume.id() => Greeting::WrongVolume,
             Hello { purpose: Purpose::Status, .. } => {
-                let (traffic, ()) =
+                let (traffic, _) =
                     futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
                 Greeting::Status(Box::new(status::report(&parts.reporter, traffic)))
             }

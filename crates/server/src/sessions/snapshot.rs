@@ -7,7 +7,7 @@ use futures::future::join_all;
 use shoal_disk::Volume;
 use shoal_env::{Env, Mark};
 use shoal_format::catalog::Part;
-use shoal_format::wire::{Reply, Sought, Sources, View};
+use shoal_format::wire::{Cost, Reply, Sought, Sources, View};
 use shoal_format::{KeyRange, Settings};
 use shoal_tags::{entries_of, parts_for};
 
@@ -59,11 +59,13 @@ pub async fn take(searches: &Searches, sought: &[Sought]) -> Reply {
         }
         published.state.accounts.next_ino
     };
+    let meter = Default::default();
+    let volume = &searches.prompt_volume.metered(&meter);
     // Hundreds of chunks wait at any time. Read once here, they serve every search.
     let with_recent = sought.iter().zip(found).map(|(sought, (mut sources, mut chunks))| async move {
         let Sought::Tag(tag) = sought else { return sources };
-        searches.chunk_filters.sift(&searches.prompt_volume, &mut chunks, tag, &searches.settings).await;
-        match entries_of(&searches.prompt_volume, &chunks, tag, MAX_RECENT).await {
+        searches.chunk_filters.sift(volume, &mut chunks, tag, &searches.settings).await;
+        match entries_of(volume, &chunks, tag, MAX_RECENT).await {
             Ok(Some(recent)) => sources.recent = recent,
             // The node will meet any trouble that we met, and knows what to do about it.
             Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
@@ -71,8 +73,10 @@ pub async fn take(searches: &Searches, sought: &[Sought]) -> Reply {
         sources
     });
     // A successor may have acknowledged commits that we know nothing of.
-    let (sources, ()) = futures::join!(join_all(with_recent), searches.heartbeat.confirm());
-    Reply::Snapshot { sources, end }
+    let confirming =
+        meter.count(searches.heartbeat.confirm(), |&round_trips| Cost { round_trips, ..Cost::default() });
+    let (sources, _) = futures::join!(join_all(with_recent), confirming);
+    Reply::Snapshot { sources, end, cost: meter.total() }
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.

@@ -99,7 +99,7 @@ pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
                 book_last_disk(&adder).await?;
             }
             // If we have been deposed, it is for our successor to say.
-            _ => adder.heartbeat.confirm().await,
+            _ => _ = adder.heartbeat.confirm().await,
         }
         let object = |error: Error| Objection {
             why: error.to_string(),
