@@ -77,6 +77,8 @@ pub enum Lane {
     /// The same, on one of the threads that are kept for connections which carry much data. Encrypting that
     /// takes time, and must not delay a lock or a sync.
     Transfer(usize),
+    /// The same, on one of the threads that are kept for the leader's part in searches.
+    Search(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
 }

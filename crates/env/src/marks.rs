@@ -98,6 +98,8 @@ pub enum Mark {
     HardLimit,
     SnapshotAsked,
     SearchRefused,
+    /// The leader found the first matches of a search.
+    SearchMatched,
     VolumeFull,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.

@@ -22,7 +22,7 @@ use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream};
 #[derive(Debug, Clone, Copy)]
 pub struct Threads {
     pub prompt: usize,
-    /// With none, the first prompt thread does their work.
+    /// Searches have as many again. With none, the first prompt thread does their work.
     pub transfer: usize,
     pub bulk: usize,
     /// Each lane's real-time priority, or 0 for none. Prompt threads renew leases, answer recalls and
@@ -55,7 +55,7 @@ thread_local! {
 }
 
 pub struct RealHost {
-    /// The prompt threads, and then those for transfers.
+    /// The prompt threads, then those for transfers, and then as many for searches.
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
@@ -98,11 +98,15 @@ impl RealHost {
     pub fn start(threads: Threads, keys: Option<Keys>) -> io::Result<Env> {
         allow_many_files();
         let Threads { prompt: first_transfer, transfer, bulk, priorities } = threads;
-        let one = |place| {
-            let (name, lane) = if place < first_transfer { ("prompt", 0) } else { ("transfer", 1) };
-            Background::new(Builder::new_multi_thread().enable_all(), name, 1, priorities[lane], place)
+        let one = |place: usize| {
+            let (name, priority) = match place.checked_sub(first_transfer) {
+                None => ("prompt", priorities[0]),
+                Some(place) if place < transfer => ("transfer", priorities[1]),
+                Some(_) => ("search", priorities[0].midpoint(priorities[1])),
+            };
+            Background::new(Builder::new_multi_thread().enable_all(), name, 1, priority, place)
         };
-        let prompt = (0..first_transfer + transfer).map(one).collect::<io::Result<_>>()?;
+        let prompt = (0..first_transfer + 2 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
         Ok(Env::new(Arc::new(Self { prompt, first_transfer, bulk, keys }), Arc::default()))
     }
@@ -159,8 +163,10 @@ impl Host for RealHost {
         match lane {
             Lane::Prompt => self.here().spawn(task),
             Lane::PromptOn(place) => self.prompt[place % self.first_transfer].1.spawn(task),
-            Lane::Transfer(place) => {
-                let threads = &self.prompt[self.first_transfer..];
+            Lane::Transfer(place) | Lane::Search(place) => {
+                let both = &self.prompt[self.first_transfer..];
+                let (transfer, search) = both.split_at(both.len() / 2);
+                let threads = if let Lane::Transfer(_) = lane { transfer } else { search };
                 threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
             }
             Lane::Bulk => self.bulk.1.spawn(task),

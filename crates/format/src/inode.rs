@@ -1,10 +1,13 @@
 //! The inode item. With its directory entry, it is all that a small tagged file needs.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, Malformed};
 use crate::{Ino, Timestamp};
+
+pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileType {
@@ -83,6 +86,19 @@ impl<'a> Head<'a> {
     pub fn decode(inode: &'a [u8]) -> Result<Self, Malformed> {
         Ok(codec::decode_front(inode, "inode")?.0)
     }
+}
+
+/// A directory's inode with only what says where it is, and who may list and search it. Adding and removing its
+/// entries leaves that as it was. `None` for anything but a sound directory that has a name.
+pub fn outline(inode: &[u8]) -> Option<Bytes> {
+    Head::decode(inode).ok().filter(|head| head.file_type == FileType::Directory && head.nlink > 0)?;
+    let Inode { mode, uid, gid, parent, name, xattrs, spilled_names, .. } = Inode::decode(inode).ok()?;
+    let bare = Inode::new(FileType::Directory, mode, Timestamp(0));
+    let mut outline = Inode { uid, gid, parent, name, spilled_names: spilled_names.min(1), ..bare };
+    if let Some(acl) = xattrs.get(ACCESS_ACL) {
+        outline.xattrs.insert(ACCESS_ACL, acl);
+    }
+    Some(outline.encode().into())
 }
 
 fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -98,6 +98,21 @@ pub struct LeafRef {
     pub page: Ptr,
 }
 
+/// Where one key may be, newest first. The first place that has it gives its value.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Trail {
+    pub places: smallvec::SmallVec<[Place; 2]>,
+    /// How many of the first are in runs. The rest are in the middle level and the main tree.
+    pub runs: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    Leaf(Ptr),
+    /// By its root.
+    Tree(Ptr),
+}
+
 /// A run that may hold keys in `range`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunRef {

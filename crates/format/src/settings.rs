@@ -104,8 +104,11 @@ settings! {
     /// of this many files before the index is read for it. A search whose range keeps being compacted away
     /// tries as many, and then ever more. 0: never.
     search_tried_files: u64 = 8 * KIB,
+    /// A node has the leader find up to this many of the first matches of exact tags, which saves it several round
+    /// trips. More than the default is no more. 0: never.
+    search_leader_matches: u64 = KIB,
 
-    /// The server's cache of pages.
+    /// The server's cache of pages. The leader's cache of directories takes up to a quarter as much again.
     server_cache_bytes: u64 = 1024 * MIB,
     /// The server's threads for merging and compacting. 0: three for every four cores, and at most twelve.
     server_threads: u64 = 0,

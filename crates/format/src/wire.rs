@@ -8,13 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::accounts::SpaceUse;
 use crate::catalog::{Part, Position};
 use crate::file_lock::{FileLock, LockCall};
 use crate::key::range;
-use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef};
+use crate::limits::MAX_QUERY_TAGS;
+use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
 use crate::record::{Commit, Refusal};
 use crate::reservation::Progress;
 use crate::shard::{self, Shard, TreeUpdate};
@@ -259,6 +261,9 @@ impl ToNode {
                 Reply::Found(all) | Reply::Walked(Walked { found: all, .. }) => {
                     all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0))
                 }
+                Reply::Matched(Matched { inos, trails, .. }) => {
+                    inos.is_sorted_by(|a, b| a < b) && [0, inos.len()].contains(&trails.len())
+                }
                 Reply::Snapshot { sources, .. } => {
                     sources.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0))
                 }
@@ -288,7 +293,7 @@ pub enum Call {
     /// which may wait for the leader's next regular beat unless it is `urgent`.
     Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
-    Commit(Commit, Vec<Progress>),
+    Commit(Commit, Vec<Progress>, DirectoryChanges),
     /// [`Reply::Space`] or [`Reply::Full`].
     Space(SpaceCall),
     /// Answered by a [`Grant`] with `fresh` set.
@@ -313,6 +318,60 @@ pub enum Call {
     /// Reading this key has failed. [`Reply::News`] once the leader has tried the damaged blocks again, and
     /// merged what waited for any that now read right. Damage that it didn't know of, it looks into.
     Recheck(Key),
+    /// [`Reply::Matched`], as of the latest commit; [`Reply::Busy`]; or [`Reply::Done`] if the node must do it itself.
+    Match(Matching),
+    /// These directories and those above them, up to `top`. The view is as for [`Call::Locate`].
+    /// [`Reply::Directories`] or [`Reply::Busy`].
+    Directories { dirs: Vec<Ino>, top: Ino, view: Option<View> },
+}
+
+/// What a commit does to the [outlines](crate::inode::outline) of directories. It is not journalled.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct DirectoryChanges {
+    /// Every directory that had an outline, and now has another or none.
+    pub altered: Vec<Ino>,
+    /// Any of the new outlines.
+    pub outlines: Vec<(Ino, Bytes)>,
+}
+
+/// Asks for the first files that have all of some tags.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Matching {
+    /// With each, in order, the files that have it or lack it whatever the index says.
+    pub tags: Vec<(Tag, Vec<(Ino, bool)>)>,
+    pub after: Ino,
+    pub most: usize,
+    /// Whether their inodes will be read.
+    pub trails: bool,
+}
+
+impl Matching {
+    /// The most files, and the most overrides of a tag.
+    pub const MOST: usize = 1024;
+    pub const MAX_OVERRIDES: usize = 16 << 10;
+    /// Inodes this close are located as one range.
+    pub const NEAR: u64 = 64;
+
+    pub fn is_sound(&self) -> bool {
+        let are_sound = |overrides: &[(Ino, bool)]| {
+            overrides.len() <= Self::MAX_OVERRIDES && overrides.is_sorted_by(|a, b| a.0 < b.0)
+        };
+        (1..=MAX_QUERY_TAGS).contains(&self.tags.len())
+            && (1..=Self::MOST).contains(&self.most)
+            && self.tags.iter().all(|(_, overrides)| are_sound(overrides))
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Matched {
+    /// In order.
+    pub inos: Vec<Ino>,
+    /// No other match is at or below this. `None` if there is no other at all.
+    pub progress: Option<Ino>,
+    pub view: View,
+    /// To each of their inodes in that view, or to none.
+    pub trails: Vec<Trail>,
+    pub cost: Cost,
 }
 
 /// Asks for at least one extent, and up to about `bytes`.
@@ -360,13 +419,22 @@ pub enum Reply {
     Deadlock,
     /// The notice concerned nobody.
     Unheeded,
+    Matched(Matched),
+    Directories {
+        view: View,
+        /// In no order. Any may be missing.
+        outlines: Vec<(Ino, Bytes)>,
+        cost: Cost,
+    },
 }
 
 impl Reply {
     /// What the leader spent on answering a search.
     pub fn cost(&self) -> Cost {
         match self {
-            Reply::Snapshot { cost, .. } => *cost,
+            Reply::Snapshot { cost, .. }
+            | Reply::Matched(Matched { cost, .. })
+            | Reply::Directories { cost, .. } => *cost,
             _ => Cost::default(),
         }
     }

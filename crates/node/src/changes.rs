@@ -4,14 +4,19 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shoal_env::Instant;
+use shoal_format::inode::outline;
 use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, Ptr, Tag};
+use shoal_format::wire::DirectoryChanges;
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ino, Key, Kind, Ptr, Tag};
 
 use crate::items::Value;
 
 /// What an item costs beyond its bytes: in memory, and at most in a run.
 pub const OVERHEAD: u64 = 80;
+
+/// The most bytes of directories' outlines that go along with a commit. The leader can read the rest.
+const OUTLINE_BYTES: usize = 16 << 10;
 
 /// The most that an item takes in a run, its share of inner pages included.
 pub fn cost(key: &Key, value: Option<&Value>) -> u64 {
@@ -61,6 +66,20 @@ impl Changes {
 
     pub fn data_bytes(&self) -> u64 {
         self.sectors.len() as u64 * SECTOR
+    }
+
+    /// For the leader's cache. It goes by the inodes' bytes, so that no operation can forget to tell.
+    pub fn directories(&self) -> DirectoryChanges {
+        let (mut changes, mut bytes) = (DirectoryChanges::default(), 0);
+        for (key, Changed { value, before }) in self.items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
+            let [new, old] = [value, before].map(|inode| outline(inode.as_deref()?));
+            if new != old {
+                changes.altered.extend(old.map(|_| key.ino));
+                bytes += new.as_ref().map_or(0, Bytes::len);
+                changes.outlines.extend(new.filter(|_| bytes <= OUTLINE_BYTES).map(|new| (key.ino, new)));
+            }
+        }
+        changes
     }
 
     /// Gives how much the cost grew.

@@ -201,6 +201,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
         freed: changes.freed.clone(),
         inodes: changes.inodes,
     };
+    let directories = changes.directories();
     drop(changes);
     let answer = core.with(|state| {
         state.check_alive()?;
@@ -208,7 +209,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
-        Ok(state.link.call(Call::Commit(commit, volume.progress()), core.env.now()))
+        Ok(state.link.call(Call::Commit(commit, volume.progress(), directories), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {
         Ok(Reply::Committed { .. }) => Ok(()),

@@ -230,7 +230,7 @@ impl State {
                 }
                 self.hear(news.clone());
             }
-            (ToServer::Call { call: Call::Commit(commit, _), .. }, Reply::Committed { number, news }) => {
+            (ToServer::Call { call: Call::Commit(commit, ..), .. }, Reply::Committed { number, news }) => {
                 self.own_runs.extend(commit.run.map(|run| (*number, run)));
                 self.own_runs.retain(|(number, _)| *number > self.main.floor);
                 self.hear(news.clone());

@@ -108,8 +108,6 @@ pub struct State {
     pub overtaken: Overtaken,
     pub recent_walks: RecentWalks,
     pub orphans: Orphans,
-    /// Where the last search's paths began. Only a guess at what the next will need.
-    pub top_directories: Vec<Ino>,
     pub meters: Meters,
     pub troubles: Troubles,
 }
@@ -150,7 +148,6 @@ impl Core {
                 overtaken: Overtaken::default(),
                 recent_walks: RecentWalks::default(),
                 orphans: Orphans::default(),
-                top_directories: Vec::new(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),
             }),

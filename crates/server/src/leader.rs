@@ -25,7 +25,8 @@ use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
 use crate::pace::Holds;
-use crate::sessions::{self, Parts, Searches};
+use crate::search::{Directories, SearchThreads, Searches};
+use crate::sessions::{self, Parts};
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::status::Reporter;
 use crate::view::Publisher;
@@ -76,8 +77,9 @@ impl Leader {
         let recovering = env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await });
         let (beside, links) =
             (|| volume.open_all_beside(access), Links::open(env, &volume, access, settings));
-        let (recovered, journal_volume, prompt_volume, index_volume, links) =
-            futures::try_join!(recovering, beside(), beside(), beside(), links)?;
+        let threads = SearchThreads::open(env, &volume, access, settings);
+        let (recovered, journal_volume, prompt_volume, index_volume, links, threads) =
+            futures::try_join!(recovering, beside(), beside(), beside(), links, threads)?;
         let Recovered { superblock, state, journal_end, bad_copies, repairs, notes } = recovered;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
@@ -102,6 +104,7 @@ impl Leader {
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings));
+        let directories = Directories::new(settings.server_cache_bytes / 4, state.accounts.last_commit);
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
@@ -177,15 +180,18 @@ impl Leader {
             events,
             workers,
         });
-        let searches = Searches {
+        let searches = Arc::new(Searches {
             env: env.clone(),
             settings: settings.clone(),
             volume: volume.clone(),
             heartbeat: heartbeat.clone(),
             published: published.clone(),
             prompt_volume,
+            threads,
             chunk_filters,
-        };
+            fetcher: Default::default(),
+            directories,
+        });
         let writer = journal::Writer {
             env: env.clone(),
             journal: journal.clone(),

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `leader` | Starts the parts, and stops them |
 //! | `sessions` | Connections, and their requests |
-//! | `status` | The leader's account of itself |
+//! | `status`, `search` | The leader's account of itself; its part in searches |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `workers` | The operator's log; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
@@ -29,6 +29,7 @@ mod members;
 mod merge;
 mod mkfs;
 mod pace;
+mod search;
 mod sessions;
 mod space;
 mod status;

@@ -210,5 +210,16 @@ fn settings(random: &mut Random) -> Settings {
         pool_extents: one_of(random, &[16, 64 * KIB]),
         ..Settings::default()
     };
-    Settings { name_filter_misses: drawn.max_locks / 8, backlog_extents: 4 * drawn.pool_extents, ..drawn }
+    // Nothing more is drawn for these, so that a seed's other settings stay as they were.
+    let search_leader_matches = match drawn.page_bytes {
+        128 => 0,
+        256 => 3,
+        _ => KIB,
+    };
+    Settings {
+        name_filter_misses: drawn.max_locks / 8,
+        backlog_extents: 4 * drawn.pool_extents,
+        search_leader_matches,
+        ..drawn
+    }
 }

@@ -1,5 +1,6 @@
 //! Reads committed items from the disk: the main tree, with its middle level and some runs laid over it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,13 +9,12 @@ use futures::future::try_join_all;
 use shoal_disk::Error::Mismatch;
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::key::range;
-use shoal_format::lock::{LeafRef, RunRef};
+use shoal_format::lock::{LeafRef, Place, RunRef, Trail};
 use shoal_format::shard::Shard;
 use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr};
-use smallvec::SmallVec;
 
 use crate::Cursor;
-use crate::lookup::{get_in_leaves, get_many};
+use crate::trails::follow;
 
 type Value = Arc<[u8]>;
 
@@ -129,31 +129,7 @@ impl Layers {
 
     /// The values of `keys`, which are sorted.
     pub async fn get_many(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
-        let shards = keys.iter().map(|key| self.shard_of(key)).collect::<Result<Vec<_>>>()?;
-        if keys.iter().zip(&shards).any(|(key, shard)| shard.unreadable().any(|lost| lost.contains(key))) {
-            return Err(Error::Lost);
-        }
-        // For each key, the runs that may hold it, oldest first.
-        let mut runs = vec![SmallVec::<[&RunRef; 2]>::new(); keys.len()];
-        for run in &self.runs {
-            let place = |bound: &Key| keys.partition_point(|key| key < bound);
-            let places = place(&run.range.start)..place(&run.range.end);
-            places.filter(|at| run.commit > shards[*at].through).for_each(|at| runs[at].push(run));
-        }
-        runs.iter_mut().for_each(|runs| runs.sort_by_key(|run| run.commit));
-
-        // The newest place nearly always has the key. Where it hasn't, all the others are read at once.
-        let mut found = vec![None; keys.len()];
-        let newest = runs.iter_mut().enumerate().map(|(place, runs)| (place, runs.pop()));
-        let first_round: Vec<_> = newest.collect();
-        self.look(volume, keys, first_round.iter().copied(), &mut found).await?;
-        let missed = first_round.iter().filter(|(place, run)| run.is_some() && found[*place].is_none());
-        let others = missed.flat_map(|&(place, _)| {
-            runs[place].iter().map(|run| Some(*run)).chain([None]).map(move |run| (place, run))
-        });
-        let second_round: Vec<_> = others.collect();
-        self.look(volume, keys, second_round.iter().copied(), &mut found).await?;
-        Ok(found.into_iter().map(Option::flatten).collect())
+        follow(volume, keys, &self.trails(keys)?).await
     }
 
     /// Of sorted `keys` that [`Layers::get_many`] has failed on, the first that it fails on.
@@ -165,49 +141,32 @@ impl Layers {
         keys.first()
     }
 
-    /// Looks for the keys at these places, in order, each in a run or else in the main tree. Keeps the
-    /// newest that is found.
-    async fn look(
-        &self,
-        volume: &Volume,
-        keys: &[Key],
-        looks: impl Iterator<Item = (usize, Option<&RunRef>)>,
-        found: &mut [Option<Option<Bytes>>],
-    ) -> Result<()> {
-        let (mut in_leaves, mut trees) = (Vec::new(), BTreeMap::<(CommitNo, Ptr), Vec<usize>>::new());
-        for (place, run) in looks {
-            let (key, shard) = (&keys[place], self.shard_of(&keys[place])?);
+    /// Where each of `keys`, which are sorted, may be.
+    pub fn trails(&self, keys: &[Key]) -> Result<Vec<Trail>> {
+        let shards = keys.iter().map(|key| self.shard_of(key)).collect::<Result<Vec<_>>>()?;
+        if keys.iter().zip(&shards).any(|(key, shard)| shard.unreadable().any(|lost| lost.contains(key))) {
+            return Err(Error::Lost);
+        }
+        let mut trails = vec![Trail::default(); keys.len()];
+        let mut newest_first: Vec<_> = self.runs.iter().collect();
+        newest_first.sort_by_key(|run| Reverse(run.commit));
+        for run in newest_first {
+            let place = |bound: &Key| keys.partition_point(|key| key < bound);
+            let places = place(&run.range.start)..place(&run.range.end);
+            for at in places.filter(|at| run.commit > shards[*at].through) {
+                trails[at].places.push(Place::Tree(run.root));
+            }
+        }
+        for ((trail, key), shard) in trails.iter_mut().zip(keys).zip(shards) {
+            trail.runs = trail.places.len();
             let middle = shard.middle.filter(|middle| !middle.has_only_names || key.kind == Kind::Entry);
-            if let (None, Some(middle)) = (run, middle) {
-                trees.entry((shard.through, middle.root)).or_default().push(place);
-            }
-            match (run, self.leaf_of(key), shard.root) {
-                (Some(run), ..) => trees.entry((run.commit, run.root)).or_default().push(place),
-                _ if key.ino >= shard.end => {}
-                (None, Some(leaf), _) => in_leaves.push((leaf.page, place)),
-                (None, None, Some(root)) => trees.entry((CommitNo(0), root)).or_default().push(place),
-                (None, None, None) => {}
+            trail.places.extend(middle.map(|middle| Place::Tree(middle.root)));
+            if key.ino < shard.end {
+                let leaf = self.leaf_of(key).map(|leaf| Place::Leaf(leaf.page));
+                trail.places.extend(leaf.or(shard.root.map(Place::Tree)));
             }
         }
-        let read_leaves = async {
-            let encoded: Vec<Vec<u8>> = in_leaves.iter().map(|(_, place)| keys[*place].encode()).collect();
-            let mut rest = &encoded[..];
-            let visit = |same: &[(Ptr, usize)]| Some((same[0].0, rest.split_off(..same.len())?));
-            let leaves = in_leaves.chunk_by(|a, b| a.0 == b.0).filter_map(visit).collect();
-            get_in_leaves(volume, leaves, Caching::Skip).await
-        };
-        let reads = trees.into_iter().map(|((_, root), places)| async move {
-            let encoded: Vec<Vec<u8>> = places.iter().map(|&place| keys[place].encode()).collect();
-            Ok(places.into_iter().zip(get_many(volume, root, &encoded, Caching::Keep).await?))
-        });
-        let (from_leaves, from_trees) = futures::try_join!(read_leaves, try_join_all(reads))?;
-        let from_leaves = in_leaves.iter().map(|(_, place)| *place).zip(from_leaves);
-        for (place, item) in
-            from_leaves.chain(from_trees.into_iter().flatten()).filter(|(_, item)| item.is_some())
-        {
-            found[place] = item;
-        }
-        Ok(())
+        Ok(trails)
     }
 
     fn shard_of(&self, key: &Key) -> Result<&Shard> {

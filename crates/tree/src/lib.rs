@@ -18,12 +18,14 @@ mod merge;
 mod pages;
 mod rewrite;
 mod scan;
+mod trails;
 
 pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach};
 pub use lookup::{cached_leaves, get, get_many};
 pub use merge::{able_to_catch_up, give_up, may_join, merge};
-pub use pages::fetch_pages;
+pub use pages::{fetch_pages, fetch_top};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;
+pub use trails::{follow, shorten};

@@ -67,6 +67,29 @@ pub fn cached_leaves(volume: &Volume, shard: &Shard, keys: &KeyRange, most: usiz
     leaves
 }
 
+/// The leaf that would hold each key. Only the root and inner pages are read.
+pub async fn leaves_of(volume: &Volume, root: Ptr, sorted_keys: &[Vec<u8>]) -> Result<Vec<Ptr>> {
+    let (mut places, mut level) = (vec![root; sorted_keys.len()], None);
+    while level != Some(0) {
+        let mut ptrs = places.clone();
+        ptrs.dedup();
+        let pages = pages::read_many(volume, &ptrs, level, Caching::Keep).await;
+        let (mut keys, mut child_level) = (sorted_keys.iter(), None);
+        for (page, same) in pages.into_iter().zip(places.chunk_by_mut(|a, b| a == b)) {
+            let (mut reader, mut child) = (page?.read()?, None);
+            child_level = reader.page().child_level();
+            for (place, key) in same.iter_mut().zip(&mut keys).filter(|_| child_level.is_some()) {
+                *place = match child.filter(|_| reader.key().is_none_or(|end| &key[..] < end)) {
+                    Some(same) => same,
+                    None => *child.insert(reader.pass_child_for(key)?),
+                };
+            }
+        }
+        level = child_level.or(Some(0));
+    }
+    Ok(places)
+}
+
 /// `visits` are pages of one level, each with the keys to seek under it.
 async fn descend(
     volume: &Volume,

@@ -2,9 +2,9 @@
 
 use futures::future::join_all;
 use shoal_disk::{Caching, Error, Result, Volume};
-use shoal_format::Ptr;
 use shoal_format::limits::SECTOR;
 use shoal_format::page::Page;
+use shoal_format::{Extent, Ptr};
 
 /// The most pages that one task asks for at once.
 pub const BATCH: usize = 128;
@@ -58,6 +58,30 @@ pub async fn fetch_pages(volume: &Volume, ptrs: &[Ptr]) -> Result<()> {
             .await
             .into_iter()
             .try_for_each(|page| page.map(drop))?;
+    }
+    Ok(())
+}
+
+/// Brings a tree's root into the cache by one read, and with it those of its children that lie before it in `space`.
+pub async fn fetch_top(volume: &Volume, root: Ptr, space: Option<Extent>) -> Result<()> {
+    let end = root.addr.0 + u64::from(root.len);
+    let is_near =
+        |space: &Extent| space.start <= root.addr && end <= space.end().0.min(space.start.0 + REQUEST_BYTES);
+    let Some(Extent { start, .. }) = space.filter(|space| is_near(space) && volume.cached(root).is_none())
+    else {
+        return read(volume, root, None, Caching::Keep).await.map(drop);
+    };
+    let stored = volume.read_raw(start, (end - start.0) as usize).await?;
+    let keep = |ptr: Ptr| {
+        let offset = ptr.addr.0.checked_sub(start.0)? as usize;
+        let contents = volume.unpack(ptr, stored.get(offset..)?.get(..ptr.len as usize)?).ok()?;
+        volume.remember(ptr, contents.clone());
+        Some(contents)
+    };
+    let mut reader = Page::decode(keep(root).ok_or(Error::Mismatch(root))?)?.read()?;
+    while reader.page().level() > 0 && reader.key().is_some() {
+        keep(reader.child()?);
+        reader.advance()?;
     }
     Ok(())
 }

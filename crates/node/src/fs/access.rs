@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_format::Ino;
+pub use shoal_format::inode::ACCESS_ACL;
 use shoal_format::inode::Inode;
 use shoal_format::lock::Intent;
 
@@ -14,7 +15,6 @@ use super::File;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();

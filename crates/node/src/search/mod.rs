@@ -4,6 +4,8 @@
 //! been freed and reused meanwhile, its checksum says so; the search then takes a new snapshot and
 //! goes on after the last inode that it has dealt with. Results come in inode order, so that neither
 //! repeats nor skips one.
+//!
+//! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
 
 mod counts;
 mod found;
@@ -21,7 +23,7 @@ use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
 use shoal_env::{Instant, Lane, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
-use shoal_format::wire::Cost;
+use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
@@ -29,7 +31,7 @@ pub use self::counts::{Count, Counts};
 use self::found::Found;
 use self::metered::Metered;
 use self::plan::Plan;
-use self::sifter::Sifter;
+use self::sifter::{HeadStart, OwnInodes, Sifter};
 use self::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
@@ -37,7 +39,7 @@ use crate::{Caller, Error, Node, Result};
 const FIRST_BATCH: usize = 256;
 /// An answer limited to this many comes in one batch.
 const SHORT_ANSWER: u64 = 1024;
-/// Each batch costs a dozen round trips for its paths, so it waits this long to be filled.
+/// Each batch costs several round trips for its paths, so it waits this long to be filled.
 const GATHERING: Duration = Duration::from_millis(15);
 const LARGEST_BATCH: usize = 32 << 10;
 /// No more hits are given at once when their paths take this much.
@@ -84,6 +86,8 @@ struct Progress {
     plan: Plan,
     /// Whether the work for each hit is small and sure, as it mostly is for exact tags.
     is_steady: bool,
+    /// Until the first batch has been found.
+    asks_leader: bool,
     matches: Option<Matches>,
     snapshots: Snapshots,
     /// Every match up to this one has been given, or is in `unspelled`.
@@ -117,6 +121,7 @@ impl Node {
                 && query.filter.is_exact(),
             query,
             plan,
+            asks_leader: true,
             matches: None,
             snapshots: Snapshots::default(),
             after,
@@ -172,7 +177,7 @@ impl Search {
         self.0.try_lock().is_some_and(|progress| progress.found.is_none() && progress.is_complete())
     }
 
-    /// The first hits are what somebody is waiting for, and take a dozen round trips and little else.
+    /// The first hits are what somebody is waiting for, and take a few round trips and little else.
     /// So they are worked out where the replies arrive. The rest are the caller's own work.
     pub fn is_awaited(&self) -> bool {
         self.0.try_lock().is_some_and(|progress| {
@@ -209,28 +214,66 @@ impl Progress {
     }
 
     async fn find_more(&mut self) -> Result<()> {
+        if self.asks_leader {
+            let is_done = self.find_by_leader().await?;
+            self.asks_leader = false;
+            if is_done {
+                return Ok(());
+            }
+        }
         self.plan.choose(&self.core).await?;
         let (inos, after, matches) = self.next_matches().await?;
+        let (all, sifted) = self.sifter().sift(&self.core, &inos).await?;
+        self.is_steady &= !matches.has_taken_long();
+        let moves_on = self.plan.moves_on(sifted);
+        if self.advance(all, &inos, sifted, (!matches.is_finished()).then_some(after)) && !moves_on {
+            self.matches = Some(matches);
+        }
+        Ok(())
+    }
+
+    /// Has the leader find the first batch, if the query is of that kind. Says whether it did.
+    async fn find_by_leader(&mut self) -> Result<bool> {
+        let Some(tags) = self.plan.plain_tags() else { return Ok(false) };
+        let most = self.batch.min(Matching::MOST).min(self.core.settings.search_leader_matches as usize);
+        let (core, sifter) = (&self.core, self.sifter());
+        let asked = Matching { tags, after: self.after, most, trails: sifter.reads_inodes() };
+        if !asked.is_sound() {
+            return Ok(false);
+        }
+        let own = if asked.trails { OwnInodes::take(core).await? } else { OwnInodes::default() };
+        let Matched { inos, progress, view, trails, .. } = match core.call(Call::Match(asked)).await? {
+            Reply::Matched(matched) if matched.inos.len() <= most => matched,
+            Reply::Done => return Ok(false),
+            Reply::Busy => return Err(Error::Retry),
+            _ => return Err(Error::unexpected()),
+        };
+        let (all, sifted) = sifter.sift_from(HeadStart { own, view, trails }, core, &inos).await?;
+        self.advance(all, &inos, sifted, progress);
+        Ok(true)
+    }
+
+    fn sifter(&self) -> Sifter<'_> {
         let Query { ref filter, top, under, paths, ref caller, .. } = self.query;
-        let sifter = Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths };
-        let (all, sifted) = sifter.sift(&self.core, &inos).await?;
+        Sifter { caller, top, under, trial: self.plan.needs_trial().then_some(filter), paths }
+    }
+
+    /// Takes the hits among the first `sifted` of `inos`, and says whether that was all of those. Any further
+    /// matches are above `progress`.
+    fn advance(&mut self, all: Vec<Found>, inos: &[Ino], sifted: usize, progress: Option<Ino>) -> bool {
         for mut found in all {
             found.hits.truncate(self.left.try_into().unwrap_or(usize::MAX));
             self.left -= found.hits.len() as u64;
             self.unspelled.extend(Some(found).filter(|found| !found.hits.is_empty()));
         }
-
-        self.is_steady &= !self.unspelled.is_empty() && !matches.has_taken_long() && sifted == inos.len();
-        let moves_on = self.plan.moves_on(sifted);
-        if sifted < inos.len() {
+        self.is_steady &= !self.unspelled.is_empty() && sifted == inos.len();
+        match progress {
             // The index is asked again for the rest, and for fewer at a time.
-            (self.after, self.batch) = (inos[sifted - 1], sifted);
-        } else {
-            self.left = if matches.is_finished() { 0 } else { self.left };
-            self.batch = (2 * self.batch).min(LARGEST_BATCH);
-            (self.after, self.matches) = (after, (!moves_on).then_some(matches));
+            _ if sifted < inos.len() => (self.after, self.batch) = (inos[sifted - 1], sifted),
+            Some(after) => (self.after, self.batch) = (after, (2 * self.batch).min(LARGEST_BATCH)),
+            None => self.left = 0,
         }
-        Ok(())
+        sifted == inos.len()
     }
 
     /// The next matches, and where the search stands once they are dealt with. Until then it stands

@@ -4,7 +4,7 @@
 //! moment. A file is a hit if the caller may read it, and may list and search every directory from the
 //! sifter's top down to one of its names. What is above the top plays no part.
 //!
-//! Memory is bounded whatever the shape of the tree. Directories are read ahead, a level at a time, only
+//! Memory is bounded whatever the shape of the tree. Directories are loaded ahead, mostly from the leader, only
 //! up to [`MAX_LOADED`]; any others are read one by one and not kept. No path is kept whole, and a batch
 //! ends early once its directories take [`MAX_DIRECTORY_BYTES`].
 
@@ -14,8 +14,9 @@ use foldhash::fast::FixedState;
 use shoal_format::inode::{FileType, Head, Inode};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_SEARCH_DEPTH;
+use shoal_format::lock::Trail;
 use shoal_format::tag::XATTR_PREFIX;
-use shoal_format::wire::{Call, Reply, View};
+use shoal_format::wire::{Call, Matching, Reply, View};
 use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag};
 use shoal_tree::Layers;
 use smallvec::SmallVec;
@@ -26,8 +27,6 @@ use super::sifter::Sifter;
 use crate::fs::ACCESS_ACL;
 use crate::{Caller, Error, Result};
 
-/// Inodes this close are located as one range.
-const NEAR: u64 = 64;
 /// The most inodes that a batch keeps. With the longest names, they take 12 MiB.
 const MAX_LOADED: usize = 32 << 10;
 const MAX_DIRECTORY_BYTES: usize = 4 << 20;
@@ -36,8 +35,6 @@ const ACLS_AT_ONCE: usize = 64;
 
 /// The directories that have been asked for.
 type Seen = std::collections::HashSet<Ino, FixedState>;
-/// The levels of directories nearest the root are remembered, as far as they have no more than this in all.
-const TOP_DIRECTORIES: usize = 8;
 
 /// `None` is a file that is gone.
 pub type Inodes = std::collections::HashMap<Ino, Option<Known>, FixedState>;
@@ -130,24 +127,29 @@ impl<'a> Batch<'a> {
         Self { core, sifter, view, inodes, ways, found, failed: None }
     }
 
+    /// Starts in the view that came with the matches, and reads those of them that it has trails to.
+    pub async fn follow(&mut self, view: View, inos: &[Ino], trails: Vec<Trail>) -> Result<()> {
+        self.view = Some(view);
+        let missing = inos.iter().zip(trails).filter(|(ino, _)| !self.inodes.contains_key(ino));
+        let (keys, trails): (Vec<_>, Vec<_>) = missing.map(|(ino, trail)| (Key::inode(*ino), trail)).unzip();
+        for (key, value) in keys.iter().zip(shoal_tree::follow(&self.core.volume, &keys, &trails).await?) {
+            let known = Known::decode(value.as_deref(), self.sifter.caller, self.sifter.trial.is_some())?;
+            self.inodes.insert(key.ino, known);
+        }
+        Ok(())
+    }
+
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
         let Sifter { caller, top, under, paths, trial } = *self.sifter;
-        // Most paths start alike. Asking for the last batch's top directories along with the hits
-        // saves a level's round trips for each of them.
-        let mut level = self.core.with(|state| state.top_directories.clone());
-        level.extend([Ino::ROOT, top]);
-        let dirs = level.iter().copied().collect();
-        level.extend(inos);
-        level.sort_unstable();
-        level.dedup();
+        let dirs = Seen::default();
         if !caller.reads_everything {
             let mut laid_over: Vec<Ino> = self.inodes.keys().copied().collect();
             laid_over.sort_unstable();
             self.judge_by_spilled_acls(&laid_over, &dirs, trial.is_some()).await?;
         }
-        self.inodes.reserve(level.len() + level.len() / 8);
-        self.load_with_ancestors(level, dirs, trial.is_some()).await?;
+        self.inodes.reserve(inos.len() + inos.len() / 8);
+        self.load_with_ancestors(inos.to_vec(), dirs, trial.is_some()).await?;
 
         let passed = match trial {
             Some(filter) => Some(self.try_on(filter, inos).await?),
@@ -191,9 +193,6 @@ impl<'a> Batch<'a> {
                 break;
             }
         }
-        if top == Ino::ROOT {
-            self.remember_top_directories();
-        }
         let resolved = unresolved.map_or(inos.len(), |first| inos.partition_point(|ino| *ino < first));
         assert!(resolved > 0);
         Ok((std::mem::take(&mut self.found), resolved))
@@ -207,15 +206,6 @@ impl<'a> Batch<'a> {
     /// The memory that ways and names take.
     fn size(&self) -> usize {
         self.ways.len() * size_of::<(Ino, Option<Way>)>() + self.found.size()
-    }
-
-    fn remember_top_directories(&self) {
-        let mut dirs: Vec<_> =
-            self.ways.iter().filter_map(|(ino, way)| Some(((*way)?.depth, *ino))).collect();
-        dirs.sort_unstable();
-        let too_deep = dirs.get(TOP_DIRECTORIES).map_or(usize::MAX, |(depth, _)| *depth);
-        let top = dirs.into_iter().take_while(|(depth, _)| *depth < too_deep).map(|(_, ino)| ino).collect();
-        self.core.with(|state| state.top_directories = top);
     }
 
     /// Those of `inos`, which are loaded, for whose tags the filter holds. Only a regular file passes with
@@ -340,8 +330,34 @@ impl<'a> Batch<'a> {
             }
             parents.sort_unstable();
             level = parents;
+            self.load_outlines(&level).await?;
             self.load(&level, &seen, false).await?;
         }
+    }
+
+    /// Asks the leader for those of `dirs` that we don't have, and for all above them. It may leave any out.
+    /// An outline has no tags, so the candidates must be loaded already.
+    async fn load_outlines(&mut self, dirs: &[Ino]) -> Result<()> {
+        let dirs: Vec<_> = dirs.iter().copied().filter(|dir| !self.inodes.contains_key(dir)).collect();
+        if dirs.is_empty() {
+            return Ok(());
+        }
+        let Sifter { caller, top, .. } = *self.sifter;
+        let (view, outlines) = match self.core.call(Call::Directories { dirs, top, view: self.view }).await? {
+            Reply::Directories { view, outlines, .. } => (view, outlines),
+            Reply::Busy => return Err(Error::Retry),
+            _ => return Err(Error::unexpected()),
+        };
+        self.view = Some(view);
+        let mut loaded = Vec::new();
+        for (dir, outline) in outlines {
+            if self.inodes.len() < MAX_LOADED && !self.inodes.contains_key(&dir) {
+                self.inodes.insert(dir, Known::decode(Some(&outline), caller, false)?);
+                loaded.push(dir);
+            }
+        }
+        loaded.sort_unstable();
+        self.judge_by_spilled_acls(&loaded, &loaded.iter().copied().collect(), false).await
     }
 
     /// Reads those of `inos`, which are sorted, that we don't have, and works out the caller's rights.
@@ -377,7 +393,7 @@ impl<'a> Batch<'a> {
             return Ok(Vec::new());
         }
         // Between two directories lie their entries, which every waiting run may touch.
-        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= NEAR && !dirs.contains(&a.ino));
+        let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= Matching::NEAR && !dirs.contains(&a.ino));
         let layers =
             self.locate(clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect()).await?;
         match layers.get_many(&self.core.volume, &keys).await {

@@ -18,7 +18,7 @@ use shoal_env::Mark;
 use shoal_format::filter::Condition;
 use shoal_format::tag::Change;
 use shoal_format::wire::Sources;
-use shoal_format::{Filter, Ino};
+use shoal_format::{Filter, Ino, Tag};
 use shoal_tags::is_wide;
 
 use super::metered::Metered;
@@ -27,7 +27,8 @@ use crate::Result;
 use crate::state::State;
 
 /// A condition, and whether the files that this node had changed but not committed met it at the start.
-type Overridden = (Condition, Vec<(Ino, bool)>);
+type Overridden = (Condition, Overrides);
+type Overrides = Vec<(Ino, bool)>;
 
 pub struct Plan {
     whole: Filter<Overridden>,
@@ -71,6 +72,15 @@ impl Plan {
         let is_cheap =
             |part: &Filter<Overridden>| part.conditions().iter().all(|(it, _)| !costly.contains(&it));
         Filter::all(self.whole.clone().into_conjuncts().into_iter().filter(is_cheap))
+    }
+
+    /// The tags and their overrides, if the filter only asks for exact tags that must all be there.
+    pub fn plain_tags(&self) -> Option<Vec<(Tag, Overrides)>> {
+        let plain = |part| match part {
+            Filter::Is((Condition::Exact(tag), overrides)) => Some((tag, overrides)),
+            _ => None,
+        };
+        self.whole.clone().into_conjuncts().into_iter().map(plain).collect()
     }
 
     pub fn for_the_index(&self) -> &Filter<Overridden> {

@@ -3,20 +3,26 @@
 //! What this node has changed but not committed is laid over the view that [`paths`](super::paths) reads.
 //! If that view's pages are reused meanwhile, the batch is read again in a newer one.
 
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
-use shoal_format::{Filter, Ino, Key, Malformed};
+use shoal_format::lock::Trail;
+use shoal_format::wire::View;
+use shoal_format::{Filter, Ino, Key, Kind, Malformed};
 use tracing::error;
 
 use super::found::Found;
 use super::metered::Metered;
 use super::paths::{Batch, Inodes, Known};
+use crate::items::Value;
 use crate::state::State;
 use crate::{Caller, Error, Result};
 
 /// More files than this are read as several batches side by side, so that one is worked on while the
-/// others wait for their dozen round trips.
+/// others wait for their round trips.
 const BATCH: usize = 2048;
 /// More would hold up this node's commits, with which a long search may share its thread.
 const AT_ONCE: usize = 4;
@@ -44,9 +50,37 @@ impl Sifter<'_> {
             && self.trial.is_none()
     }
 
+    pub fn reads_inodes(&self) -> bool {
+        self.paths || !self.passes_all()
+    }
+
+    /// Like [`Sifter::sift`], for the leader's matches. If the head start is of no use, it begins again without.
+    pub async fn sift_from(
+        &self,
+        start: HeadStart,
+        core: &Metered,
+        inos: &[Ino],
+    ) -> Result<(Vec<Found>, usize)> {
+        assert!(self.trial.is_none() && inos.len() <= BATCH);
+        if !start.trails.is_empty() {
+            let mut batch = Batch::new(core, self, patch(|ino| start.own.0.get(&ino), inos, self)?);
+            let resolving = async {
+                batch.follow(start.view, inos, start.trails).await?;
+                batch.resolve(inos).await
+            };
+            match resolving.await {
+                Err(Error::Stale | Error::Retry | Error::Disk(Mismatch(_))) => {
+                    core.env.mark(Mark::SearchRestarted)
+                }
+                done => return done.map(|(found, resolved)| (vec![found], resolved)),
+            }
+        }
+        self.sift(core, inos).await
+    }
+
     /// The hits among the first of `inos`, and how many were dealt with: all, unless the tree is very deep.
     pub async fn sift(&self, core: &Metered, inos: &[Ino]) -> Result<(Vec<Found>, usize)> {
-        if self.passes_all() && !self.paths {
+        if !self.reads_inodes() {
             return Ok((vec![Found::without_paths(inos)], inos.len()));
         }
         let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
@@ -117,15 +151,50 @@ fn uncommitted(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<In
     if state.items.uncommitted().any(|changes| changes.reshapes) {
         return Ok(None);
     }
+    patch(|ino| state.items.changed(&Key::inode(ino)), inos, sifter).map(Some)
+}
+
+fn patch<'a>(
+    changed: impl Fn(Ino) -> Option<&'a Option<Value>>,
+    inos: &[Ino],
+    sifter: &Sifter,
+) -> Result<Inodes> {
     let mut inodes = Inodes::default();
     for mut ino in inos.iter().copied() {
         while !inodes.contains_key(&ino)
-            && let Some(value) = state.items.changed(&Key::inode(ino))
+            && let Some(value) = changed(ino)
         {
             let inode = Known::decode(value.as_deref(), sifter.caller, sifter.trial.is_some())?;
             let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
             inodes.insert(std::mem::replace(&mut ino, parent), inode);
         }
     }
-    Ok(Some(inodes))
+    Ok(inodes)
+}
+
+/// All the inodes that we had changed but not committed, before the leader was asked for matches and a view.
+/// Afterwards would be too late: a commit in between would be neither here nor in the view.
+#[derive(Default)]
+pub struct OwnInodes(HashMap<Ino, Option<Value>, FixedState>);
+
+impl OwnInodes {
+    pub async fn take(core: &Metered) -> Result<Self> {
+        let own = core.with(|state| {
+            let sets = || state.items.uncommitted();
+            let inodes = sets().flat_map(|changes| &changes.items).filter(|(key, _)| key.kind == Kind::Inode);
+            let inodes = inodes.map(|(key, changed)| (key.ino, changed.value.clone()));
+            (!sets().any(|changes| changes.reshapes)).then(|| Vec::from_iter(inodes))
+        });
+        match own {
+            Some(oldest_first) => Ok(Self(oldest_first.into_iter().collect())),
+            None => core.sync().await.map(|()| Self::default()),
+        }
+    }
+}
+
+/// What came with the leader's matches.
+pub struct HeadStart {
+    pub own: OwnInodes,
+    pub view: View,
+    pub trails: Vec<Trail>,
 }

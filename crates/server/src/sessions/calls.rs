@@ -4,13 +4,14 @@ use std::io;
 
 use shoal_env::Mark;
 use shoal_format::Ino;
+use shoal_format::accounts::Accounts;
 use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS};
 use shoal_format::record::{Commit, Record, Refusal};
-use shoal_format::wire::{Call, Reply};
+use shoal_format::wire::{Call, DirectoryChanges, Reply};
 use tracing::{error, info};
 
-use super::{Parts, Session, broken, snapshot};
-use crate::{compact, space};
+use super::{Parts, Session, broken};
+use crate::{compact, search, space};
 
 impl Session<'_> {
     /// `None` if the answer was a grant, which has been sent.
@@ -37,8 +38,8 @@ impl Session<'_> {
                 Ok(Reply::News(parts.backlog.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit, progress) => match parts.notes.depend_on(&progress).await {
-                Ok(()) => self.commit(commit).await,
+            Call::Commit(commit, progress, directories) => match parts.notes.depend_on(&progress).await {
+                Ok(()) => self.commit(commit, directories).await,
                 Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
                 Err(error) => return Err(broken(error)),
             },
@@ -57,8 +58,13 @@ impl Session<'_> {
                 Ok(Reply::News(parts.backlog.news()))
             }
             Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            Call::Snapshot(sought) => Ok(snapshot::take(&parts.searches, &sought).await),
-            Call::Locate { ranges, view } => Ok(snapshot::locate(&parts.searches, &ranges, view).await),
+            Call::Snapshot(sought) => Ok(search::take(&parts.searches, &sought).await),
+            Call::Match(asked) if !asked.is_sound() => return Err(broken("a malformed search")),
+            Call::Match(asked) => Ok(search::first_matches(&parts.searches, asked).await),
+            Call::Directories { dirs, top, view } => {
+                Ok(search::directories(&parts.searches, dirs, top, view).await)
+            }
+            Call::Locate { ranges, view } => Ok(search::locate(&parts.searches, &ranges, view).await),
             // Refused only if it was done already.
             Call::Swept(who) => {
                 parts.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)
@@ -85,26 +91,31 @@ impl Session<'_> {
         }
     }
 
-    async fn commit(&self, commit: Commit) -> Result<Reply, Refusal> {
-        let Parts { env, journal, .. } = &**self.parts;
+    async fn commit(&self, commit: Commit, directories: DirectoryChanges) -> Result<Reply, Refusal> {
+        let Parts { env, journal, searches, .. } = &**self.parts;
         let (by, counter) = (self.who, commit.counter);
-        let (number, ticket) =
-            match journal.enqueue(Record::Committed { by, commit }, |accounts| accounts.last_commit).await {
-                Ok(queued) => {
-                    env.mark(Mark::Commit);
-                    queued
-                }
-                Err(refusal) => {
-                    match journal.ahead(|accounts| accounts.open(by).map(|m| (m.counter, m.last_commit))) {
-                        // A resend. The original may still be on its way to the disk.
-                        (Ok((last, number)), ticket) if last == counter && counter > 0 => {
-                            env.mark(Mark::DuplicateCommit);
-                            (number, ticket)
-                        }
-                        _ => return Err(refusal),
+        // While the journal's queue is locked, and so before any view holds the commit.
+        let number = |accounts: &Accounts| {
+            searches.directories.alter(accounts.last_commit, &directories.altered);
+            accounts.last_commit
+        };
+        let (number, ticket) = match journal.enqueue(Record::Committed { by, commit }, number).await {
+            Ok(queued) => {
+                env.mark(Mark::Commit);
+                searches.directories.remember(queued.0, directories.outlines);
+                queued
+            }
+            Err(refusal) => {
+                match journal.ahead(|accounts| accounts.open(by).map(|m| (m.counter, m.last_commit))) {
+                    // A resend. The original may still be on its way to the disk.
+                    (Ok((last, number)), ticket) if last == counter && counter > 0 => {
+                        env.mark(Mark::DuplicateCommit);
+                        (number, ticket)
                     }
+                    _ => return Err(refusal),
                 }
-            };
+            }
+        };
         journal.durable(ticket).await;
         Ok(Reply::Committed { number, news: self.parts.backlog.news() })
     }

@@ -6,7 +6,6 @@
 mod calls;
 mod changes;
 mod greeting;
-mod snapshot;
 
 use std::io;
 use std::sync::Arc;
@@ -25,7 +24,6 @@ use tokio::sync::{mpsc, oneshot};
 use tracing::debug;
 
 use self::greeting::{Peer, greet};
-pub use self::snapshot::Searches;
 use crate::backlog::Backlog;
 use crate::compact::Compactor;
 use crate::election::Heartbeat;
@@ -33,6 +31,7 @@ use crate::journal::{Journal, Notes};
 use crate::locks::{Disconnected, Holder, Locks};
 use crate::members::{Members, Posted, Roster};
 use crate::merge::Merger;
+use crate::search::Searches;
 use crate::space::{Allocator, DiskAdder};
 use crate::status::Reporter;
 use crate::view;
@@ -62,7 +61,7 @@ pub struct Parts {
     pub merger: Arc<Merger>,
     pub compactor: Arc<Compactor>,
     pub reporter: Arc<Reporter>,
-    pub searches: Searches,
+    pub searches: Arc<Searches>,
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.

@@ -63,6 +63,10 @@ pub struct Items {
 }
 
 impl Items {
+    pub fn view(&self) -> View {
+        View { main: self.main.version, upto: self.upto }
+    }
+
     /// The runs that a reader of `keys` must lay over the main tree, oldest first. If the keys are in several
     /// shards, some of those may have merged a run already.
     pub fn runs(&self, keys: &KeyRange) -> impl Iterator<Item = RunRef> + use<> {
@@ -92,12 +96,13 @@ impl Published {
         Items { main: main.clone(), upto: *last_commit, index: self.run_index.clone() }
     }
 
-    /// `None` if the view is too old, or another leader's.
-    pub fn items_in(&self, view: View) -> Option<Items> {
+    /// In `view`, or else as they are now. `None` if the view is too old, or another leader's.
+    pub fn items_in(&self, view: Option<View>) -> Option<Items> {
+        let Some(view) = view else { return Some(self.items()) };
         let mut trees = self.earlier_trees.iter().map(|(main, _)| main).chain([&self.state.catalog.main]);
-        let main = trees
-            .rfind(|main| main.version == view.main)
-            .filter(|main| self.run_index.reaches(main.floor))?;
+        let main = trees.rfind(|main| main.version == view.main).filter(|main| {
+            self.run_index.reaches(main.floor) && view.upto <= self.state.catalog.last_commit
+        })?;
         Some(Items { main: main.clone(), upto: view.upto, index: self.run_index.clone() })
     }
 

@@ -15,6 +15,7 @@ mod leases;
 mod locks;
 mod outages;
 mod pages;
+mod paths;
 mod searches;
 mod seeds;
 mod space;

@@ -1,0 +1,115 @@
+//! The part of a short search that the leader does, because it has the pages cached that all searches share.
+//!
+//! A node asks for the first matches, and gets with them the very leaves that hold their inodes. It reads those,
+//! and asks for the directories above them. Nothing here judges permissions. And nothing here has to succeed: whatever
+//! is left out of an answer, the node works out from a [snapshot], and meets the trouble itself.
+//!
+//! It all runs on threads and connections of its own, so it delays no lock and no commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_disk::{Caching, Result, Volume};
+use shoal_env::Mark;
+use shoal_format::catalog::Position;
+use shoal_format::filter::Condition;
+use shoal_format::lock::Trail;
+use shoal_format::wire::{Cost, Matched, Matching, Reply, Sought, View};
+use shoal_format::{Filter, Ino, Key};
+use shoal_tags::{Clause, Matches, Reach};
+use shoal_tree::Layers;
+
+use super::Searches;
+use super::snapshot::{self, Snapshot};
+use crate::view::Items;
+
+/// Matching that has found something waits no longer than this for more. The node would be slower at the rest.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// The first files that have all the tags, as of every commit that was acknowledged before the call.
+pub async fn first_matches(searches: &Arc<Searches>, asked: Matching) -> Reply {
+    let meter = Arc::default();
+    let (lane, volume) = searches.threads.take_turn(&meter);
+    let matching = searches.env.start(lane, {
+        let searches = searches.clone();
+        async move { find(&searches, &volume, asked).await }
+    });
+    match futures::join!(snapshot::confirm(searches, &meter), matching).1 {
+        Reply::Matched(matched) => Reply::Matched(Matched { cost: meter.total(), ..matched }),
+        other => other,
+    }
+}
+
+async fn find(
+    searches: &Searches,
+    volume: &Volume,
+    Matching { tags, after, most, trails: wants_trails }: Matching,
+) -> Reply {
+    let sought: Vec<_> = tags.iter().map(|(tag, _)| Sought::Tag(tag.clone())).collect();
+    let (snapshot, items, news) = {
+        let published = searches.published.read();
+        let Some(snapshot) = Snapshot::of(searches, &published, &sought) else { return Reply::Busy };
+        let news = searches.fetcher.lock().fetch(
+            &searches.env,
+            volume,
+            &published.state.catalog,
+            searches.settings.page_bytes,
+        );
+        (snapshot, published.items(), news)
+    };
+    // The sorted files' first leaves are fetched in the same round trip as the news.
+    let first_leaves = tags.iter().zip(snapshot.sources()).flat_map(|((tag, _), sources)| {
+        sources.bodies.iter().filter_map(|parts| parts.first()).map(|part| async {
+            let start = Position::of(tag, after).0.max(part.first.0.clone());
+            drop(shoal_tree::get(volume, part.root, &start, Caching::Keep).await);
+        })
+    });
+    futures::join!(join_all(first_leaves.collect::<Vec<_>>()), join_all(news));
+
+    let (sources, end) = snapshot.with_recent(searches, volume, &sought).await;
+    let clause = |((tag, overrides), sources)| {
+        Filter::Is(Clause { condition: Condition::Exact(tag), sources, overrides })
+    };
+    let filter = Filter::all(tags.into_iter().zip(sources).map(clause));
+    let mut matches = Matches::new(volume, filter, Reach { after, end, window_bytes: 0 });
+    let until = searches.env.now() + PATIENCE;
+    let Ok(inos) = matches.gather(most, || searches.env.now() < until).await else { return Reply::Done };
+
+    let keys: Vec<_> = inos.iter().copied().filter(|_| wants_trails).map(Key::inode).collect();
+    searches.env.mark(Mark::SearchMatched);
+    Reply::Matched(Matched {
+        trails: trails(volume, &items, &keys, Matching::NEAR).await.unwrap_or_default(),
+        inos,
+        progress: (!matches.is_finished()).then(|| matches.progress()),
+        view: items.view(),
+        cost: Cost::default(),
+    })
+}
+
+/// The outlines of `dirs` and of those above them, in `view` or else as of now.
+pub async fn directories(searches: &Arc<Searches>, dirs: Vec<Ino>, top: Ino, view: Option<View>) -> Reply {
+    let meter = Arc::default();
+    let ((lane, volume), searches) = (searches.threads.take_turn(&meter), searches.clone());
+    let env = searches.env.clone();
+    let answering = async move {
+        let Some(items) = searches.published.read().items_in(view) else { return Reply::Busy };
+        let outlines = searches.directories.chains(&volume, &items, dirs, top).await;
+        Reply::Directories { view: items.view(), outlines, cost: meter.total() }
+    };
+    env.start(lane, answering).await
+}
+
+/// The shortest trails to sorted inodes. Those that are `near` one another are sought in the runs as one range.
+pub(super) async fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u64) -> Result<Vec<Trail>> {
+    let mut layers = Layers { shards: Vec::new(), runs: Vec::new(), leaves: Vec::new() };
+    for cluster in keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= near) {
+        let range = cluster[0].clone()..cluster[cluster.len() - 1].next();
+        layers.runs.extend(items.runs(&range));
+        layers.shards.extend_from_slice(items.main.shards_of(&range));
+    }
+    layers.shards.dedup_by(|a, b| Arc::ptr_eq(a, b));
+    let mut trails = layers.trails(keys)?;
+    shoal_tree::shorten(volume, keys, &mut trails).await;
+    Ok(trails)
+}

@@ -1,0 +1,173 @@
+//! The shortcuts of a short search: the leader's matching, and its cache of directories.
+
+use shoal_env::Mark;
+use shoal_node::{Caller, Hit, Query, Rename};
+use shoal_server::Work;
+use shoal_sim::model::Op;
+
+use super::*;
+
+async fn directory(node: &Client, parent: Ino, name: &str) -> Ino {
+    node.create(parent, name, FileType::Directory).await.unwrap()
+}
+
+async fn file_in(node: &Client, dir: Ino, name: &str, value: &str) -> Ino {
+    let ino = node.create(dir, name, FileType::Regular).await.unwrap();
+    node.tag(ino, "a", value).await.unwrap();
+    ino
+}
+
+async fn rename(node: &Client, from: (Ino, &str), to: (Ino, &str)) {
+    let [from, to] = [from, to].map(|(dir, name)| (dir, name.into()));
+    node.call(Op::Rename { from, to, how: Rename::Replace }).await.unwrap();
+}
+
+fn paths(hits: shoal_node::Result<Vec<Hit>>) -> Vec<String> {
+    hits.unwrap().into_iter().map(|hit| String::from_utf8(hit.path).unwrap()).collect()
+}
+
+#[test]
+fn a_hundred_paths_take_four_round_trips_whether_they_are_merged_or_not() {
+    let mut shape = small();
+    (shape.settings.page_bytes, shape.settings.list_entries) = (4096, 1024);
+    play(0..3, shape, async |cluster, [writer, reader]| {
+        cluster.hold(Work::Merging, true);
+        let mut parent = Ino::ROOT;
+        for depth in 0..10 {
+            parent = directory(&writer, parent, &format!("d{depth}")).await;
+            for i in 0..200 {
+                file_in(&writer, parent, &format!("f{i}"), &(i % 20).to_string()).await;
+            }
+            writer.sync().await.unwrap();
+        }
+        for is_merged in [false, true] {
+            cluster.hold(Work::Merging, !is_merged);
+            if is_merged {
+                drained(cluster).await;
+            }
+            let mut round_trips = Vec::new();
+            for value in 0..20 {
+                let mut search = reader.node.search(Query::tags([tag(&format!("a={value}"))]));
+                assert_eq!(search.next().await.unwrap().unwrap().len(), 100);
+                let cost = search.cost().await;
+                assert!(search.is_complete() && cost.messages == 4, "{cost:?}");
+                round_trips.push(cost.round_trips);
+            }
+            // One more if the leader's beat was under way, or the top of a sorted file was not cached.
+            round_trips.sort();
+            assert!(round_trips[10] == 4 && round_trips[19] <= 5, "{round_trips:?}");
+        }
+    });
+}
+
+#[test]
+fn a_cached_directory_is_not_believed_once_it_has_been_moved_or_closed() {
+    play(0..3, small(), async |_, [writer, reader]| {
+        let mut earlier = Vec::new();
+        for i in 0..100 {
+            earlier.push(directory(&writer, Ino::ROOT, &format!("{i:0200}")).await);
+        }
+        let outer = directory(&writer, Ino::ROOT, "outer").await;
+        let inner = directory(&writer, outer, "inner").await;
+        file_in(&writer, inner, "f", "x").await;
+        let query = Query {
+            caller: Caller { uid: 7, reads_everything: false, ..Caller::ROOT },
+            ..Query::tags([tag("a=x")])
+        };
+        let found = async || {
+            writer.sync().await.unwrap();
+            paths(reader.begin_search(query.clone()).finish().await)
+        };
+        assert_eq!(found().await, ["outer/inner/f"]);
+
+        rename(&writer, (Ino::ROOT, "outer"), (Ino::ROOT, "moved")).await;
+        assert_eq!(found().await, ["moved/inner/f"]);
+        // These commits alter so many directories that the one which matters gets no new outline.
+        for (mode, uid, is_found) in
+            [(0o700, 0, false), (0o700, 7, true), (0o300, 7, false), (0o755, 0, true)]
+        {
+            for &ino in earlier.iter().chain([&outer]) {
+                writer.call(Op::Permit { ino, mode, uid }).await.unwrap();
+            }
+            assert_eq!(found().await.len(), usize::from(is_found));
+        }
+    });
+}
+
+#[test]
+fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
+    for fails_over in [false, true] {
+        play(0..3, small(), async |cluster, [writer, reader]| {
+            cluster.hold(Work::Merging, true);
+            let dir = directory(&writer, Ino::ROOT, "old").await;
+            file_in(&writer, dir, "f", "x").await;
+            file_in(&writer, dir, "g", "y").await;
+            writer.sync().await.unwrap();
+
+            // The search gets its view, and its read of the file's inode is held up.
+            sever(cluster, reader.process.machine, cluster.stores());
+            let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
+                cluster.world.sleep(SECOND / 2).await;
+                rename(&writer, (dir, "f"), (Ino::ROOT, "f")).await;
+                rename(&writer, (Ino::ROOT, "old"), (Ino::ROOT, "new")).await;
+                writer.sync().await.unwrap();
+                if fails_over {
+                    restart(cluster, cluster.leader().await.machine);
+                    cluster.hold(Work::Merging, true);
+                }
+                assert_eq!(paths(writer.search(tag("a=y")).await), ["new/g"]);
+                cluster.world.heal();
+            });
+            // The file was never `new/f`. Had the search begun again, it would say `f`.
+            assert_eq!(paths(hits), ["old/f"]);
+            cluster.hold(Work::Merging, false);
+        });
+    }
+}
+
+#[test]
+fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches() {
+    let mut shape = small();
+    shape.settings.server_cache_bytes = 0;
+    play(0..3, shape, async |cluster, [node]| {
+        for i in 0..1000 {
+            tagged_file(&node, &format!("f{i}")).await;
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+
+        rename(&node, (Ino::ROOT, "f0"), (Ino::ROOT, "renamed")).await;
+        let leader = cluster.leader().await;
+        let search = node.begin_search(Query { limit: Some(1000), ..Query::tags([tag("a=x")]) });
+        let (hits, ()) = futures::join!(search.finish(), async {
+            node.sync().await.unwrap();
+            assert_eq!([Mark::SnapshotAsked, Mark::SearchMatched].map(|mark| leader.count(mark)), [1, 0]);
+        });
+        assert_eq!(paths(hits)[0], "renamed");
+    });
+}
+
+#[test]
+fn a_deposed_leader_gives_no_matches_from_its_cache() {
+    play(0..3, small(), async |cluster, [writer]| {
+        let patient = Settings { leader_timeout: 100 * SECOND, ..cluster.shape.settings.clone() };
+        cluster.configure(Machine::Node(1), patient);
+        let reader = cluster.join(1).await.unwrap();
+        let query = Query { paths: false, ..Query::tags([tag("a=x")]) };
+        let found = async || reader.begin_search(query.clone()).finish().await.unwrap().len();
+        let file = tagged_file(&writer, "f").await;
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+        assert_eq!(found().await, 1);
+
+        let old = cluster.leader().await;
+        writer.tag(file, "a", "y").await.unwrap();
+        sever(cluster, old.machine, cluster.stores().chain([writer.process.machine]));
+        writer.sync().await.unwrap();
+        let (count, ()) = futures::join!(found(), async {
+            cluster.world.sleep(SECOND).await;
+            cluster.world.heal();
+        });
+        assert_eq!((count, old.count(Mark::SearchMatched)), (0, 2));
+    });
+}

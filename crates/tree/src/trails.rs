@@ -1,0 +1,95 @@
+//! Looks up scattered keys by their [`Trail`]s. Whoever has the inner pages cached can shorten the trails to
+//! leaves, and anybody else then needs one round trip for them all.
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use shoal_disk::{Caching, Result, Volume};
+use shoal_format::Key;
+use shoal_format::lock::{Place, Trail};
+
+use crate::lookup::{get_in_leaves, get_many, leaves_of};
+
+/// A place to look in for one key, and its rank on that key's trail.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Visit {
+    place: Place,
+    key: usize,
+    rank: usize,
+}
+
+/// Those of these ranks for each key, with the visits to one place together and in order of key.
+fn visits(trails: &[Trail], ranks: impl Fn(usize, &Trail) -> std::ops::Range<usize>) -> Vec<Visit> {
+    let mut visits = Vec::with_capacity(trails.len());
+    for (key, trail) in trails.iter().enumerate() {
+        let ranks = ranks(key, trail);
+        let places = trail.places.iter().enumerate().filter(|(rank, _)| ranks.contains(rank));
+        visits.extend(places.map(|(rank, &place)| Visit { place, key, rank }));
+    }
+    visits.sort();
+    visits
+}
+
+fn encode(keys: &[Key], visits: &[Visit]) -> Vec<Vec<u8>> {
+    visits.iter().map(|visit| keys[visit.key].encode()).collect()
+}
+
+/// Puts leaves in the place of trees. It reads the main tree's inner pages if it has to, since others will want
+/// them too, but takes those of runs only from the cache. A tree that can't be read stays as it is.
+pub async fn shorten(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
+    let visits = visits(trails, |_, _| 0..usize::MAX);
+    let descents = visits.chunk_by(|a, b| a.place == b.place).map(|same| {
+        let is_run = same[0].rank < trails[same[0].key].runs;
+        async move {
+            let Place::Tree(root) = same[0].place else { return None };
+            if is_run {
+                volume.cached(root)?;
+            }
+            Some(same.iter().zip(leaves_of(volume, root, &encode(keys, same)).await.ok()?))
+        }
+    });
+    for (visit, leaf) in join_all(descents.collect::<Vec<_>>()).await.into_iter().flatten().flatten() {
+        trails[visit.key].places[visit.rank] = Place::Leaf(leaf);
+    }
+}
+
+/// The values of `keys`, which are sorted and have a trail each.
+pub async fn follow(volume: &Volume, keys: &[Key], trails: &[Trail]) -> Result<Vec<Option<Bytes>>> {
+    assert_eq!(keys.len(), trails.len());
+    // The newest run nearly always has the key. Where it hasn't, all the other places are read at once.
+    let mut found = vec![None; keys.len()];
+    let first = visits(trails, |_, trail| if trail.runs > 0 { 0..1 } else { 0..usize::MAX });
+    look(volume, keys, &first, &mut found).await?;
+    let is_missed = |key: usize, trail: &Trail| trail.runs > 0 && found[key].is_none();
+    let second = visits(trails, |key, trail| if is_missed(key, trail) { 1..usize::MAX } else { 0..0 });
+    look(volume, keys, &second, &mut found).await?;
+    Ok(found.into_iter().map(|item| item.and_then(|(_, value)| value)).collect())
+}
+
+/// For each key, keeps what the place of the lowest rank has.
+async fn look(
+    volume: &Volume,
+    keys: &[Key],
+    visits: &[Visit],
+    found: &mut [Option<(usize, Option<Bytes>)>],
+) -> Result<()> {
+    let encoded = encode(keys, visits);
+    let (mut rest, mut leaves, mut trees) = (&encoded[..], Vec::new(), Vec::new());
+    for same in visits.chunk_by(|a, b| a.place == b.place) {
+        let keys = rest.split_off(..same.len()).expect("each visit has a key");
+        match same[0].place {
+            Place::Leaf(page) => leaves.push((page, keys)),
+            Place::Tree(root) => trees.push(get_many(volume, root, keys, Caching::Keep)),
+        }
+    }
+    let (in_leaves, in_trees) =
+        futures::try_join!(get_in_leaves(volume, leaves, Caching::Skip), try_join_all(trees))?;
+    // Leaves sort before trees.
+    for (visit, item) in visits.iter().zip(in_leaves.into_iter().chain(in_trees.into_iter().flatten())) {
+        if let Some(value) = item
+            && found[visit.key].as_ref().is_none_or(|(rank, _)| visit.rank < *rank)
+        {
+            found[visit.key] = Some((visit.rank, value));
+        }
+    }
+    Ok(())
+}
