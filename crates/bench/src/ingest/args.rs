@@ -36,6 +36,10 @@ pub struct Args {
     #[command(flatten)]
     pub shape: Shape,
 
+    /// Searches a second, over all nodes
+    #[arg(long, help_heading = VARIATIONS, value_name = "N", default_value_t = 50, conflicts_with = "no_searches")]
+    #[arg(value_parser = value_parser!(u64).range(1..=100_000))]
+    pub searches_per_s: u64,
     /// Make no searches but the scan and the audit's
     #[arg(long, help_heading = VARIATIONS)]
     pub no_searches: bool,
@@ -174,6 +178,7 @@ impl Args {
         let terms = serde_json::json!({
             "secs": secs, "rate": rate, "seed": seed, "shape": shape, "total_nodes": total_nodes,
             "no_searches": no_searches, "no_scan": no_scan, "no_reads": no_reads,
+            "searches_per_s": self.searches_per_s,
         });
         terms.to_string()
     }

@@ -150,6 +150,7 @@ fn orders(args: &Args, job: &Job, site: &Site, board: &Board, earlier: &[Earlier
         rate: args.rate,
         searchable,
         searches: searchable && !args.no_searches,
+        searches_per_s: args.searches_per_s,
         scan: searchable && !args.no_scan,
         reads: !args.no_reads,
         earlier: earlier.to_vec(),

@@ -25,9 +25,8 @@ use crate::clock::Clock;
 use crate::crew::say;
 use crate::draw::mix;
 
-/// The timetable has 50 searches and 10 reads a second.
-const PROBES_PER_S: u32 = 60;
-const READ_EVERY: u32 = 6;
+/// The timetable has these, spread evenly among the searches.
+const READS_PER_S: u64 = 10;
 const AND_LIMIT: u64 = 1000;
 /// A fresh file is among this many that its writer finished last.
 const FRESH_FILES: u64 = 100;
@@ -55,15 +54,17 @@ impl<'a, C: Client> Prober<'a, C> {
     /// Keeps this node's entries in the timetable.
     pub fn probe(&self, clock: Clock) {
         let orders = &self.worker.orders;
+        let probes_per_s = orders.searches_per_s + READS_PER_S;
         thread::scope(|scope| {
-            for entry in 0..orders.window.as_secs() as u32 * PROBES_PER_S {
-                let noise = mix(mix(orders.job.seed) ^ u64::from(entry));
-                let is_read = entry % READ_EVERY == 0;
+            for entry in 0..orders.window.as_secs() * probes_per_s {
+                let noise = mix(mix(orders.job.seed) ^ entry);
+                let is_read = entry * READS_PER_S % probes_per_s < READS_PER_S;
                 let is_wanted = if is_read { orders.reads } else { orders.searches };
                 if !is_wanted || noise % u64::from(orders.job.nodes) != u64::from(orders.node) {
                     continue;
                 }
-                let due = Duration::from_secs(1) * entry / PROBES_PER_S;
+                let due = Duration::from_secs(entry) / probes_per_s as u32;
+                let number = (entry - entry * READS_PER_S / probes_per_s) as u32;
                 clock.sleep_until(due.saturating_sub(HEAD_START));
                 scope.spawn(move || {
                     let rng = &mut SmallRng::seed_from_u64(noise);
@@ -71,7 +72,7 @@ impl<'a, C: Client> Prober<'a, C> {
                     or_fail(if is_read {
                         self.timed_read(rng, due, clock)
                     } else {
-                        self.search(self.pick_for_search(rng), entry - entry / READ_EVERY, clock).and_then(
+                        self.search(self.pick_for_search(rng), number, clock).and_then(
                             |(returned, hits, cost)| say(&Event::Searched { due, returned, hits, cost }),
                         )
                     });

@@ -34,6 +34,7 @@ pub struct Orders {
     /// Whether files can be searched for at all.
     pub searchable: bool,
     pub searches: bool,
+    pub searches_per_s: u64,
     pub scan: bool,
     pub reads: bool,
     /// The runs that the volume holds from before.
