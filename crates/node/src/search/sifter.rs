@@ -69,7 +69,8 @@ impl Sifter<'_> {
                 batch.resolve(inos).await
             };
             match resolving.await {
-                Err(Error::Stale | Error::Retry | Error::Disk(Mismatch(_))) => {
+                // The slow way knows how to tell reuse from damage, and has the leader look into damage.
+                Err(Error::Stale | Error::Retry | Error::Disk(Mismatch(_) | Lost)) => {
                     core.env.mark(Mark::SearchRestarted)
                 }
                 done => return done.map(|(found, resolved)| (vec![found], resolved)),
