@@ -12,6 +12,7 @@ mod lobby;
 mod marks;
 mod real;
 mod signal;
+mod socket;
 mod spell;
 mod time;
 mod timings;
@@ -77,7 +78,8 @@ pub enum Lane {
     /// The same, on one of the threads that are kept for connections which carry much data. Encrypting that
     /// takes time, and must not delay a lock or a sync.
     Transfer(usize),
-    /// The same, on one of the threads that are kept for the leader's part in searches.
+    /// The same, on one of the threads that are kept for the leader's part in searches. A connection that is
+    /// used there moves there for good, and no longer depends on the thread that accepted it.
     Search(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,

@@ -100,6 +100,10 @@ pub enum Mark {
     SearchRefused,
     /// The leader found the first matches of a search.
     SearchMatched,
+    /// The disk showed that those came from a leader that had been deposed.
+    SearchMatchedByDeposed,
+    /// The leader answered a call on a node's connection for searches.
+    SearchCalledApart,
     VolumeFull,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.

@@ -16,13 +16,13 @@ use shoal_format::Timestamp;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream};
+use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream, socket};
 
 /// How many threads each [`Lane`] has.
 #[derive(Debug, Clone, Copy)]
 pub struct Threads {
     pub prompt: usize,
-    /// Searches have as many again. With none, the first prompt thread does their work.
+    /// Searches have twice as many of their own. With none, the first prompt thread does their work.
     pub transfer: usize,
     pub bulk: usize,
     /// Each lane's real-time priority, or 0 for none. Prompt threads renew leases, answer recalls and
@@ -55,7 +55,7 @@ thread_local! {
 }
 
 pub struct RealHost {
-    /// The prompt threads, then those for transfers, and then as many for searches.
+    /// The prompt threads, then those for transfers, and then those for searches.
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
@@ -68,13 +68,14 @@ struct Background(Option<Runtime>, Handle);
 impl Background {
     fn new(
         builder: &mut Builder,
-        name: &str,
+        name: &'static str,
         threads: usize,
         priority: i32,
         place: usize,
     ) -> io::Result<Self> {
         builder.on_thread_start(move || {
             PLACE.set(place);
+            socket::TAKES_SOCKETS.set(name == "search");
             if priority > 0 {
                 RealHost::put_first(priority);
             }
@@ -106,7 +107,7 @@ impl RealHost {
             };
             Background::new(Builder::new_multi_thread().enable_all(), name, 1, priority, place)
         };
-        let prompt = (0..first_transfer + 2 * transfer).map(one).collect::<io::Result<_>>()?;
+        let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
         Ok(Env::new(Arc::new(Self { prompt, first_transfer, bulk, keys }), Arc::default()))
     }
@@ -165,7 +166,7 @@ impl Host for RealHost {
             Lane::PromptOn(place) => self.prompt[place % self.first_transfer].1.spawn(task),
             Lane::Transfer(place) | Lane::Search(place) => {
                 let both = &self.prompt[self.first_transfer..];
-                let (transfer, search) = both.split_at(both.len() / 2);
+                let (transfer, search) = both.split_at(both.len() / 3);
                 let threads = if let Lane::Transfer(_) = lane { transfer } else { search };
                 threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
             }
@@ -231,7 +232,7 @@ fn allow_many_files() {
 
 fn stream(socket: TcpStream) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
-    Ok(Box::new(socket))
+    Ok(Box::new(socket::Socket::new(socket)))
 }
 
 struct RealListener {

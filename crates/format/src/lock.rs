@@ -109,7 +109,7 @@ pub struct Trail {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Place {
     Leaf(Ptr),
-    /// By its root.
+    /// A tree, or the part of one that is below a page.
     Tree(Ptr),
 }
 

@@ -61,6 +61,9 @@ pub enum Purpose {
         name: String,
         threads: u64,
     },
+    /// A member's second connection, for the [calls of its searches](Call::is_for_search) alone. It
+    /// carries no state: any of those calls can be made on either connection, and any number of times.
+    Search(Incarnation),
 }
 
 /// An operator's change to a running cluster. Each is safe to repeat.
@@ -103,6 +106,8 @@ pub enum Greeting {
     Evicted,
     /// The helping server may write as this incarnation, for as long as the connection lasts.
     Hired(Incarnation),
+    /// The connection is ready for the calls of searches.
+    Searching,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -325,6 +330,12 @@ pub enum Call {
     Directories { dirs: Vec<Ino>, top: Ino, view: Option<View> },
 }
 
+impl Call {
+    pub fn is_for_search(&self) -> bool {
+        matches!(self, Self::Snapshot(_) | Self::Match(_) | Self::Locate { .. } | Self::Directories { .. })
+    }
+}
+
 /// What a commit does to the [outlines](crate::inode::outline) of directories. It is not journalled.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct DirectoryChanges {
@@ -364,6 +375,8 @@ impl Matching {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Matched {
+    /// The leader hasn't made sure that it still leads. The node must, by asking the disk.
+    pub term: Term,
     /// In order.
     pub inos: Vec<Ino>,
     /// No other match is at or below this. `None` if there is no other at all.
@@ -430,12 +443,12 @@ pub enum Reply {
 
 impl Reply {
     /// What the leader spent on answering a search.
-    pub fn cost(&self) -> Cost {
+    pub fn cost_mut(&mut self) -> Option<&mut Cost> {
         match self {
             Reply::Snapshot { cost, .. }
             | Reply::Matched(Matched { cost, .. })
-            | Reply::Directories { cost, .. } => *cost,
-            _ => Cost::default(),
+            | Reply::Directories { cost, .. } => Some(cost),
+            _ => None,
         }
     }
 }

@@ -16,10 +16,11 @@ use shoal_format::{Incarnation, Term};
 use tracing::{debug, info, warn};
 
 use crate::state::{Core, Ending, Life};
-use crate::{Error, Result};
+use crate::{Error, Result, search};
 
 pub struct Greeted {
     pub greeting: Greeting,
+    address: String,
     reader: FrameReader,
     outbox: Outbox,
     writing: BoxFuture<'static, std::io::Result<()>>,
@@ -49,7 +50,7 @@ pub async fn greet(
             greeting = reader.read() => greeting?,
             written = &mut writing => return Err(written.expect_err("we hold an outbox")),
         };
-        Ok(Greeted { greeting, reader, outbox, writing })
+        Ok(Greeted { greeting, address: address.clone(), reader, outbox, writing })
     };
     // A leader that is paused accepts the connection and says nothing.
     let greeted = tokio::select! {
@@ -126,7 +127,8 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
     // Joining writes to the journal, and giving up on it would leave a member behind.
     let patience =
         core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
-    let Greeted { greeting, mut reader, outbox, writing } = greet(env, volume, patience, purpose).await?;
+    let Greeted { greeting, address, mut reader, outbox, writing } =
+        greet(env, volume, patience, purpose).await?;
     let welcome = match greeting {
         Greeting::Welcome(welcome) if welcome.news.main.0.is_sound() => welcome,
         Greeting::Fenced { .. } if unsettled.take().is_some() => return Ok(()),
@@ -134,7 +136,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
-    let term = welcome.term;
+    let (term, who) = (welcome.term, welcome.who);
     *unsettled = Some(welcome.who);
     if !settle_in(core, welcome, outbox).await? {
         return Ok(());
@@ -155,6 +157,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
         read = reading => read,
         written = writing => written,
         given_up = give_up(core, term) => return given_up,
+        never = search::stay_connected(core, &address, who) => match never {},
     };
     broken.map_err(no_leader)
 }

@@ -25,7 +25,7 @@ use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
 use crate::space::Purse;
-use crate::{Error, Result};
+use crate::{Error, Result, search};
 
 pub struct Core {
     pub env: Env,
@@ -33,6 +33,7 @@ pub struct Core {
     pub name: String,
     /// For reading. It outlives incarnations, and its reads don't queue behind a commit's writes.
     pub volume: Volume,
+    pub search_connections: search::Connections,
     pub sectors: SectorCache,
     pub ahead: ReadAhead,
     pub state: Mutex<State>,
@@ -154,6 +155,7 @@ impl Core {
             env: env.clone(),
             name: name.to_owned(),
             ahead: ReadAhead::new(env, &volume, settings.node_cache_bytes),
+            search_connections: Default::default(),
             sectors: SectorCache::new(settings.node_cache_bytes / 2),
             settings,
             volume,

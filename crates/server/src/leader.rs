@@ -16,7 +16,7 @@ use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
 use crate::backlog::{Backlog, TIERS};
-use crate::compact::{self, ChunkFilters, Compactor};
+use crate::compact::{self, Compactor};
 use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
@@ -111,7 +111,6 @@ impl Leader {
         let locks =
             Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
         let (locks, events) = (Arc::new(locks), Arc::new(Events::new(env)));
-        let chunk_filters = Arc::new(ChunkFilters::default());
         let workers = Arc::new(Workers::new(env, settings, address));
         let hiring = Arc::new(Hiring {
             volume: volume.clone(),
@@ -140,7 +139,6 @@ impl Leader {
             allocator: allocator.clone(),
             backlog: backlog.clone(),
             workers: workers.clone(),
-            chunk_filters: chunk_filters.clone(),
             index_volume,
         }));
         let tools = members::Tools {
@@ -183,13 +181,11 @@ impl Leader {
         let searches = Arc::new(Searches {
             env: env.clone(),
             settings: settings.clone(),
-            volume: volume.clone(),
             heartbeat: heartbeat.clone(),
             published: published.clone(),
-            prompt_volume,
+            term,
             threads,
-            chunk_filters,
-            fetcher: Default::default(),
+            recent: Default::default(),
             directories,
         });
         let writer = journal::Writer {

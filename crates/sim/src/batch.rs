@@ -17,7 +17,7 @@ use crate::Outcome;
 const STUCK: Duration = Duration::from_secs(120);
 
 /// The paths that a batch must reach, or it has proved too little.
-const RARE: [Mark; 27] = [
+const RARE: [Mark; 29] = [
     Mark::FencedIoRefused,
     Mark::WritesResent,
     Mark::StoreSilent,
@@ -43,6 +43,8 @@ const RARE: [Mark; 27] = [
     Mark::ViewRefreshed,
     Mark::WriterPaced,
     Mark::SearchRestarted,
+    Mark::SearchMatched,
+    Mark::SearchCalledApart,
     Mark::OrphanReaped,
     Mark::OrphansSwept,
 ];

@@ -28,4 +28,4 @@ pub use merge::{able_to_catch_up, give_up, may_join, merge};
 pub use pages::{fetch_pages, fetch_top};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;
-pub use trails::{follow, shorten};
+pub use trails::{follow, shorten, shorten_by_reading};

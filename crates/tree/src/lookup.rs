@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{Caching, Result, Volume};
-use shoal_format::lock::LeafRef;
+use shoal_format::lock::{LeafRef, Place};
 use shoal_format::page::{Page, Reader};
 use shoal_format::shard::Shard;
 use shoal_format::{Key, KeyRange, Ptr};
@@ -65,6 +65,34 @@ pub fn cached_leaves(volume: &Volume, shard: &Shard, keys: &KeyRange, most: usiz
     };
     walk();
     leaves
+}
+
+/// Adds to `places` where each key would be, as far down as cached pages tell.
+pub fn cached_places(
+    volume: &Volume,
+    root: Ptr,
+    level: Option<u8>,
+    mut keys: &[Vec<u8>],
+    places: &mut Vec<Place>,
+) {
+    let mut walk = || {
+        let mut reader = Page::decode(volume.cached(root)?).ok()?.at_level(level).ok()?.read().ok()?;
+        let Some(level) = reader.page().child_level() else {
+            places.extend(std::mem::take(&mut keys).iter().map(|_| Place::Leaf(root)));
+            return None;
+        };
+        while let [key, others @ ..] = keys {
+            let child = reader.pass_child_for(key).ok()?;
+            let count = 1 + others.partition_point(|key| reader.key().is_none_or(|end| &key[..] < end));
+            match (keys.split_off(..count)?, level) {
+                (_, 0) => places.extend(std::iter::repeat_n(Place::Leaf(child), count)),
+                (below, _) => cached_places(volume, child, Some(level), below, places),
+            }
+        }
+        Some(())
+    };
+    walk();
+    places.extend(keys.iter().map(|_| Place::Tree(root)));
 }
 
 /// The leaf that would hold each key. Only the root and inner pages are read.

@@ -7,7 +7,7 @@ use shoal_disk::{Caching, Result, Volume};
 use shoal_format::Key;
 use shoal_format::lock::{Place, Trail};
 
-use crate::lookup::{get_in_leaves, get_many, leaves_of};
+use crate::lookup::{cached_places, get_in_leaves, get_many, leaves_of};
 
 /// A place to look in for one key, and its rank on that key's trail.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,19 +33,27 @@ fn encode(keys: &[Key], visits: &[Visit]) -> Vec<Vec<u8>> {
     visits.iter().map(|visit| keys[visit.key].encode()).collect()
 }
 
-/// Puts leaves in the place of trees. It reads the main tree's inner pages if it has to, since others will want
-/// them too, but takes those of runs only from the cache. A tree that can't be read stays as it is.
-pub async fn shorten(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
-    let visits = visits(trails, |_, _| 0..usize::MAX);
-    let descents = visits.chunk_by(|a, b| a.place == b.place).map(|same| {
-        let is_run = same[0].rank < trails[same[0].key].runs;
-        async move {
-            let Place::Tree(root) = same[0].place else { return None };
-            if is_run {
-                volume.cached(root)?;
-            }
-            Some(same.iter().zip(leaves_of(volume, root, &encode(keys, same)).await.ok()?))
+/// Takes each place as far down its tree as cached pages tell.
+pub fn shorten(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
+    let (visits, mut places) = (visits(trails, |_, _| 0..usize::MAX), Vec::new());
+    for same in visits.chunk_by(|a, b| a.place == b.place) {
+        match same[0].place {
+            Place::Tree(root) => cached_places(volume, root, None, &encode(keys, same), &mut places),
+            leaf => places.extend(same.iter().map(|_| leaf)),
         }
+    }
+    for (visit, place) in visits.iter().zip(places) {
+        trails[visit.key].places[visit.rank] = place;
+    }
+}
+
+/// Takes the places in the main tree down to leaves, and keeps the inner pages that this reads. A tree that can't be
+/// read stays as it is.
+pub async fn shorten_by_reading(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
+    let visits = visits(trails, |_, trail| trail.runs..usize::MAX);
+    let descents = visits.chunk_by(|a, b| a.place == b.place).filter_map(|same| {
+        let Place::Tree(root) = same[0].place else { return None };
+        Some(async move { Some(same.iter().zip(leaves_of(volume, root, &encode(keys, same)).await.ok()?)) })
     });
     for (visit, leaf) in join_all(descents.collect::<Vec<_>>()).await.into_iter().flatten().flatten() {
         trails[visit.key].places[visit.rank] = Place::Leaf(leaf);

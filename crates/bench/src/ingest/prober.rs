@@ -42,6 +42,9 @@ const RETRY_TIME: Duration = Duration::from_secs(120);
 /// The scan passes its hits on in batches, so that the node's memory doesn't grow with them.
 const SCAN_BATCH: usize = 4096;
 
+/// What a search cost, and whether it was for two tags.
+type Counted = (Cost, bool);
+
 pub struct Prober<'a, C: Client> {
     worker: &'a Worker<C>,
 }
@@ -150,7 +153,7 @@ impl<'a, C: Client> Prober<'a, C> {
         (earlier, file): (Option<usize>, FileId),
         number: u32,
         clock: Clock,
-    ) -> Result<(Duration, u64, Option<(Cost, bool)>)> {
+    ) -> Result<(Duration, u64, Option<Counted>)> {
         let (workload, _) = self.worker.run(earlier);
         let query = if number.is_multiple_of(10) {
             Query {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use shoal_disk::{Meter, Volume};
-use shoal_format::codec;
 use shoal_format::wire::{Call, Cost, Reply};
+use shoal_format::{Term, codec};
 
+use super::connections;
 use crate::Result;
 use crate::state::Core;
 
@@ -31,18 +32,33 @@ impl Metered {
         Self { core: core.clone(), volume: core.volume.metered(&meter), meter }
     }
 
+    /// Whether its reads go by the connections that are kept for the first hits of searches.
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        let volume = if is_awaited { connections::disks(&self.core) } else { &self.core.volume };
+        self.volume = volume.metered(&self.meter);
+    }
+
+    /// The term of the latest leader, as of some moment after the call.
+    pub async fn term(&self) -> Result<Term> {
+        let cost = |_: &_| Cost { messages: 2, ..Cost::ROUND_TRIP };
+        Ok(self.meter.count(self.core.volume.arbiter().lead(), cost).await?.term)
+    }
+
     pub fn cost(&self) -> Cost {
         self.meter.total()
     }
 
     pub async fn call(&self, call: Call) -> Result<Reply> {
         let asked = codec::size(&call);
-        let cost = |reply: &Result<Reply>| {
-            let (answered, at_leader) =
-                reply.as_ref().map_or(Default::default(), |reply| (codec::size(reply), reply.cost()));
-            at_leader + Cost { messages: 2, message_bytes: asked + answered, ..Cost::ROUND_TRIP }
+        let calling = async {
+            let mut reply = connections::call(&self.core, call).await?;
+            let at_leader = reply.cost_mut().map_or(Cost::default(), |cost| *cost);
+            let message_bytes = asked + codec::size(&reply);
+            Ok((reply, at_leader + Cost { messages: 2, message_bytes, ..Cost::ROUND_TRIP }))
         };
-        self.meter.count(self.core.call(call), cost).await
+        let cost =
+            |called: &Result<(Reply, Cost)>| called.as_ref().map_or(Cost::ROUND_TRIP, |(_, cost)| *cost);
+        Ok(self.meter.count(calling, cost).await?.0)
     }
 
     pub async fn sync(&self) -> Result<()> {

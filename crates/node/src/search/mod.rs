@@ -7,6 +7,7 @@
 //!
 //! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
 
+mod connections;
 mod counts;
 mod found;
 mod metered;
@@ -27,6 +28,7 @@ use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
 use shoal_tags::{Clause, Matches, Reach};
 
+pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
 use self::found::Found;
 use self::metered::Metered;
@@ -180,15 +182,16 @@ impl Search {
     /// The first hits are what somebody is waiting for, and take a few round trips and little else.
     /// So they are worked out where the replies arrive. The rest are the caller's own work.
     pub fn is_awaited(&self) -> bool {
-        self.0.try_lock().is_some_and(|progress| {
-            progress.is_steady
-                && (progress.after == Ino(0)
-                    || progress.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER))
-        })
+        self.0.try_lock().is_some_and(|progress| progress.is_steady && progress.is_short())
     }
 }
 
 impl Progress {
+    /// Whether it is at its first hits, or will give few.
+    fn is_short(&self) -> bool {
+        self.after == Ino(0) || self.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER)
+    }
+
     fn is_complete(&self) -> bool {
         self.left == 0 && self.unspelled.is_empty()
     }
@@ -214,6 +217,7 @@ impl Progress {
     }
 
     async fn find_more(&mut self) -> Result<()> {
+        self.core.set_awaited(self.is_short() && self.query.filter.is_exact());
         if self.asks_leader {
             let is_done = self.find_by_leader().await?;
             self.asks_leader = false;
@@ -242,7 +246,13 @@ impl Progress {
             return Ok(false);
         }
         let own = if asked.trails { OwnInodes::take(core).await? } else { OwnInodes::default() };
-        let Matched { inos, progress, view, trails, .. } = match core.call(Call::Match(asked)).await? {
+        let (reply, latest) = futures::try_join!(core.call(Call::Match(asked)), core.term())?;
+        let Matched { inos, progress, view, trails, .. } = match reply {
+            // Its successor may have acknowledged commits before this search began.
+            Reply::Matched(matched) if matched.term < latest => {
+                core.env.mark(Mark::SearchMatchedByDeposed);
+                return Ok(false);
+            }
             Reply::Matched(matched) if matched.inos.len() <= most => matched,
             Reply::Done => return Ok(false),
             Reply::Busy => return Err(Error::Retry),

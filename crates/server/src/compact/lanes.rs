@@ -56,10 +56,6 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
             compactor.reindexer.report_damage();
         }
         drop(working);
-        if tier == 0 {
-            let waiting = compactor.tools.published.read().chunks();
-            compactor.tools.chunk_filters.retire(segments().map(|chunk| chunk.part.root), waiting);
-        }
         match outcome {
             Ok(()) => {
                 settings.compact_slice_entries =

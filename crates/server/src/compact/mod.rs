@@ -3,7 +3,6 @@
 //!
 //! Invariant: while a purge begins or the index is frozen, no lane is at work.
 
-mod chunk_filter;
 mod lanes;
 mod purge;
 mod reindex;
@@ -15,7 +14,6 @@ use shoal_disk::Volume;
 use shoal_env::{Env, Signal};
 use shoal_format::Settings;
 
-pub use self::chunk_filter::ChunkFilters;
 pub use self::lanes::run as run_lane;
 pub use self::purge::run as purge_when_due;
 pub use self::reindex::{examine, run as rebuild_when_damaged};
@@ -39,7 +37,6 @@ pub struct Tools {
     pub allocator: Arc<Allocator>,
     pub backlog: Arc<Backlog>,
     pub workers: Arc<Workers>,
-    pub chunk_filters: Arc<ChunkFilters>,
 }
 
 pub struct Compactor {

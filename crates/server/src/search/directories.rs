@@ -18,6 +18,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use shoal_disk::{Result, Volume};
 use shoal_format::inode::{Head, outline};
 use shoal_format::{CommitNo, Ino, Key};
+use tokio::sync::Semaphore;
 
 use super::matching::trails;
 use crate::view::Items;
@@ -78,6 +79,7 @@ impl Directories {
     pub async fn chains(
         &self,
         volume: &Volume,
+        readers: &Semaphore,
         items: &Items,
         dirs: Vec<Ino>,
         top: Ino,
@@ -102,6 +104,7 @@ impl Directories {
             if missing.is_empty() || bytes >= MAX_BYTES || readings == MAX_READINGS {
                 break;
             }
+            let Ok(_reading) = readers.try_acquire() else { break };
             let read = read(volume, items, missing).await.unwrap_or_default();
             self.remember(items.upto, read.iter().cloned());
             waiting.extend(read.into_iter().map(|(dir, outline)| (dir, Some(outline))));
@@ -115,7 +118,8 @@ async fn read(volume: &Volume, items: &Items, mut dirs: Vec<Ino>) -> Result<Vec<
     dirs.dedup();
     let keys: Vec<_> = dirs.iter().copied().map(Key::inode).collect();
     // Between two directories lie their entries, which every waiting run may touch.
-    let trails = trails(volume, items, &keys, 0).await?;
+    let mut trails = trails(volume, items, &keys, 0)?;
+    shoal_tree::shorten_by_reading(volume, &keys, &mut trails).await;
     let inodes = shoal_tree::follow(volume, &keys, &trails).await?;
     Ok(dirs.into_iter().zip(inodes).filter_map(|(dir, inode)| Some((dir, outline(&inode?)?))).collect())
 }

@@ -3,8 +3,6 @@
 //! A node asks for the first matches, and gets with them the very leaves that hold their inodes. It reads those,
 //! and asks for the directories above them. Nothing here judges permissions. And nothing here has to succeed: whatever
 //! is left out of an answer, the node works out from a [snapshot], and meets the trouble itself.
-//!
-//! It all runs on threads and connections of its own, so it delays no lock and no commit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,41 +19,21 @@ use shoal_tags::{Clause, Matches, Reach};
 use shoal_tree::Layers;
 
 use super::Searches;
-use super::snapshot::{self, Snapshot};
+use super::snapshot::Snapshot;
 use crate::view::Items;
 
 /// Matching that has found something waits no longer than this for more. The node would be slower at the rest.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-/// The first files that have all the tags, as of every commit that was acknowledged before the call.
-pub async fn first_matches(searches: &Arc<Searches>, asked: Matching) -> Reply {
-    let meter = Arc::default();
-    let (lane, volume) = searches.threads.take_turn(&meter);
-    let matching = searches.env.start(lane, {
-        let searches = searches.clone();
-        async move { find(&searches, &volume, asked).await }
-    });
-    match futures::join!(snapshot::confirm(searches, &meter), matching).1 {
-        Reply::Matched(matched) => Reply::Matched(Matched { cost: meter.total(), ..matched }),
-        other => other,
-    }
-}
-
-async fn find(
-    searches: &Searches,
-    volume: &Volume,
-    Matching { tags, after, most, trails: wants_trails }: Matching,
-) -> Reply {
+/// The first files that have all the tags, as of every commit that we acknowledged before the call.
+pub async fn first_matches(searches: &Searches, volume: &Volume, asked: Matching) -> Reply {
+    let Matching { tags, after, most, trails: wants_trails } = asked;
     let sought: Vec<_> = tags.iter().map(|(tag, _)| Sought::Tag(tag.clone())).collect();
     let (snapshot, items, news) = {
         let published = searches.published.read();
         let Some(snapshot) = Snapshot::of(searches, &published, &sought) else { return Reply::Busy };
-        let news = searches.fetcher.lock().fetch(
-            &searches.env,
-            volume,
-            &published.state.catalog,
-            searches.settings.page_bytes,
-        );
+        let news =
+            searches.recent.lock().fetch(&searches.env, volume, &published, searches.settings.page_bytes);
         (snapshot, published.items(), news)
     };
     // The sorted files' first leaves are fetched in the same round trip as the news.
@@ -78,30 +56,36 @@ async fn find(
 
     let keys: Vec<_> = inos.iter().copied().filter(|_| wants_trails).map(Key::inode).collect();
     searches.env.mark(Mark::SearchMatched);
+    let mut trails = trails(volume, &items, &keys, Matching::NEAR).unwrap_or_default();
+    if let Ok(_reading) = searches.threads.readers.try_acquire() {
+        shoal_tree::shorten_by_reading(volume, &keys, &mut trails).await;
+    }
+    let progress = (!matches.is_finished()).then(|| matches.progress());
     Reply::Matched(Matched {
-        trails: trails(volume, &items, &keys, Matching::NEAR).await.unwrap_or_default(),
+        term: searches.term,
         inos,
-        progress: (!matches.is_finished()).then(|| matches.progress()),
+        progress,
         view: items.view(),
+        trails,
         cost: Cost::default(),
     })
 }
 
 /// The outlines of `dirs` and of those above them, in `view` or else as of now.
-pub async fn directories(searches: &Arc<Searches>, dirs: Vec<Ino>, top: Ino, view: Option<View>) -> Reply {
-    let meter = Arc::default();
-    let ((lane, volume), searches) = (searches.threads.take_turn(&meter), searches.clone());
-    let env = searches.env.clone();
-    let answering = async move {
-        let Some(items) = searches.published.read().items_in(view) else { return Reply::Busy };
-        let outlines = searches.directories.chains(&volume, &items, dirs, top).await;
-        Reply::Directories { view: items.view(), outlines, cost: meter.total() }
-    };
-    env.start(lane, answering).await
+pub async fn directories(
+    searches: &Searches,
+    volume: &Volume,
+    dirs: Vec<Ino>,
+    top: Ino,
+    view: Option<View>,
+) -> Reply {
+    let Some(items) = searches.published.read().items_in(view) else { return Reply::Busy };
+    let outlines = searches.directories.chains(volume, &searches.threads.readers, &items, dirs, top).await;
+    Reply::Directories { view: items.view(), outlines, cost: Cost::default() }
 }
 
-/// The shortest trails to sorted inodes. Those that are `near` one another are sought in the runs as one range.
-pub(super) async fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u64) -> Result<Vec<Trail>> {
+/// The shortest trails to sorted inodes that the cache knows. Those that are `near` one another are sought in the runs as one range.
+pub(super) fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u64) -> Result<Vec<Trail>> {
     let mut layers = Layers { shards: Vec::new(), runs: Vec::new(), leaves: Vec::new() };
     for cluster in keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= near) {
         let range = cluster[0].clone()..cluster[cluster.len() - 1].next();
@@ -110,6 +94,6 @@ pub(super) async fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u
     }
     layers.shards.dedup_by(|a, b| Arc::ptr_eq(a, b));
     let mut trails = layers.trails(keys)?;
-    shoal_tree::shorten(volume, keys, &mut trails).await;
+    shoal_tree::shorten(volume, keys, &mut trails);
     Ok(trails)
 }

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use shoal_disk::{Meter, Volume};
 use shoal_env::Mark;
-use shoal_format::catalog::Part;
 use shoal_format::wire::{Cost, Reply, Sought, Sources, View};
 use shoal_format::{Ino, KeyRange};
 use shoal_tags::{entries_of, parts_for};
 
 use super::Searches;
+use super::recent::Chunks;
 use crate::backlog;
 use crate::view::Published;
 
@@ -23,8 +23,9 @@ const TURN: usize = 128;
 
 /// Where the entries that are sought are, as of one commit.
 pub struct Snapshot {
-    /// For each that is sought, with the chunks that have yet to be read for it.
-    found: Vec<(Sources, Vec<Part>)>,
+    /// For each that is sought. Those of exact tags lack the chunks.
+    sources: Vec<Sources>,
+    chunks: Chunks,
     end: Ino,
 }
 
@@ -36,26 +37,20 @@ impl Snapshot {
             searches.env.mark(Mark::SearchRefused);
             return None;
         }
-        let mut found = Vec::new();
-        for sought in sought {
-            let (mut sources, mut chunks) = (Sources::default(), Vec::new());
-            for file in &published.state.catalog.files {
-                let bodies =
-                    file.bodies().map(|body| parts_for(body, sought)).filter(|parts| !parts.is_empty());
-                if file.tier == 0 && matches!(sought, Sought::Tag(_)) {
-                    chunks.extend(bodies.flatten())
-                } else {
-                    sources.bodies.extend(bodies)
-                }
-            }
-            found.push((sources, chunks));
-        }
-        Some(Self { found, end: published.state.accounts.next_ino })
+        let (files, chunks) = (&published.state.catalog.files, published.chunks());
+        let sources = sought.iter().map(|sought| {
+            let count = files.len() - if let Sought::Tag(_) = sought { chunks } else { 0 };
+            let bodies =
+                files.range(..count).flat_map(|file| file.bodies()).map(|body| parts_for(body, sought));
+            Sources { bodies: bodies.filter(|parts| !parts.is_empty()).collect(), ..Sources::default() }
+        });
+        let chunks = searches.recent.lock().chunks(published);
+        Some(Self { sources: sources.collect(), chunks, end: published.state.accounts.next_ino })
     }
 
     /// Without the chunks of exact tags.
-    pub fn sources(&self) -> impl Iterator<Item = &Sources> {
-        self.found.iter().map(|(sources, _)| sources)
+    pub fn sources(&self) -> &[Sources] {
+        &self.sources
     }
 
     /// Hundreds of chunks wait at any time. Read once here, they serve every search.
@@ -65,46 +60,41 @@ impl Snapshot {
         volume: &Volume,
         sought: &[Sought],
     ) -> (Vec<Sources>, Ino) {
-        let with_recent =
-            sought.iter().zip(self.found).map(|(sought, (mut sources, mut chunks))| async move {
-                let Sought::Tag(tag) = sought else { return sources };
-                searches.chunk_filters.sift(volume, &mut chunks, tag, &searches.settings).await;
-                match entries_of(volume, &chunks, tag, MAX_RECENT).await {
-                    Ok(Some(recent)) => sources.recent = recent,
-                    // The node will meet any trouble that we met, and knows what to do about it.
-                    Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
-                }
-                sources
-            });
+        let all = &self.chunks;
+        let with_recent = sought.iter().zip(self.sources).map(|(sought, mut sources)| async move {
+            let Sought::Tag(tag) = sought else { return sources };
+            let chunks = all.with(volume, tag, &searches.settings).await;
+            match entries_of(volume, &chunks, tag, MAX_RECENT).await {
+                Ok(Some(recent)) => sources.recent = recent,
+                // The node will meet any trouble that we met, and knows what to do about it.
+                Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
+            }
+            sources
+        });
         (join_all(with_recent.collect::<Vec<_>>()).await, self.end)
     }
 }
 
-/// No snapshot is given out before this: a successor may have acknowledged commits that we know nothing of.
-pub async fn confirm(searches: &Searches, meter: &Meter) {
-    meter.count(searches.heartbeat.confirm(), |&round_trips| Cost { round_trips, ..Cost::default() }).await;
-}
-
 /// As of every commit that was acknowledged before the call.
-pub async fn take(searches: &Searches, sought: &[Sought]) -> Reply {
+pub async fn take(searches: &Searches, volume: &Volume, meter: &Meter, sought: &[Sought]) -> Reply {
     let Some(snapshot) = Snapshot::of(searches, &searches.published.read(), sought) else {
         return Reply::Busy;
     };
-    let meter = Default::default();
-    let volume = searches.prompt_volume.metered(&meter);
-    let ((sources, end), ()) =
-        futures::join!(snapshot.with_recent(searches, &volume, sought), confirm(searches, &meter));
-    Reply::Snapshot { sources, end, cost: meter.total() }
+    // A successor may have acknowledged commits that we know nothing of.
+    let confirm =
+        meter.count(searches.heartbeat.confirm(), |&round_trips| Cost { round_trips, ..Cost::default() });
+    let ((sources, end), _) = futures::join!(snapshot.with_recent(searches, volume, sought), confirm);
+    Reply::Snapshot { sources, end, cost: Cost::default() }
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.
-pub async fn locate(searches: &Searches, ranges: &[KeyRange], view: Option<View>) -> Reply {
+pub async fn locate(searches: &Searches, volume: &Volume, ranges: &[KeyRange], view: Option<View>) -> Reply {
     let Some(items) = searches.published.read().items_in(view) else { return Reply::Busy };
     let (mut places, mut runs, mut leaves) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (done, keys) in (1..).zip(ranges.iter().filter(|keys| !keys.is_empty())) {
         places.extend(items.main.places_of(keys));
         runs.extend(items.runs(keys));
-        leaves.extend(items.leaves(&searches.volume, keys, MAX_LEAVES));
+        leaves.extend(items.leaves(volume, keys, MAX_LEAVES));
         if done % TURN == 0 {
             shoal_env::yield_now().await;
         }

@@ -2,10 +2,10 @@
 
 use std::io;
 
-use shoal_env::Mark;
+use shoal_env::{Lane, Mark};
 use shoal_format::Ino;
 use shoal_format::accounts::Accounts;
-use shoal_format::limits::{INODE_GROUP, MAX_QUERY_TAGS};
+use shoal_format::limits::INODE_GROUP;
 use shoal_format::record::{Commit, Record, Refusal};
 use shoal_format::wire::{Call, DirectoryChanges, Reply};
 use tracing::{error, info};
@@ -57,14 +57,11 @@ impl Session<'_> {
                 parts.merger.recheck(key).await.map_err(broken)?;
                 Ok(Reply::News(parts.backlog.news()))
             }
-            Call::Snapshot(sought) if sought.len() > MAX_QUERY_TAGS => return Err(broken("too many tags")),
-            Call::Snapshot(sought) => Ok(search::take(&parts.searches, &sought).await),
-            Call::Match(asked) if !asked.is_sound() => return Err(broken("a malformed search")),
-            Call::Match(asked) => Ok(search::first_matches(&parts.searches, asked).await),
-            Call::Directories { dirs, top, view } => {
-                Ok(search::directories(&parts.searches, dirs, top, view).await)
+            Call::Snapshot(_) | Call::Match(_) | Call::Directories { .. } | Call::Locate { .. } => {
+                let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
+                let answering = async move { search::answer(&searches, place, call).await };
+                Ok(parts.env.start(Lane::Search(place), answering).await?)
             }
-            Call::Locate { ranges, view } => Ok(search::locate(&parts.searches, &ranges, view).await),
             // Refused only if it was done already.
             Call::Swept(who) => {
                 parts.journal.append(Record::Swept { who }).await.or(Ok(())).map(|()| Reply::Done)

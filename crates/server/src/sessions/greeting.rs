@@ -23,6 +23,8 @@ const COMMIT_OVERHEAD: u64 = 64;
 /// Whom a hello leaves connected.
 pub enum Peer {
     Node(Incarnation, Holder),
+    /// A member's connection for searches.
+    Searcher(Incarnation),
     /// A standby, which has yet to be answered.
     Helper {
         name: String,
@@ -44,6 +46,10 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
             }
             Hello { purpose: Purpose::Help { name, threads }, .. } => {
                 return Ok(Some(Peer::Helper { name, threads }));
+            }
+            Hello { purpose: Purpose::Search(who), .. } => {
+                outbox.send(&Greeting::Searching);
+                return Ok(Some(Peer::Searcher(who)));
             }
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(parts, order).await)

@@ -6,6 +6,7 @@
 mod calls;
 mod changes;
 mod greeting;
+mod searcher;
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use shoal_disk::Volume;
-use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
+use shoal_env::{Env, FrameReader, Lane, Mark, Outbox, Side, Stream};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_NAME;
 use shoal_format::lock::{Intent, Mode, Need};
@@ -78,12 +79,23 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
     let (mut reader, outbox, writing) = shoal_env::split(stream);
     outbox.send(&Invitation);
+    let mut writing = Box::pin(writing);
+    let greeting = async { greet(parts, &env.timeout(patience, reader.read_bytes()).await??, &outbox).await };
+    let peer = tokio::select! {
+        biased;
+        peer = greeting => peer?,
+        written = &mut writing => return written,
+    };
+    if let Some(Peer::Searcher(who)) = peer {
+        let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
+        let serving = future::try_join(searcher::serve(searches, place, who, reader, outbox), writing);
+        return env.start(Lane::Search(place), serving).await.map(drop);
+    }
     let reading = async move {
-        let hello = env.timeout(patience, reader.read_bytes()).await??;
-        match greet(parts, &hello, &outbox).await? {
+        match peer {
             Some(Peer::Node(who, holder)) => Session { parts, who, holder, outbox }.run(reader).await,
             Some(Peer::Helper { name, threads }) => parts.hiring.employ(name, threads, reader, outbox).await,
-            None => Ok(()),
+            Some(Peer::Searcher(_)) | None => Ok(()),
         }
     };
     // Once reading is done, writing ends by itself when the last words are sent.

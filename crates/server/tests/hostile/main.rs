@@ -7,5 +7,6 @@ mod mutate;
 mod nonsense;
 mod records;
 mod rig;
+mod searchers;
 mod strangers;
 mod versions;

@@ -50,12 +50,14 @@ fn a_hundred_paths_take_four_round_trips_whether_they_are_merged_or_not() {
                 let mut search = reader.node.search(Query::tags([tag(&format!("a={value}"))]));
                 assert_eq!(search.next().await.unwrap().unwrap().len(), 100);
                 let cost = search.cost().await;
-                assert!(search.is_complete() && cost.messages == 4, "{cost:?}");
+                assert!(search.is_complete() && cost.messages == 6, "{cost:?}");
                 round_trips.push(cost.round_trips);
             }
-            // One more if the leader's beat was under way, or the top of a sorted file was not cached.
-            round_trips.sort();
-            assert!(round_trips[10] == 4 && round_trips[19] <= 5, "{round_trips:?}");
+            // The leader reads what is new to it, once for all searches.
+            assert!(
+                round_trips[0] <= 6 && round_trips[1..].iter().all(|count| *count <= 4),
+                "{round_trips:?}"
+            );
         }
     });
 }
@@ -97,7 +99,8 @@ fn a_cached_directory_is_not_believed_once_it_has_been_moved_or_closed() {
 #[test]
 fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
     for fails_over in [false, true] {
-        play(0..3, small(), async |cluster, [writer, reader]| {
+        let stalls = std::cell::Cell::new(0);
+        play(0..6, small(), async |cluster, [writer, reader]| {
             cluster.hold(Work::Merging, true);
             let dir = directory(&writer, Ino::ROOT, "old").await;
             file_in(&writer, dir, "f", "x").await;
@@ -105,8 +108,13 @@ fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
             writer.sync().await.unwrap();
 
             // The search gets its view, and its read of the file's inode is held up.
-            sever(cluster, reader.process.machine, cluster.stores());
-            let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
+            let leader = cluster.leader().await;
+            let searching = async { (reader.search(tag("a=x")).await, cluster.outside.env().now()) };
+            let ((hits, answered), healed) = futures::join!(searching, async {
+                while leader.count(Mark::SearchMatched) == 0 {
+                    cluster.world.sleep(Duration::from_micros(20)).await;
+                }
+                sever(cluster, reader.process.machine, cluster.stores());
                 cluster.world.sleep(SECOND / 2).await;
                 rename(&writer, (dir, "f"), (Ino::ROOT, "f")).await;
                 rename(&writer, (Ino::ROOT, "old"), (Ino::ROOT, "new")).await;
@@ -117,11 +125,15 @@ fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
                 }
                 assert_eq!(paths(writer.search(tag("a=y")).await), ["new/g"]);
                 cluster.world.heal();
+                cluster.outside.env().now()
             });
-            // The file was never `new/f`. Had the search begun again, it would say `f`.
-            assert_eq!(paths(hits), ["old/f"]);
+            // The file was never `new/f`. A search that has begun again says `f`.
+            let paths = paths(hits);
+            assert!(paths == ["old/f"] || paths == ["f"], "{paths:?}");
+            stalls.set(stalls.get() + u32::from(paths == ["old/f"] && answered > healed));
             cluster.hold(Work::Merging, false);
         });
+        assert!(stalls.get() > 0, "no search went on in its old view");
     }
 }
 
@@ -129,7 +141,8 @@ fn a_stalled_search_gives_no_path_that_is_half_old_and_half_new() {
 fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches() {
     let mut shape = small();
     shape.settings.server_cache_bytes = 0;
-    play(0..3, shape, async |cluster, [node]| {
+    let races = std::cell::Cell::new(0);
+    play(0..8, shape, async |cluster, [node]| {
         for i in 0..1000 {
             tagged_file(&node, &format!("f{i}")).await;
         }
@@ -141,18 +154,19 @@ fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches
         let search = node.begin_search(Query { limit: Some(1000), ..Query::tags([tag("a=x")]) });
         let (hits, ()) = futures::join!(search.finish(), async {
             node.sync().await.unwrap();
-            assert_eq!([Mark::SnapshotAsked, Mark::SearchMatched].map(|mark| leader.count(mark)), [1, 0]);
+            let marks = [Mark::SnapshotAsked, Mark::SearchMatched].map(|mark| leader.count(mark));
+            races.set(races.get() + u32::from(marks == [1, 0]));
         });
         assert_eq!(paths(hits)[0], "renamed");
     });
+    assert!(races.get() > 0, "no commit came between the leader's view and its answer");
 }
 
 #[test]
-fn a_deposed_leader_gives_no_matches_from_its_cache() {
-    play(0..3, small(), async |cluster, [writer]| {
-        let patient = Settings { leader_timeout: 100 * SECOND, ..cluster.shape.settings.clone() };
-        cluster.configure(Machine::Node(1), patient);
-        let reader = cluster.join(1).await.unwrap();
+fn matches_from_a_deposed_leaders_cache_are_not_believed() {
+    let mut shape = small();
+    shape.settings.lease = 20 * SECOND;
+    play(0..3, shape, async |cluster, [writer, reader]| {
         let query = Query { paths: false, ..Query::tags([tag("a=x")]) };
         let found = async || reader.begin_search(query.clone()).finish().await.unwrap().len();
         let file = tagged_file(&writer, "f").await;
@@ -160,14 +174,16 @@ fn a_deposed_leader_gives_no_matches_from_its_cache() {
         drained(cluster).await;
         assert_eq!(found().await, 1);
 
+        // Neither the old leader nor the reader can see that there is a new one.
         let old = cluster.leader().await;
         writer.tag(file, "a", "y").await.unwrap();
         sever(cluster, old.machine, cluster.stores().chain([writer.process.machine]));
+        sever(cluster, reader.process.machine, cluster.stores());
         writer.sync().await.unwrap();
         let (count, ()) = futures::join!(found(), async {
             cluster.world.sleep(SECOND).await;
             cluster.world.heal();
         });
-        assert_eq!((count, old.count(Mark::SearchMatched)), (0, 2));
+        assert_eq!((count, reader.process.count(Mark::SearchMatchedByDeposed)), (0, 1));
     });
 }

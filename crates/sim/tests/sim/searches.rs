@@ -7,6 +7,13 @@ use shoal_sim::model::Op;
 
 use super::*;
 
+/// These are about a node that reads the index for itself, so the leader finds nothing for it.
+fn unaided() -> Shape {
+    let mut shape = small();
+    shape.settings.search_leader_matches = 0;
+    shape
+}
+
 /// The roots of the index's segments, oldest first.
 async fn index_roots(cluster: &Cluster) -> Vec<Ptr> {
     let files = state(cluster).await.catalog.files;
@@ -37,7 +44,7 @@ async fn overwrite(cluster: &Cluster, writer: &Client, root: Ptr, sector: &[u8])
 
 #[test]
 fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
-    play(0..3, small(), async |cluster, [writer, reader]| {
+    play(0..3, unaided(), async |cluster, [writer, reader]| {
         let mut expected = Vec::new();
         for i in 0..3000 {
             expected.push(tagged_file(&writer, &format!("f{i}")).await);
@@ -59,7 +66,7 @@ fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
 
 #[test]
 fn file_data_that_looks_like_the_index_block_which_it_replaced_is_not_believed() {
-    play(0..3, small(), async |cluster, [writer, reader]| {
+    play(0..3, unaided(), async |cluster, [writer, reader]| {
         // A true index block, which says that the decoy has the tag.
         let decoy = tagged_file(&writer, "decoy").await;
         writer.sync().await.unwrap();

@@ -1,0 +1,111 @@
+//! A TCP connection that can move to another thread.
+//!
+//! A socket is watched by the runtime that made it, so a task on any other thread hears of a message only when that
+//! runtime's thread has a moment. And what a connection is for is known only after it has been accepted.
+
+use std::cell::Cell;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+thread_local! {
+    /// Whether a socket that is used on this thread is watched here from then on.
+    pub static TAKES_SOCKETS: Cell<bool> = const { Cell::new(false) };
+}
+
+pub struct Socket {
+    /// `None` if moving it failed.
+    stream: Option<TcpStream>,
+    has_moved: bool,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), has_moved: false }
+    }
+
+    /// Moving forgets who was waiting, so both directions must be polled afresh on the new thread.
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if !self.has_moved && TAKES_SOCKETS.get() {
+            self.has_moved = true;
+            self.stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?)).transpose()?;
+        }
+        Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        room: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(context, room)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(context, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use crate::{Lane, RealHost, Threads};
+
+    #[test]
+    fn a_connection_on_a_search_thread_is_served_while_the_thread_that_accepted_it_is_stuck() {
+        let threads = Threads { prompt: 1, transfer: 1, bulk: 1, priorities: [0, 0] };
+        let [server, client] = [(); 2].map(|()| RealHost::start(threads, None).unwrap());
+        block_on(async {
+            let mut listener = server.listen("127.0.0.1:0").await.unwrap();
+            let mut near = client.connect(&listener.address()).await.unwrap();
+            let mut far = listener.accept().await.unwrap();
+            let ((stuck, is_stuck), (_release, released)) =
+                (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+            server.detach(listener.lane(), async move {
+                stuck.send(()).unwrap();
+                let _ = released.recv();
+            });
+            is_stuck.recv().unwrap();
+
+            let _echo = server.start(Lane::Search(0), async move {
+                while let Ok(byte) = far.read_u8().await {
+                    far.write_u8(byte).await.unwrap();
+                }
+            });
+            for byte in 0..10 {
+                near.write_u8(byte).await.unwrap();
+                let echoed = client.timeout(std::time::Duration::from_secs(60), near.read_u8()).await;
+                assert_eq!(echoed.unwrap().unwrap(), byte);
+            }
+        });
+    }
+}

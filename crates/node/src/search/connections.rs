@@ -1,0 +1,165 @@
+//! The connections that are kept for searches: one to the leader, and one to each disk.
+//!
+//! On the session a search would wait behind other nodes' locks and commits, which share its thread at the leader. On
+//! the ordinary connections to the disks it would wait behind large reads. Nothing depends on these: while they are
+//! missing or in doubt, a search uses those.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use shoal_disk::{Access, Volume};
+use shoal_env::{Lane, Outbox, Side, Signal, Task};
+use shoal_format::Incarnation;
+use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::wire::{Call, Greeting, Hello, Invitation, Purpose, Reply, ToNode, ToServer};
+use tracing::debug;
+
+use crate::Result;
+use crate::state::Core;
+
+#[derive(Default)]
+pub struct Connections {
+    leader: Mutex<Leader>,
+    changed: Signal,
+    disks: Arc<OnceLock<Volume>>,
+    opening: Mutex<Option<Task<()>>>,
+}
+
+#[derive(Default)]
+struct Leader {
+    outbox: Option<Outbox>,
+    /// A search has had to do without.
+    is_wanted: bool,
+    last_id: u64,
+    calls: BTreeMap<u64, oneshot::Sender<Reply>>,
+}
+
+/// Sends the unanswered calls to the session, however the connection ends.
+struct Connected<'a>(&'a Connections);
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        self.0.hang_up();
+    }
+}
+
+impl Connections {
+    fn hang_up(&self) {
+        let mut leader = self.leader.lock();
+        *leader = Leader { last_id: leader.last_id, ..Leader::default() };
+        drop(leader);
+        self.changed.raise();
+    }
+}
+
+/// The disks, for the reads that somebody is waiting for. A node that never searches doesn't open them.
+pub fn disks(core: &Core) -> &Volume {
+    let Connections { disks, opening, .. } = &core.search_connections;
+    disks.get().unwrap_or_else(|| {
+        let (env, volume, disks, pause) =
+            (core.env.clone(), core.volume.clone(), disks.clone(), core.settings.lease);
+        let open = async move {
+            loop {
+                match volume.open_all_beside(Access::Observer).await {
+                    Ok(opened) => return drop(disks.set(opened)),
+                    Err(_) => env.sleep(pause).await,
+                }
+            }
+        };
+        opening.lock().get_or_insert_with(|| core.env.start(Lane::Prompt, open));
+        &core.volume
+    })
+}
+
+pub async fn call(core: &Core, call: Call) -> Result<Reply> {
+    let connections = &core.search_connections;
+    if call.is_for_search()
+        && let Some(answer) = send(connections, &call)
+    {
+        match core.env.timeout(core.settings.lease / 2, answer).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(oneshot::Canceled)) => {}
+            // It has no heartbeats, so this is how we notice that it is dead.
+            Err(_) => connections.hang_up(),
+        }
+    }
+    core.call(call).await
+}
+
+fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Reply>> {
+    let mut leader = connections.leader.lock();
+    let Some(outbox) = leader.outbox.clone() else {
+        leader.is_wanted = true;
+        drop(leader);
+        connections.changed.raise();
+        return None;
+    };
+    leader.last_id += 1;
+    let (id, (caller, answer)) = (leader.last_id, oneshot::channel());
+    leader.calls.insert(id, caller);
+    drop(leader);
+    outbox.queue(&ToServer::Call { id, call: call.clone() });
+    outbox.write_here();
+    Some(answer)
+}
+
+/// Keeps a connection to the leader at `address`. It is dropped along with the session.
+pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Infallible {
+    let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
+    loop {
+        // After a failover all nodes connect at once, and their sessions should come first.
+        let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
+        let _ = env.timeout(pause, connections.changed.when(|| connections.leader.lock().is_wanted)).await;
+        let Err(why) = connect(core, address, who).await;
+        debug!("the connection for searches has ended: {why}");
+        env.sleep(settings.heartbeat).await;
+    }
+}
+
+async fn connect(core: &Core, address: &str, who: Incarnation) -> io::Result<Infallible> {
+    let (env, connections) = (&core.env, &core.search_connections);
+    let dialling = async {
+        let stream = env.secure(env.connect(address).await?, Side::Client).await?;
+        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let mut writing = Box::pin(writing);
+        let Invitation = reader.read().await?;
+        outbox.send(&Hello {
+            version: PROTOCOL_VERSION,
+            volume: core.volume.id(),
+            purpose: Purpose::Search(who),
+        });
+        let greeting = tokio::select! {
+            biased;
+            greeting = reader.read() => greeting?,
+            written = &mut writing => return Err(written.expect_err("we hold an outbox")),
+        };
+        let Greeting::Searching = greeting else { return Err(io::Error::other("it declined")) };
+        Ok((reader, outbox, writing))
+    };
+    let (mut reader, outbox, writing) = env.timeout(core.settings.lease, dialling).await??;
+    connections.leader.lock().outbox = Some(outbox);
+    let _connected = Connected(connections);
+
+    let reading = async {
+        loop {
+            let message: ToNode = reader.read().await?;
+            let (true, ToNode::Reply { id, reply }) = (message.is_sound(), message) else {
+                return Err(io::Error::other("it sent nonsense"));
+            };
+            let caller = connections.leader.lock().calls.remove(&id);
+            if let Some(caller) = caller {
+                let _ = caller.send(reply);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        read = reading => read,
+        written = writing => written.and(Err(io::ErrorKind::TimedOut.into())),
+        () = connections.changed.when(|| connections.leader.lock().outbox.is_none()) => Err(io::ErrorKind::TimedOut.into()),
+    }
+}

@@ -1,0 +1,160 @@
+//! The chunks that wait to be compacted, as searches share them. Hundreds wait at any time.
+//!
+//! Each new chunk, and the root of each new run, is brought into the cache by one read, and once for all searches.
+//! Read only when each is needed, they would cost a search three round trips in a row. A chunk that many searches look
+//! into gets a filter of its tags. Without searches, nothing is read or built.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use futures::FutureExt;
+use futures::future::{Shared, join_all};
+use shoal_disk::{Caching, Result, Volume};
+use shoal_env::{Env, Lane, Task};
+use shoal_format::catalog::Part;
+use shoal_format::{CommitNo, Ptr, Settings, Tag, postings};
+use shoal_tree::Cursor;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::view::Published;
+
+/// Of the commits since the last search, only the newest so many are fetched ahead.
+const MAX_FETCHED: usize = 512;
+/// Putting so many entries into a filter costs about as much as looking into the chunk once.
+const ENTRIES_FOR_A_LOOK: u64 = 64;
+
+#[derive(Default)]
+pub struct Recent {
+    /// As of the last search.
+    chunks: Chunks,
+    last_commit: CommitNo,
+    fetched_through: CommitNo,
+    under_way: Vec<Shared<Task<()>>>,
+}
+
+/// Oldest first. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Chunks(Arc<[Arc<Chunk>]>);
+
+struct Chunk {
+    commit: CommitNo,
+    part: Part,
+    entries: u64,
+    /// How often searches have had to look into it.
+    looks: AtomicU64,
+    /// The hashes of its tags, sorted.
+    filter: OnceLock<Box<[u32]>>,
+}
+
+impl Recent {
+    /// All the chunks that wait in `published`.
+    pub fn chunks(&mut self, published: &Published) -> Chunks {
+        let (catalog, count) = (&published.state.catalog, published.chunks());
+        // Only a commit adds a chunk.
+        if (self.last_commit, self.chunks.0.len()) != (catalog.last_commit, count) {
+            let (mut known, mut chunks) = (self.chunks.0.iter().peekable(), Vec::with_capacity(count));
+            for file in catalog.files.range(catalog.files.len() - count..) {
+                for segment in file.segments() {
+                    while known.next_if(|chunk| chunk.commit < file.first).is_some() {}
+                    chunks.push(known.next_if(|chunk| chunk.part == segment.part).cloned().unwrap_or_else(
+                        || {
+                            let (part, (looks, filter)) = (segment.part.clone(), Default::default());
+                            Arc::new(Chunk {
+                                commit: file.first,
+                                part,
+                                entries: segment.entries,
+                                looks,
+                                filter,
+                            })
+                        },
+                    ));
+                }
+            }
+            (self.last_commit, self.chunks) = (catalog.last_commit, Chunks(chunks.into()));
+        }
+        self.chunks.clone()
+    }
+
+    /// Starts on what is new in `published`, and gives all that is under way. What fails is left for its reader to meet.
+    pub fn fetch(
+        &mut self,
+        env: &Env,
+        volume: &Volume,
+        published: &Published,
+        page_bytes: u64,
+    ) -> Vec<Shared<Task<()>>> {
+        let catalog = &published.state.catalog;
+        self.under_way.retain(|task| task.clone().now_or_never().is_none());
+        let after = std::mem::replace(&mut self.fetched_through, catalog.last_commit);
+        let chunks = catalog.files.iter().rev().take_while(|file| file.tier == 0 && file.first > after);
+        let chunks = chunks.take(MAX_FETCHED).flat_map(|file| &file.body);
+        let chunks = chunks.map(|chunk| (chunk.part.root, chunk.space.iter().next()));
+        let runs = catalog.runs.iter().rev().take_while(|(number, _)| *number > after).take(MAX_FETCHED);
+        let runs = runs.filter(|(_, run)| run.item_bytes() > page_bytes).map(|(_, run)| (run.root, None));
+        let (trees, volume) = (Vec::from_iter(chunks.chain(runs)), volume.clone());
+        if !trees.is_empty() {
+            let fetch = async move {
+                join_all(trees.into_iter().map(|(root, space)| shoal_tree::fetch_top(&volume, root, space)))
+                    .await;
+            };
+            self.under_way.push(env.start(Lane::Prompt, fetch).shared());
+        }
+        self.under_way.clone()
+    }
+}
+
+impl Chunks {
+    /// Those that may have `tag`.
+    pub async fn with(&self, volume: &Volume, tag: &Tag, settings: &Settings) -> Vec<Part> {
+        let hash = hash(tag.as_bytes());
+        // So many may not all fit the cache, and then a look costs a read.
+        let are_many = self.0.len() as u64 >= settings.backlog_chunks / 6;
+        let (mut parts, mut to_build) = (Vec::new(), Vec::new());
+        for chunk in self.0.iter() {
+            match chunk.filter.get() {
+                Some(hashes) if hashes.binary_search(&hash).is_err() => continue,
+                Some(_) => {}
+                None => {
+                    let is_due = |looks| are_many || looks * ENTRIES_FOR_A_LOOK >= chunk.entries;
+                    // One search gets the task, and the count then starts again, in case that one fails.
+                    let counted = |looks| Some(if is_due(looks + 1) { 0 } else { looks + 1 });
+                    if chunk
+                        .looks
+                        .fetch_update(Relaxed, Relaxed, counted)
+                        .is_ok_and(|looks| is_due(looks + 1))
+                    {
+                        to_build.push(chunk);
+                        continue;
+                    }
+                }
+            }
+            parts.push(chunk.part.clone());
+        }
+        let built = join_all(to_build.iter().map(|chunk| build(volume, chunk.part.root))).await;
+        for (chunk, hashes) in to_build.into_iter().zip(built) {
+            // The search will meet any damage again, and deal with it.
+            if hashes
+                .ok()
+                .is_none_or(|hashes| chunk.filter.get_or_init(|| hashes).binary_search(&hash).is_ok())
+            {
+                parts.push(chunk.part.clone());
+            }
+        }
+        parts
+    }
+}
+
+fn hash(tag: &[u8]) -> u32 {
+    xxh3_64(tag) as u32
+}
+
+async fn build(volume: &Volume, root: Ptr) -> Result<Box<[u32]>> {
+    let (mut cursor, mut hashes) = (Cursor::seek(volume, root, &[], Caching::Keep).await?, Vec::new());
+    while let Some((key, _)) = cursor.item() {
+        hashes.push(hash(postings::decode_key(key)?.0));
+        cursor.next().await?;
+    }
+    hashes.sort_unstable();
+    Ok(hashes.into())
+}
