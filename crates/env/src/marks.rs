@@ -51,6 +51,10 @@ pub enum Mark {
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,
     DirectoryBusy,
+    /// A listing has gone over to reading views.
+    ListedFromView,
+    /// The blocks of its view had been reused, and it took a later one.
+    ListingOvertaken,
     NameFilterBuilt,
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,

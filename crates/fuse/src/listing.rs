@@ -28,6 +28,7 @@ pub struct Listing {
     milestones: BTreeMap<u64, Vec<u8>>,
     /// Milestones are at multiples of two to this power.
     spacing: u32,
+    pass: shoal_node::Listing,
 }
 
 impl Listing {
@@ -38,6 +39,10 @@ impl Listing {
         offset: u64,
         reply: &mut ReplyDirectory,
     ) -> Result<()> {
+        if offset == 0 {
+            // After `rewinddir`, all that has been done by now must show.
+            self.pass = shoal_node::Listing::default();
+        }
         if offset == 0 && reply.add(INodeNo(dir.0), 1, fuser::FileType::Directory, ".") {
             return Ok(());
         }
@@ -49,7 +54,12 @@ impl Listing {
         let (mut at, mut after) = self.rewind(offset);
         loop {
             let names = match node
-                .read_dir(dir, after.as_deref(), (reply.remaining_capacity() / ENTRY_BYTES).clamp(1, 1024))
+                .list(
+                    &mut self.pass,
+                    dir,
+                    after.as_deref(),
+                    (reply.remaining_capacity() / ENTRY_BYTES).clamp(1, 1024),
+                )
                 .await
             {
                 Err(Error::NotFound) => Vec::new(),

@@ -180,6 +180,10 @@ impl Worker {
                 2..5 => Op::Glance(self.either()),
                 _ => Op::Stat(self.either()),
             },
+            Deed::List if self.chance(0.5) => {
+                let pause = Duration::from_millis(self.one_of(&[0, 1, 50]));
+                Op::ListAll { dir: self.dir(), most: self.one_of(&[3, 1000]), pause }
+            }
             Deed::List => {
                 let (dir, name) = self.place_of(Self::either);
                 Op::List {

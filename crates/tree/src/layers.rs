@@ -11,7 +11,7 @@ use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::key::range;
 use shoal_format::lock::{LeafRef, Place, RunRef, Trail};
 use shoal_format::shard::Shard;
-use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr};
+use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr, Settings};
 
 use crate::Cursor;
 use crate::trails::follow;
@@ -30,6 +30,11 @@ impl Reach {
     /// For one key. Its neighbours are in the same leaf, and are often wanted next.
     pub const POINT: Reach = Reach { items: 24, runs: 2 };
     pub const SCAN: Reach = Reach { items: 1024, runs: 256 };
+
+    /// Some dozens of leaves, which a cursor reads in a few round trips.
+    pub fn listing(settings: &Settings) -> Reach {
+        Reach { items: settings.page_bytes as usize, ..Reach::SCAN }
+    }
 }
 
 pub struct Layers {
@@ -95,6 +100,22 @@ impl Layers {
             }
             (scanned, _) => scanned,
         }
+    }
+
+    /// Like [`Layers::scan`], for a long way. The main tree is read first, and the runs only as far as that got.
+    /// Among random names each run is thinly spread, and would otherwise be read to its end for every batch.
+    pub async fn scan_far(
+        &self,
+        volume: &Volume,
+        mut window: KeyRange,
+        reach: Reach,
+    ) -> Result<(KeyRange, Vec<(Key, Value)>)> {
+        let shard = self.shard_of(&window.start)?;
+        let layers = Self::within_reach(shard, self.runs.clone(), Vec::new(), &mut window, reach);
+        if let Some(root) = shard.root.filter(|_| shard.unreadable().next().is_none()) {
+            (_, window.end) = read_page(volume, root, &window, &window.end, reach.items).await?;
+        }
+        layers.scan(volume, &window, &window.end, reach.items).await
     }
 
     async fn scan_whole(
@@ -169,7 +190,7 @@ impl Layers {
         Ok(trails)
     }
 
-    fn shard_of(&self, key: &Key) -> Result<&Shard> {
+    fn shard_of(&self, key: &Key) -> Result<&Arc<Shard>> {
         let shard = self.shards.get(self.shards.partition_point(|shard| shard.keys.end <= *key));
         Ok(shard.filter(|shard| shard.keys.contains(key)).ok_or(Malformed("view: no shard holds a key"))?)
     }

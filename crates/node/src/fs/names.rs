@@ -1,4 +1,4 @@
-//! Names: looking up, listing, making and removing.
+//! Names: looking up, making and removing.
 //!
 //! Each name is an entry in its directory and a way back from the file: in the inode for the first
 //! name, and in a link item for each other. Searches find paths by those.
@@ -128,27 +128,6 @@ impl Node {
 
     pub async fn parent(&self, dir: Ino) -> Result<Ino> {
         self.core.transact(Effect::Reads, |txn| Ok(File::load_dir(txn, dir, Intent::Pass)?.parent)).await
-    }
-
-    /// Up to `most` names, in order, from the one after `after`. So a listing neither skips nor
-    /// repeats a name that is there throughout, whatever else changes.
-    pub async fn read_dir(
-        &self,
-        dir: Ino,
-        after: Option<&[u8]>,
-        most: usize,
-    ) -> Result<Vec<(Vec<u8>, Entry)>> {
-        let listing = self.core.transact(Effect::Reads, |txn| {
-            File::load_dir(txn, dir, Intent::Pass)?;
-            let mut keys = range::kind(dir, Kind::Entry);
-            keys.start = after.map_or(keys.start, |name| Key::entry(dir, name).next());
-            txn.lock(keys.clone(), Intent::Read)?;
-            txn.scan(&keys, most)?
-                .into_iter()
-                .map(|(key, value)| Ok((key.rest.to_vec(), Entry::decode(&value)?)))
-                .collect()
-        });
-        listing.await
     }
 
     pub async fn create(&self, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {

@@ -190,7 +190,7 @@ impl Model {
         if op.is_change() {
             self.change(by, &op, got)?;
         } else {
-            let is_right = answers.iter().any(|expected| op.accepts(expected, got));
+            let is_right = op.is_right(&answers, got);
             ensure!(is_right, "{op:?} gave {got:?}; expected {answers:?} or {errors:?}");
         }
         if let (&Op::Open(ino), _)

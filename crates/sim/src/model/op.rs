@@ -1,14 +1,16 @@
 //! The calls of the node's library, and their answers, as values.
 
+use std::time::Duration;
+
 use shoal_format::Ino;
-use shoal_node::{Aim, Attr, Existing, FileType, New, Node, Owner, Rename, Result, SetAttr, Whence};
+use shoal_node::{Aim, Attr, Existing, FileType, Listing, New, Node, Owner, Rename, Result, SetAttr, Whence};
 
 use super::contents::{Blob, Contents};
 
 /// A directory, and a name in it.
 pub type Place = (Ino, String);
 
-/// Each is one that the node promises to do atomically.
+/// The node promises to do each atomically, unless it says otherwise.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Op {
     /// A symbolic link points to its own name.
@@ -66,7 +68,7 @@ pub enum Op {
 
     Open(Ino),
     Lookup(Place),
-    /// The only one that isn't atomic: each name is true at some moment, and those are in order.
+    /// This isn't atomic: each name is true at some moment, and those are in order.
     Follow {
         from: Ino,
         names: Vec<String>,
@@ -79,6 +81,12 @@ pub enum Op {
         dir: Ino,
         after: Option<String>,
         most: usize,
+    },
+    /// A whole listing, in calls for `most` names that are `pause` apart. Each name is judged by itself.
+    ListAll {
+        dir: Ino,
+        most: usize,
+        pause: Duration,
     },
     Read {
         ino: Ino,
@@ -153,8 +161,24 @@ impl Op {
         }
     }
 
-    /// Whether `got` is a right answer where the model gives `expected`.
-    pub fn accepts(&self, expected: &Answer, got: &Answer) -> bool {
+    /// Whether `got` is right, if the model has given each of `answers` at some moment during the call.
+    pub fn is_right(&self, answers: &[Answer], got: &Answer) -> bool {
+        let (Op::ListAll { .. }, Answer::Entries(got)) = (self, got) else {
+            return answers.iter().any(|expected| self.accepts(expected, got));
+        };
+        let moments = Vec::from_iter(answers.iter().filter_map(|answer| match answer {
+            Answer::Entries(entries) => Some(&entries[..]),
+            _ => None,
+        }));
+        let find = |entries: &[(String, Ino, FileType)], name: &String| {
+            entries.binary_search_by(|entry| entry.0.cmp(name)).ok().map(|at| entries[at].1)
+        };
+        let was_so = |name| moments.iter().any(|moment| find(moment, name) == find(got, name));
+        got.is_sorted_by(|a, b| a.0 < b.0)
+            && moments.first().is_some_and(|first| first.iter().chain(got).all(|entry| was_so(&entry.0)))
+    }
+
+    fn accepts(&self, expected: &Answer, got: &Answer) -> bool {
         match (self, expected, got) {
             (&Op::Read { offset, len, .. }, Answer::Within(file), Answer::Bytes(got)) => {
                 file.read(offset, len) == got.0
@@ -226,6 +250,20 @@ impl Op {
                 let entries =
                     entries.into_iter().map(|(name, entry)| (text(name), entry.ino, entry.file_type));
                 Ok((Answer::Entries(entries.collect()), None))
+            }
+            &Op::ListAll { dir, most, pause } => {
+                let (mut listing, mut all) = (Listing::default(), Vec::<(String, Ino, FileType)>::new());
+                loop {
+                    let some =
+                        node.list(&mut listing, dir, all.last().map(|last| last.0.as_bytes()), most).await?;
+                    if some.is_empty() {
+                        return Ok((Answer::Entries(all), None));
+                    }
+                    all.extend(
+                        some.into_iter().map(|(name, entry)| (text(name), entry.ino, entry.file_type)),
+                    );
+                    node.env().sleep(pause).await;
+                }
             }
             &Op::Read { ino, offset, len } => {
                 Ok((Answer::Bytes(Blob(node.read(ino, offset, len as usize).await?)), None))

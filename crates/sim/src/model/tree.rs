@@ -92,7 +92,7 @@ impl Tree {
             Op::Create { at, .. } => {
                 vec![(is_gone(&at.0), Error::NotFound), (entry(at).is_some(), Error::Exists)]
             }
-            Op::CreateUnnamed { dir } | Op::Parent(dir) | Op::List { dir, .. } => {
+            Op::CreateUnnamed { dir } | Op::Parent(dir) | Op::List { dir, .. } | Op::ListAll { dir, .. } => {
                 vec![(is_gone(dir), Error::NotFound)]
             }
             Op::Link { at, .. } => vec![
@@ -155,6 +155,7 @@ impl Tree {
             Op::Lookup(at) => facts(self.at(at)),
             Op::Stat(ino) | Op::Glance(ino) => facts(Some(*ino)),
             Op::Parent(dir) => Answer::Ino(self.parent(*dir).expect("not refused")),
+            &Op::ListAll { dir, .. } => self.answer(&Op::List { dir, after: None, most: usize::MAX }),
             Op::List { dir, after, most } => {
                 let from = after.clone().map_or(Bound::Unbounded, Bound::Excluded);
                 let entries = self.files[dir].entries.range((from, Bound::Unbounded)).take(*most);

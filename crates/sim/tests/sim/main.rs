@@ -12,6 +12,7 @@ mod failover;
 mod fencing;
 mod helpers;
 mod leases;
+mod listings;
 mod locks;
 mod outages;
 mod pages;
