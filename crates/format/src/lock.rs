@@ -4,8 +4,9 @@
 //! directory each hold their own part of it.
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
-use crate::{CommitNo, KeyRange, Kind, Ptr};
+use crate::{CommitNo, Key, KeyRange, Kind, Ptr, Slot};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mode {
@@ -26,6 +27,23 @@ impl Mode {
     /// The start of `keys` that a holder can read. Under a joint lock, other nodes' stamps are changing.
     pub fn readable(self, keys: KeyRange) -> KeyRange {
         if self == Mode::Joint && keys.start.kind <= Kind::Stamp { keys.start.only() } else { keys }
+    }
+
+    /// The parts of a granted range that the node in `slot` can read. Each of hundreds of others may have a run
+    /// for its stamp.
+    pub fn parts_read(self, keys: &KeyRange, slot: Slot) -> SmallVec<[KeyRange; 1]> {
+        if self != Mode::Joint {
+            return smallvec![keys.clone()];
+        }
+        let dir = keys.start.ino;
+        let rest = Key::first(dir, Kind::Xattr)..keys.end.clone();
+        smallvec![Key::inode(dir).only(), Key::stamp(dir, slot).only(), rest]
+    }
+
+    /// If `keys` are a busy directory's body, the stamp that the node in `slot` needs in order to change it.
+    pub fn own_stamp(self, keys: &KeyRange, slot: Slot) -> Option<KeyRange> {
+        (self == Mode::Joint && keys.start.kind == Kind::Inode)
+            .then(|| Key::stamp(keys.start.ino, slot).only())
     }
 }
 

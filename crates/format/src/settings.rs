@@ -58,7 +58,8 @@ settings! {
     /// A silent node is fenced after this long even if nobody needs its locks.
     #[serde(with = "humantime_serde")]
     absence_timeout: Duration = ms(60_000),
-    /// A directory stays busy for this long after the last word of a change to it.
+    /// A directory stays busy for this long after the last word of a change to it, and for as long as five
+    /// nodes have changed it within twelve times this.
     #[serde(with = "humantime_serde")]
     busy_time: Duration = ms(750),
     /// The server builds a filter of a directory's names once nodes have had to read for more than this many
@@ -77,8 +78,9 @@ settings! {
     item_cache_bytes: u64 = 16 * MIB,
     /// A node's cache of pages.
     node_cache_bytes: u64 = 8 * MIB,
-    /// A node gives up its least used locks beyond this many. It declares them all at a failover.
-    max_locks: u64 = 2048,
+    /// A node gives up its least used locks beyond this many. A shared directory takes three, with the way to it.
+    /// At a failover it declares a quarter as many.
+    max_locks: u64 = 8192,
     /// A lock unused for this long is given up, so that the next taker needs no recall. One that we
     /// have no reason to expect to want again goes in a twentieth of the time.
     #[serde(with = "humantime_serde")]

@@ -421,7 +421,7 @@ pub enum Reply {
         runs: Vec<RunRef>,
         leaves: Vec<LeafRef>,
     },
-    /// At most one for the keys that were asked for, and one for a further grant.
+    /// For the keys that were asked for, for a further grant, and for the node's own stamp under either.
     Found(Vec<Found>),
     Walked(Walked),
     /// Try again later.

@@ -51,11 +51,12 @@ impl State {
         Fill { id: self.items.begin_fill(&mut window), window, enough, layers, items: reach.items }
     }
 
-    /// The cache has no order of use, so when it is full it starts again from the latest fills. What
-    /// else is really in use comes back from the cache of pages or with a few reads.
+    /// The cache has no order of use, so when it is full it starts again from the latest fills, and the little
+    /// that it needs of each shared directory. What else is really in use comes back from the cache of pages
+    /// or with a few reads.
     pub fn bound_cache(&mut self) {
         if self.items.cache_bytes() > self.settings.item_cache_bytes {
-            self.items.forget_older();
+            self.items.forget_older(self.locks.lasting(), self.settings.item_cache_bytes / 4);
             self.unused_inos.iter().for_each(|inos| self.items.know(range::inodes(inos.clone())));
             self.items.sieves.bound(self.settings.item_cache_bytes / 2);
         }

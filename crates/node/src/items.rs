@@ -23,6 +23,8 @@ pub type Value = Arc<[u8]>;
 const LATEST_FILLS: usize = 4;
 /// More items than a fill reads. The gap after a directory's last name gains them without end.
 const OVERGROWN: usize = 8192;
+/// More items than a directory's inode, a stamp and its ACLs.
+const FEW: usize = 8;
 
 /// Most operations are on the files that were made last, whose keys are the highest.
 fn find<'a, V>(items: &'a BTreeMap<Key, V>, key: &Key) -> Option<&'a V> {
@@ -213,12 +215,19 @@ impl Items {
         self.fills.retain(|(_, window)| !range::overlap(window, keys));
     }
 
-    /// Keeps only what was read last, which the next operation is likely to want too.
-    pub fn forget_older(&mut self) {
+    /// Keeps only what was read last, which the next operation is likely to want too, and those of the `wanted`
+    /// ranges that are small, up to `bytes` in all.
+    pub fn forget_older(&mut self, wanted: impl Iterator<Item = KeyRange>, mut bytes: u64) {
         self.sieve_whole_directories();
         self.latest.retain(|keys| self.clean.range(&keys.start..&keys.end).nth(OVERGROWN).is_none());
-        let latest: RangeSet<Key> = self.latest.iter().cloned().collect();
-        latest.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.let_go(&keys));
+        let small = wanted.filter(|keys| {
+            let mut items = self.clean.range(&keys.start..&keys.end);
+            let size: u64 = items.by_ref().take(FEW).map(|(key, value)| cost(key, value.as_ref())).sum();
+            let left = bytes.checked_sub(size + 2 * OVERHEAD).filter(|_| items.next().is_none());
+            left.inspect(|left| bytes = *left).is_some()
+        });
+        let kept: RangeSet<Key> = self.latest.iter().cloned().chain(small).collect();
+        kept.gaps(&range::inodes(Ino(0)..Ino(u64::MAX))).for_each(|keys| self.let_go(&keys));
     }
 
     fn sieve_whole_directories(&mut self) {
@@ -249,7 +258,7 @@ mod tests {
         items.end_fill(fill, Some((gap, Vec::new())));
         for (names, is_kept) in [(0..100, true), (100..10_000u32, false)] {
             names.for_each(|n| items.put_clean(Key::entry(Ino(9), &n.to_be_bytes()), Some([1].into())));
-            items.forget_older();
+            items.forget_older(std::iter::empty(), 0);
             assert_eq!(items.cache_bytes() > 0, is_kept);
         }
     }

@@ -36,7 +36,13 @@ impl State {
         is_one && self.items.get(&keys.start).is_err() && self.may_look()
     }
 
-    /// Likewise for a name that we hold. Not among names that we are adding: the server has no part in that.
+    /// What to have it read. If we wish for a series of names, the next ones will be in the gap after this one.
+    pub fn keys_to_look_at(&self, Need { range: keys, wish, .. }: &Need) -> KeyRange {
+        let is_series = keys.start.kind == Kind::Entry && self.locks.is_busy(keys.start.ino);
+        keys.start.clone()..if is_series { wish } else { keys }.end.clone()
+    }
+
+    /// Whether to have it read a name that we hold. Not among names that we are adding: the server has no part in that.
     /// Nor if the last few led to files side by side.
     pub fn should_look_at(&self, key: &Key) -> bool {
         key.kind == Kind::Entry
@@ -49,7 +55,9 @@ impl State {
     pub fn await_items(&mut self, awaited: &mut Awaited, keys: &KeyRange) {
         let Some(lock) = self.locks.at(&keys.start) else { return };
         let mut window = lock.mode.readable(keys.start.clone()..(&keys.end).min(&lock.end).clone());
+        let stamp = lock.mode.own_stamp(keys, self.life().slot);
         awaited.0.push((keys.start.clone(), self.items.begin_fill(&mut window)));
+        awaited.0.extend(stamp.map(|mut stamp| (stamp.start.clone(), self.items.begin_fill(&mut stamp))));
     }
 
     pub fn take_in(&mut self, awaited: Awaited, mut found: Vec<Found>) {

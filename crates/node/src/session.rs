@@ -117,7 +117,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
         core.with(|state| match state.life.as_ref().map(|life| life.who).or(given) {
             Some(who) => Purpose::Resume {
                 who,
-                locks: state.locks.declare(),
+                locks: state.declare_locks(),
                 file_locks: state.declare_file_locks(),
                 attempt: state.link.next_attempt(),
             },

@@ -106,7 +106,9 @@ impl Node {
                 txn.state.locks.expect_directory(ino);
             }
             let file = File::load(txn, ino, Intent::Pass)?;
-            if open && !file.is_dir() {
+            if file.is_dir() {
+                txn.state.locks.keep_way_to(ino, &key);
+            } else if open {
                 txn.open(file.ino)?;
             }
             Ok(file.attr_at(txn, key))

@@ -135,9 +135,11 @@ impl Node {
             return self.parent(dir).await;
         }
         let stepping = self.core.transact(Effect::Reads, |txn| {
-            let Entry { ino, file_type } = entry(txn, dir, name, Intent::Read)?.1.ok_or(Error::NotFound)?;
+            let (key, found) = entry(txn, dir, name, Intent::Read)?;
+            let Entry { ino, file_type } = found.ok_or(Error::NotFound)?;
             if file_type == FileType::Directory {
                 txn.state.locks.expect_directory(ino);
+                txn.state.locks.keep_way_to(ino, &key);
             } else if must_be_directory {
                 return Err(Error::NotDir.into());
             }

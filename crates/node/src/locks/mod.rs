@@ -146,6 +146,25 @@ impl Locks {
         self.wishes.directory = dir;
     }
 
+    /// A path has led to `dir` by `name`. If we mean to keep the directory, we will want the way to it again too.
+    pub fn keep_way_to(&mut self, dir: Ino, name: &Key) {
+        if self.at(&Key::inode(dir)).is_some_and(|lock| lock.is_lasting) {
+            // A wider lock would be in the way of those who add to the parent.
+            for keys in [name.only(), range::body(name.ino)] {
+                let lock = self.held.get_mut(&keys.start).filter(|lock| lock.end == keys.end);
+                lock.into_iter().for_each(|lock| lock.is_lasting = true);
+            }
+        }
+    }
+
+    /// What the locks that we mean to keep will be used for next: a directory's inode, or the next names of a series.
+    pub fn lasting(&self) -> impl Iterator<Item = KeyRange> {
+        self.held.iter().filter(|(_, lock)| lock.is_lasting).map(|(start, lock)| {
+            let is_series = start.kind == Kind::Entry && (start..&lock.end).contains(&&lock.anchor);
+            (if is_series { &lock.anchor } else { start }).clone()..lock.end.clone()
+        })
+    }
+
     /// The server has locked this file for us unasked, because a name led to it.
     pub fn note_offer(&mut self, ino: Ino, now: Instant) {
         self.wishes.step_to(ino, now);
@@ -155,7 +174,7 @@ impl Locks {
         self.wishes.is_walking(now)
     }
 
-    fn is_busy(&self, dir: Ino) -> bool {
+    pub fn is_busy(&self, dir: Ino) -> bool {
         self.at(&Key::inode(dir)).is_some_and(|lock| lock.mode == Mode::Joint)
     }
 
@@ -167,11 +186,6 @@ impl Locks {
 
     pub fn pins_of(&self, op: OpId) -> &[(KeyRange, Intent)] {
         self.pins.get(&op).map_or(&[], |pins| pins)
-    }
-
-    /// What a new connection tells the server.
-    pub fn declare(&self) -> Vec<(KeyRange, Mode)> {
-        self.held.iter().map(|(start, lock)| (start.clone()..lock.end.clone(), lock.mode)).collect()
     }
 
     /// Ranges that hold all of `keys`, which are sorted: one for each series of inodes within
@@ -325,8 +339,23 @@ impl State {
         self.end_if_pages_are_stuck();
         // Whatever holds up a recall has it looked at when it ends. This is only in case one doesn't.
         self.answer_recalls();
+        self.shed_down_to(self.settings.max_locks as usize);
+    }
+
+    /// What a new connection tells the server. A new leader grants nothing until it has entered everybody's
+    /// locks, so we first give up most of those that are only kept in case.
+    pub fn declare_locks(&mut self) -> Vec<(KeyRange, Mode)> {
+        let most = (self.settings.max_locks as usize).div_ceil(4);
+        if self.locks.held.len() > most {
+            (self.locks.shed_from, self.locks.held_before) = (None, 0);
+            self.shed_down_to(most);
+        }
+        self.locks.held.iter().map(|(start, lock)| (start.clone()..lock.end.clone(), lock.mode)).collect()
+    }
+
+    fn shed_down_to(&mut self, most: usize) {
+        let now = self.env.now();
         // Each open file keeps a lock, so there may be far more than `most`. Then they take turns.
-        let most = self.settings.max_locks as usize;
         let gained = self.locks.held.len().saturating_sub(self.locks.held_before);
         let mut rest = self.locks.held.range(self.locks.shed_from.take().unwrap_or(Key::inode(Ino(0)))..);
         let held = Vec::from_iter(rest.by_ref().take(most.saturating_mul(2).saturating_add(gained)));

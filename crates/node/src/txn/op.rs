@@ -155,7 +155,9 @@ impl Op<'_> {
                 let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
                 state.add_guesses(&mut needs, now);
                 Wait::Grant(match &needs[..] {
-                    [need] if state.should_look_with(need) => state.look(need.range.clone(), needs.pop(), id),
+                    [need] if state.should_look_with(need) => {
+                        state.look(state.keys_to_look_at(need), needs.pop(), id)
+                    }
                     _ => state.link.acquire(needs, id, now),
                 })
             }

@@ -10,7 +10,7 @@ use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
 use shoal_format::lock::Mode;
 use shoal_format::wire::ToNode;
-use shoal_format::{Incarnation, KeyRange};
+use shoal_format::{Incarnation, KeyRange, Slot};
 use tokio::sync::oneshot;
 
 use super::{Disconnected, Holder, Locks, State};
@@ -43,6 +43,7 @@ enum Stage {
 
 pub(super) struct Open {
     pub outbox: Outbox,
+    pub slot: Slot,
     /// The requests that are part of a look, which is told their mode if there is anything to read.
     pub looks: BTreeMap<u64, oneshot::Sender<Option<Mode>>>,
 }
@@ -97,14 +98,14 @@ impl Declaration<'_> {
     }
 
     /// It takes the place of the node's `earlier` connection. The welcome has been sent.
-    pub fn accept(mut self, earlier: Option<Holder>, outbox: Outbox) {
+    pub fn accept(mut self, earlier: Option<Holder>, slot: Slot, outbox: Outbox) {
         self.is_accepted = true;
         self.locks.with(|state| {
             let stage = &mut state.connections.get_mut(&self.holder).expect("only we remove it").stage;
             if let Stage::Declaring(kept) = stage {
                 kept.iter().for_each(|message| outbox.send(message));
             }
-            *stage = Stage::Open(Open { outbox, looks: BTreeMap::new() });
+            *stage = Stage::Open(Open { outbox, slot, looks: BTreeMap::new() });
             state.depart(earlier.as_slice());
         });
     }

@@ -23,11 +23,11 @@ impl Locks {
     /// Whatever goes wrong, the node will meet too when it reads for itself.
     pub async fn look(&self, holder: Holder, id: u64, keys: KeyRange, mode: Mode) -> Vec<Found> {
         self.env.mark(Mark::Look);
-        let Some(first) = self.read(keys, mode).await else { return Vec::new() };
-        let named = match &first.items[..] {
-            [(key, value)] if key.kind == Kind::Entry => Entry::decode(value).ok(),
+        let mut found = self.read_granted(holder, keys, mode).await;
+        let named = found.first().and_then(|first| match first.items.first()? {
+            (key, value) if key.kind == Kind::Entry && *key == first.keys.start => Entry::decode(value).ok(),
             _ => None,
-        };
+        });
         let is_given = |entry: &Entry| entry.ino < self.published.read().state.accounts.next_ino;
         let offered = named.filter(is_given).and_then(|Entry { ino, file_type }| {
             // Somebody who only passes through a directory should not be in the way of those who add to it.
@@ -35,10 +35,21 @@ impl Locks {
             let need = Need { range: range::body(ino), intent: Intent::Pass, wish };
             Some((range::body(ino), self.offer(holder, id, need)?))
         });
-        match offered {
-            Some((keys, mode)) => [first].into_iter().chain(self.read(keys, mode).await).collect(),
-            None => vec![first],
+        if let Some((keys, mode)) = offered {
+            found.extend(self.read_granted(holder, keys, mode).await);
         }
+        found
+    }
+
+    /// The items at the start of `keys`. With a busy directory's inode comes the holder's stamp.
+    pub(super) async fn read_granted(&self, holder: Holder, keys: KeyRange, mode: Mode) -> Vec<Found> {
+        let slot = || self.state.lock().connection(holder).map(|connection| connection.slot).ok();
+        let stamp = (mode == Mode::Joint).then(slot).flatten().and_then(|slot| mode.own_stamp(&keys, slot));
+        let mut found = Vec::from_iter(self.read(keys, mode).await);
+        if let Some(stamp) = stamp {
+            found.extend(self.read(stamp, mode).await);
+        }
+        found
     }
 
     /// Grants `need` as part of a look, if that is in nobody's way, and gives its mode.

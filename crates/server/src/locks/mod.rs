@@ -60,7 +60,7 @@ pub struct Locks {
     prompt_volume: Volume,
     state: Mutex<State>,
     /// The busy directories that heartbeats have named since the last tick.
-    stamped: Mutex<Vec<Ino>>,
+    stamped: Mutex<Vec<(Holder, Ino)>>,
     fell_behind: Signal,
 }
 
@@ -167,14 +167,14 @@ impl Locks {
     }
 
     /// A node has changed these directories under joint locks. This doesn't wait for the table.
-    pub fn note_stamps(&self, dirs: Vec<Ino>) {
-        self.stamped.lock().extend(dirs);
+    pub fn note_stamps(&self, holder: Holder, dirs: Vec<Ino>) {
+        self.stamped.lock().extend(dirs.into_iter().map(|dir| (holder, dir)));
     }
 
     /// For each heartbeat of ours. `silent` are the holders that haven't been heard lately.
     pub async fn tick(&self, silent: BTreeSet<Holder>) {
-        /// Each takes one lookup.
-        const STAMPS_AT_ONCE: usize = 4096;
+        /// Each takes a few lookups.
+        const STAMPS_AT_ONCE: usize = 1024;
         let mut stamped = std::mem::take(&mut *self.stamped.lock());
         while stamped.len() > STAMPS_AT_ONCE {
             let some = stamped.split_off(stamped.len() - STAMPS_AT_ONCE);
@@ -275,11 +275,13 @@ impl Locks {
         let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
         let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
         let Ok(connection) = state.connection(to) else { return };
+        let slot = connection.slot;
         // This is most of a grant's cost, and needs no mutex.
         connection.outbox.draft(move |told| {
-            for Granted { range, runs, leaves, .. } in ranges.iter_mut().filter(|granted| !granted.is_vacant)
+            for Granted { range, mode, runs, leaves, .. } in
+                ranges.iter_mut().filter(|granted| !granted.is_vacant)
             {
-                runs.extend(items.runs(range));
+                runs.extend(mode.parts_read(range, slot).iter().flat_map(|keys| items.runs(keys)));
                 if fresh.is_none() {
                     *leaves = items.leaves(&volume, range, LEAVES);
                 }

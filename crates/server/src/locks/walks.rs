@@ -131,8 +131,9 @@ impl Walker<'_> {
         mode.await.map_err(|_| Disconnected)
     }
 
-    async fn read_body(&self, ino: Ino, mode: Option<Mode>) -> Option<Found> {
-        self.locks.read(range::body(ino), mode?).await
+    async fn read_body(&self, ino: Ino, mode: Option<Mode>) -> Vec<Found> {
+        let Some(mode) = mode else { return Vec::new() };
+        self.locks.read_granted(self.holder, range::body(ino), mode).await
     }
 
     /// Only a number that has been given out may be locked.

@@ -29,7 +29,7 @@ impl Session<'_> {
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
                     });
                 })?;
-                parts.locks.note_stamps(stamped);
+                parts.locks.note_stamps(self.holder, stamped);
                 if urgent {
                     parts.heartbeat.confirm().await;
                 } else {

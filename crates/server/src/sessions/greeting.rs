@@ -134,7 +134,7 @@ async fn welcome(
         let earlier = roster.connect(who, holder, attempt, outbox.clone(), parts.env.now());
         let (term, lease) = (parts.term, parts.settings.lease);
         outbox.send(&Greeting::Welcome(Welcome { who, slot, term, lease, max_commit, news }));
-        declaration.accept(earlier, outbox.clone());
+        declaration.accept(earlier, slot, outbox.clone());
         if roster.have_all_declared() {
             parts.locks.end_recovery();
         }

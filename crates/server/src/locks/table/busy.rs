@@ -1,7 +1,7 @@
 //! When a directory is busy, and so which mode an intent gets.
 //!
-//! A directory becomes busy when nodes queue to change it. They then hold its body jointly, until
-//! none has stamped it for a while.
+//! A directory becomes busy when nodes queue to change it, or when many take turns (`writers`). They then
+//! hold its body jointly, until none has stamped it for a moment, and few for a while.
 
 use std::collections::BTreeSet;
 
@@ -32,9 +32,15 @@ impl Table {
     /// For a request that has just arrived.
     pub(super) fn note_crowd(&mut self, request: &Request) {
         let (dir, stamps, passes) = (request.ino(), request.has(Intent::Stamp), request.has(Intent::Pass));
-        // One node after another is no crowd, however quick. It takes two that want the directory
+        if stamps {
+            self.writers.note(dir, request.holder, request.since);
+        } else if request.needs.iter().any(|it| it.intent == Intent::Write && it.range == range::body(dir)) {
+            // Whoever sets a directory's times has finished filling it, and wants to see them.
+            self.writers.forget(dir);
+        }
+        // A few nodes, one after another, are no crowd, however quick. It takes two that want the directory
         // at the same moment, one of them to change it.
-        let is_busy = stamps && self.busy.contains_key(&dir)
+        let is_busy = stamps && (self.busy.contains_key(&dir) || self.writers.are_many(dir, request.since))
             || (stamps || passes) && self.queue.has_other_at(dir, true, request.holder)
             || stamps && self.queue.has_other_at(dir, false, request.holder);
         if is_busy && self.keep_busy(dir, request.since) {
@@ -51,9 +57,10 @@ impl Table {
         is_news
     }
 
-    /// A node has changed these directories under joint locks.
-    pub fn stamped(&mut self, dirs: &[Ino], now: Instant) {
-        for dir in dirs {
+    /// These nodes have changed these directories under joint locks.
+    pub fn stamped(&mut self, dirs: &[(Holder, Ino)], now: Instant) {
+        for (holder, dir) in dirs {
+            self.writers.note(*dir, *holder, now);
             self.busy.entry(*dir).and_modify(|until| *until = now + self.busy_time);
         }
     }
@@ -96,7 +103,7 @@ impl Table {
         };
         if self.is_held_in_silence(dir, Mode::Joint) {
             self.keep_busy(dir, self.now);
-        } else if until <= self.now {
+        } else if until <= self.now && !self.writers.are_many(dir, self.now) {
             self.busy.remove(&dir);
             let body = range::body(dir);
             let recall = Recall { range: body.clone(), wish: body.clone(), keep_shared: false };

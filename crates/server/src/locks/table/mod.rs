@@ -22,6 +22,7 @@ mod queue;
 #[cfg(test)]
 mod tests;
 mod waits;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +38,7 @@ pub use self::holds::Holder;
 use self::holds::Holds;
 use self::queue::{Asked, Place, Queue, Request};
 pub use self::waits::Waiting;
+use self::writers::Writers;
 use super::STEPS;
 
 /// The ranges that one chore deals with.
@@ -65,6 +67,7 @@ pub struct Table {
     /// Directories that nodes have queued for, and until when they count as busy.
     busy: BTreeMap<Ino, Instant>,
     busy_time: Duration,
+    writers: Writers,
     /// Holders that may well be dead.
     silent: BTreeSet<Holder>,
     /// As of the last tick. It is the time for chores.
@@ -90,7 +93,8 @@ fn keeps_shared(held: Mode, wanted: Mode) -> bool {
 impl Table {
     pub fn new(busy_time: Duration, recovering: bool) -> Self {
         let (holds, queue, chores, busy, silent, now, actions) = Default::default();
-        Self { holds, queue, chores, busy, busy_time, silent, now, recovering, allowance: STEPS, actions }
+        let (writers, allowance) = (Writers::new(busy_time), STEPS);
+        Self { holds, queue, chores, busy, busy_time, writers, silent, now, recovering, allowance, actions }
     }
 
     /// What must be sent, in this order.

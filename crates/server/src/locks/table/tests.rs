@@ -110,11 +110,48 @@ fn a_directory_is_joint_only_while_nodes_crowd_it() {
     release(&mut locks, a, range::body(DIR), 1);
     assert_eq!(said(&mut locks, &all), ["busy", "grant 1 Joint", "grant 2 Joint"]);
 
-    locks.stamped(&[DIR], START + BUSY_TIME / 2);
+    locks.stamped(&[(b, DIR)], START + BUSY_TIME / 2);
     locks.tick(START + BUSY_TIME);
     assert_eq!(said(&mut locks, &all), [""; 0]);
     locks.tick(START + BUSY_TIME * 2);
     assert_eq!(said(&mut locks, &all), ["recall 1", "recall 2"]);
+}
+
+/// Each stamps the directory and gives it up before the next comes. Gives the mode of each grant.
+fn take_turns(locks: &mut Table, all: &[Holder], turns: &[usize], apart: Duration) -> Vec<String> {
+    let turn = |(nth, who): (u32, &usize)| {
+        locks.acquire(all[*who], 1, body(Intent::Stamp), START + apart * nth);
+        release(locks, all[*who], range::body(DIR), u64::MAX);
+        said(locks, all).pop().unwrap()[8..].to_owned()
+    };
+    (0..).zip(turns).map(turn).collect()
+}
+
+#[test]
+fn taking_turns_makes_a_directory_busy_only_among_many_nodes_and_only_for_a_while() {
+    let memory = BUSY_TIME * writers::MEMORY;
+    let (mut locks, all) = table::<5>();
+    assert_eq!(take_turns(&mut locks, &all, &[0, 1, 2, 3, 0, 1, 2, 3], Duration::ZERO), ["Exclusive"; 8]);
+    let (mut locks, all) = table::<5>();
+    assert_eq!(take_turns(&mut locks, &all, &[0, 1, 2, 3, 4, 0], memory / 4), ["Exclusive"; 6]);
+
+    for sets_times in [false, true] {
+        let (mut locks, all) = table::<5>();
+        assert_eq!(
+            take_turns(&mut locks, &all, &[0, 1, 2, 3, 4], Duration::ZERO)[3..],
+            ["Exclusive", "Joint"]
+        );
+        if sets_times {
+            locks.acquire(all[0], 2, body(Intent::Write), START);
+            release(&mut locks, all[0], range::body(DIR), u64::MAX);
+        }
+        locks.acquire(all[1], 2, body(Intent::Pass), START);
+        locks.take_actions();
+        locks.tick(START + if sets_times { Duration::ZERO } else { memory - BUSY_TIME });
+        assert_eq!(said(&mut locks, &all), [""; 0]);
+        locks.tick(START + if sets_times { BUSY_TIME } else { memory });
+        assert_eq!(said(&mut locks, &all), ["recall 1"]);
+    }
 }
 
 #[test]
