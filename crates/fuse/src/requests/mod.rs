@@ -1,8 +1,9 @@
 //! Each request from the kernel, as a call on the node (`table`).
 //!
 //! A call is polled once on the thread that read the request. Most finish there, which saves waking
-//! another thread twice; one that must wait moves to the node's own threads.
+//! another thread twice; one that must wait moves to the node's own threads (`parked`).
 
+mod parked;
 mod table;
 mod terms;
 
@@ -44,7 +45,8 @@ impl Requests {
             request = held.then(|_| request).boxed();
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.mounted.node.env().spawn(self.lane, request);
+            let (env, lane) = (self.mounted.node.env().clone(), self.lane);
+            parked::park(request, move |request| env.spawn(lane, request));
         } else {
             self.mounted.linger.wait(&self.mounted.node);
         }
