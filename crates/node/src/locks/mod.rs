@@ -124,7 +124,7 @@ impl Locks {
             if intent == Intent::Write {
                 lock.anchor = keys.start.clone();
                 if keys.start.kind == Kind::Entry && lock.end == keys.end {
-                    self.wishes.note_name(&keys.start, now);
+                    self.wishes.note_name(&keys.start);
                     self.counters.note(&keys.start, now);
                 }
             }

@@ -16,7 +16,7 @@ const STRIDE: Duration = Duration::from_millis(250);
 /// A series that must be asked for more often than this is not ours alone.
 const SERIES_TRIES: u32 = 8;
 /// A node's writers take turns, so the last name is seldom of the same series as the next.
-const LATEST_NAMES: usize = 8;
+const LATEST_NAMES: usize = 16;
 
 #[derive(Default)]
 pub struct Wishes {
@@ -26,14 +26,10 @@ pub struct Wishes {
     pub directory: Ino,
     /// For each directory, since when we have been asking for its names, and for how many.
     visits: BTreeMap<Ino, (Instant, u32)>,
-    series: BTreeMap<Ino, Series>,
-}
-
-/// The names that we add to one busy directory.
-struct Series {
+    /// The names that we last added under locks of their own, in any directories.
     latest: VecDeque<Key>,
-    since: Instant,
-    tries: u32,
+    /// For each busy directory, since when we have been wishing for series there, and how often.
+    tries: BTreeMap<Ino, (Instant, u32)>,
 }
 
 impl Wishes {
@@ -43,7 +39,7 @@ impl Wishes {
         let wish = match key.kind {
             Kind::Orphan => range::orphans(key.as_orphan().map_or(Incarnation(0), |(keeper, _)| keeper)),
             Kind::Open => range.clone(),
-            Kind::Entry if is_busy => self.series_of(&range).unwrap_or_else(|| range.clone()),
+            Kind::Entry if is_busy => self.series_of(&range, now).unwrap_or_else(|| range.clone()),
             Kind::Entry if range.end == key.next() && !self.is_at_home(key.ino, now) => range.clone(),
             Kind::Entry => range::kind(key.ino, Kind::Entry),
             _ if self.directory == key.ino => range::body(key.ino),
@@ -54,37 +50,34 @@ impl Wishes {
     }
 
     /// Notes a name that we are changing under a lock of its own.
-    pub fn note_name(&mut self, name: &Key, now: Instant) {
-        let series = self.series.entry(name.ino).or_insert_with(|| Series {
-            latest: VecDeque::new(),
-            since: now,
-            tries: 0,
-        });
-        if series.latest.back() != Some(name) {
-            series.latest.drain(..series.latest.len().saturating_sub(LATEST_NAMES - 1));
-            series.latest.push_back(name.clone());
+    pub fn note_name(&mut self, name: &Key) {
+        if self.latest.back() != Some(name) {
+            self.latest.drain(..self.latest.len().saturating_sub(LATEST_NAMES - 1));
+            self.latest.push_back(name.clone());
         }
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Instant) {
         self.visits.retain(|_, (since, _)| now - *since < STRIDE);
-        self.series.retain(|_, series| now - series.since < age);
+        self.tries.retain(|_, (since, _)| now - *since < age);
     }
 
     /// If a name is mostly like one that we added lately, all the names that differ from both only in
     /// a number at the end: `n17-` for `n17-0041` after `n17-0007`. Random names get a lock each.
-    fn series_of(&mut self, keys: &KeyRange) -> Option<KeyRange> {
+    fn series_of(&mut self, keys: &KeyRange, now: Instant) -> Option<KeyRange> {
         let (dir, name) = (keys.start.ino, &keys.start.rest);
-        let series = self.series.get_mut(&dir).filter(|_| keys.end == keys.start.next())?;
         let shared_with = |other: &Key| name.iter().zip(&other.rest).take_while(|(a, b)| a == b).count();
-        let shared = series.latest.iter().map(shared_with).max()?;
-        if 2 * shared < name.len() || series.latest.contains(&keys.start) || series.tries >= SERIES_TRIES {
+        let shared = self.latest.iter().map(shared_with).max().filter(|_| range::is_single(keys))?;
+        if 2 * shared < name.len() || shared == name.len() {
             return None;
         }
-        series.tries += 1;
+        let (_, tries) = self.tries.entry(dir).or_insert((now, 0));
+        *tries += 1;
+        if *tries > SERIES_TRIES {
+            return None;
+        }
         // If that stem turns out to be other nodes' too, we keep to what the two names share.
-        let stem =
-            name[..shared].iter().rposition(|byte| !byte.is_ascii_digit()).filter(|_| series.tries <= 2);
+        let stem = name[..shared].iter().rposition(|byte| !byte.is_ascii_digit()).filter(|_| *tries <= 2);
         let prefix = &name[..stem.map_or(shared, |last| last + 1)];
         let (&last, front) = prefix.split_last()?;
         Some(Key::entry(dir, prefix)..Key::entry(dir, &[front, &[last.checked_add(1)?]].concat()))
