@@ -12,6 +12,7 @@ mod control;
 mod convert;
 mod credentials;
 mod held;
+mod kept_modes;
 mod kept_sizes;
 mod known;
 mod linger;

@@ -20,6 +20,8 @@ use crate::open_files::ENDLESS;
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
 const LOOKS: usize = 64;
 
+/// The threads that are in a [`call`], and those of them that may be answered from a notice.
+static CALLERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
 /// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
@@ -27,7 +29,11 @@ pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
     let detached = || {
         // SAFETY: with this flag the thread gets a table of its own first, and the others keep theirs.
         let closed = unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        (closed == 0).then(call)
+        let thread = nix::unistd::gettid().as_raw() as u32;
+        CALLERS.lock().insert(thread);
+        let result = (closed == 0).then(call);
+        CALLERS.lock().remove(&thread);
+        result
     };
     std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, detached).ok()?.join().ok()?)
 }
@@ -92,6 +98,22 @@ pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
         let kept = statx(file, "", how, StatxFlags::SIZE | StatxFlags::UID | StatxFlags::GID).ok()?;
         Some(Kept { size: kept.stx_size, owner: (kept.stx_uid, kept.stx_gid) })
     })?
+}
+
+/// Has the kernel take in a file's present mode, and says whether it has. Only root can.
+pub fn look_at_mode(at: &Path, ino: Ino) -> bool {
+    let look = || {
+        let file = open_by_number(&File::open(at).ok()?, ino)?;
+        let mode = |how| Some(statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::MODE).ok()?.stx_mode);
+        let is_taken_in = || Some(mode(AtFlags::STATX_FORCE_SYNC)? == mode(AtFlags::STATX_DONT_SYNC)?);
+        (0..LOOKS).map(|_| is_taken_in()).find(|found| *found != Some(false))?
+    };
+    call(look) == Some(Some(true))
+}
+
+/// Whether a request from `thread` is one of our own.
+pub fn is_calling(thread: u32) -> bool {
+    CALLERS.lock().contains(&thread)
 }
 
 /// Whether a request from `thread` is part of a look of our own.

@@ -19,6 +19,7 @@ use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::control::Seats;
 use crate::held::Held;
+use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
 use crate::known::Known;
 use crate::linger::Linger;
@@ -32,6 +33,7 @@ pub struct Mounted {
     pub node: Node,
     revoker: Revoker,
     kept_sizes: Arc<KeptSizes>,
+    kept_modes: KeptModes,
     warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub linger: Arc<Linger>,
@@ -61,6 +63,7 @@ impl Mounted {
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
+            kept_modes: KeptModes::default(),
             revoker,
             warden,
             held,

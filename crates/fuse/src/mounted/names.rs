@@ -56,13 +56,18 @@ impl Mounted {
 
     /// The node has counted a lookup that the kernel won't hear of, and so will never forget.
     pub(super) fn withhold(&self, ino: Ino) {
-        let gone = self.kept_sizes.forget(|| self.node.forget([(ino, 1)].into_iter()));
+        let gone = self.let_go([(ino, 1)].into_iter());
         self.warden.forget(gone.into_iter());
+    }
+
+    /// Gives the files that the kernel no longer has.
+    fn let_go(&self, lookups: impl Iterator<Item = (Ino, u64)>) -> Vec<Ino> {
+        self.kept_sizes.forget(|| self.kept_modes.forget(|| self.node.forget(lookups)))
     }
 
     pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
-        let gone = self.kept_sizes.forget(|| self.node.forget(forgotten));
+        let gone = self.let_go(forgotten);
         self.held.forget(&gone);
         self.warden.forget(gone.into_iter());
     }

@@ -30,6 +30,7 @@ impl Mounted {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
+        self.kept_modes.offer(attr.ino, attr.mode);
         let now = self.node.env().now();
         send(&(attr.keep_until - now), &(attr.keep_name_until - now));
         // We may have been paused between those two lines.

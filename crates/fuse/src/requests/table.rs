@@ -75,7 +75,7 @@ impl Filesystem for Requests {
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await,
-            None => fs.get_attr(asker, ino(file)).await,
+            None => fs.get_mode(asker, ino(file)).await,
         }, |attr| fs.attr(reply, &attr));
     }
 

@@ -135,6 +135,55 @@ def a_former_owner_has_no_say():
             call(fd)
 
 
+def a_former_mode_lets_nobody_in_and_keeps_nobody_out():
+    """The kernel drops an answer that a revocation has overtaken, and then checks the mode that it had before.
+    So the caller is kept from its core between our answer and another node's recall."""
+    core, node = {max(os.sched_getaffinity(0))}, pid_of("node-1")
+    stages, other_cores = mmap.mmap(-1, 2), os.sched_getaffinity(0) - core
+    for pid in [os.getpid(), *(process["pid"] for process in processes())]:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), other_cores)
+
+    def may_read(name):
+        os.sched_setaffinity(0, core)
+        held = os.open(f"{B}/{name}", os.O_PATH)
+        os.stat(held)
+        stages[0] = 1
+        eventually(lambda: stages[0] == 2)
+        with user(1001):
+            stages[0] = 3
+            return os.access(f"/proc/self/fd/{held}", os.R_OK)
+
+    def hog():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        stages[1], end = 1, time.monotonic() + 0.5
+        while stages[1] and time.monotonic() < end:
+            pass
+
+    write(f"{A}/file"), os.mkdir(f"{A}/dir")
+    found = {}
+    for name, (old, new) in itertools.product(["file", "dir", "."], [(0o755, 0o711), (0o711, 0o755)]):
+        os.chmod(f"{A}/{name}", old)
+        stages[:] = bytes(2)
+        caller = Child(may_read, name)
+        eventually(lambda: stages[0] == 1)
+        os.chmod(f"{A}/{name}", new)
+        # A flush may need every core, so none must be left for the recall to do.
+        os.fsync(os.open(A, os.O_RDONLY))
+        pause(node)
+        stages[0] = 2
+        eventually(lambda: stages[0] == 3), time.sleep(0.02)
+        hogging = Child(hog)
+        eventually(lambda: stages[1])
+        os.kill(node, signal.SIGCONT), time.sleep(0.1)
+        os.utime(f"{A}/{name}")
+        stages[1] = 0
+        hogging.result()
+        found[name, oct(new)] = caller.result()
+    same(found, {(name, mode): mode == "0o755" for name, mode in found})
+
+
 def a_new_owner_has_a_say():
     """At once, however the kernel came by the file, and though nothing has looked at it since."""
     write(f"{A}/file"), os.mkdir(f"{A}/dir"), os.mkfifo(f"{A}/fifo"), write(f"{A}/unlinked")

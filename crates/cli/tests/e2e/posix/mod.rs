@@ -53,6 +53,7 @@ scenarios! {
         a_directory_is_found_in_what_used_to_be_beneath_it: "--nodes 2",
         a_moved_directory_is_found_while_other_files_are_renamed: "--nodes 2",
         a_former_owner_has_no_say: "--nodes 2",
+        a_former_mode_lets_nobody_in_and_keeps_nobody_out: "--nodes 2",
         a_new_owner_has_a_say: "--nodes 2",
         a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2 --set kernel_cache_time=30s",
         acls_follow_other_nodes: "--nodes 2",
