@@ -45,7 +45,8 @@ impl Threads {
     pub fn serving() -> Self {
         let all = Self::whole_machine();
         let bulk = (all.bulk * 3 / 4).clamp(2, 12);
-        Threads { transfer: bulk.div_ceil(3), bulk, priorities: [3, 1], ..all }
+        let prompt = all.prompt.max(1 + all.bulk / 4);
+        Threads { prompt, transfer: bulk.div_ceil(3), bulk, priorities: [3, 1] }
     }
 }
 

@@ -52,8 +52,8 @@ use crate::pace::Holds;
 pub use crate::pace::Work;
 use crate::status::Reporter;
 
-/// One thread keeps up with so many at their busiest.
-const NODES_PER_THREAD: usize = 64;
+/// A small cluster stays on one thread, and a large one is spread evenly over all.
+const NODES_PER_THREAD: usize = 16;
 
 #[derive(Clone)]
 pub struct Server {

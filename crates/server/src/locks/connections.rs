@@ -11,6 +11,7 @@ use shoal_format::file_lock::FileLock;
 use shoal_format::lock::Mode;
 use shoal_format::wire::ToNode;
 use shoal_format::{Incarnation, KeyRange, Slot};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::{Disconnected, Holder, Locks, State};
@@ -48,6 +49,24 @@ pub(super) struct Open {
     pub looks: BTreeMap<u64, oneshot::Sender<Option<Mode>>>,
 }
 
+/// A task that has something to do. Waking one on another thread takes a system call, which is as long as all
+/// the rest of a grant, so it waits until the mutex is free. The messages have their places in the order already.
+pub(super) enum Wakeup {
+    Writer(Outbox),
+    Look(oneshot::Sender<Option<Mode>>, Option<Mode>),
+}
+
+pub(super) type Wakeups = SmallVec<[Wakeup; 2]>;
+
+impl Wakeup {
+    pub fn deliver(self) {
+        match self {
+            Self::Writer(outbox) => outbox.flush(),
+            Self::Look(look, mode) => _ = look.send(mode),
+        }
+    }
+}
+
 impl State {
     pub(super) fn connection(&mut self, holder: Holder) -> Result<&mut Open, Disconnected> {
         match self.connections.get_mut(&holder) {
@@ -59,7 +78,10 @@ impl State {
     pub(super) fn send(&mut self, to: Holder, message: ToNode) {
         match self.connections.get_mut(&to).map(|connection| &mut connection.stage) {
             Some(Stage::Declaring(kept)) => kept.push(message),
-            Some(Stage::Open(open)) => open.outbox.send(&message),
+            Some(Stage::Open(open)) => {
+                open.outbox.queue(&message);
+                self.wakeups.push(Wakeup::Writer(open.outbox.clone()));
+            }
             Some(Stage::Broken) | None => {}
         }
     }

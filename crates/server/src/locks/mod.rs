@@ -32,8 +32,8 @@ use shoal_format::wire::{Grant, Ticket, ToNode};
 use shoal_format::{Ino, KeyRange, Settings};
 use tokio::sync::oneshot;
 
-use self::connections::Connection;
 pub use self::connections::Declared;
+use self::connections::{Connection, Wakeup, Wakeups};
 use self::file_locks::FileLocks;
 use self::name_filter::NameFilters;
 use self::table::{Action, Table};
@@ -69,6 +69,7 @@ struct State {
     file_locks: FileLocks,
     name_filters: NameFilters,
     connections: BTreeMap<Holder, Connection>,
+    wakeups: Wakeups,
 }
 
 /// Whom somebody is waiting for.
@@ -105,6 +106,7 @@ impl Locks {
             file_locks: FileLocks::new(recovering),
             name_filters: NameFilters::new(settings),
             connections: BTreeMap::new(),
+            wakeups: Wakeups::new(),
         });
         let (stamped, fell_behind) = Default::default();
         Self { env: env.clone(), published, volume, prompt_volume, state, stamped, fell_behind }
@@ -229,7 +231,8 @@ impl Locks {
     fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         // Whoever has it is running, and will be done far sooner than a sleeper could be woken.
         (0..SPINS).take_while(|_| self.state.is_locked()).for_each(|_| std::hint::spin_loop());
-        let state = &mut *self.state.lock();
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
         let was_behind = state.is_behind();
         let result = change(state);
         for action in state.table.take_actions() {
@@ -247,7 +250,10 @@ impl Locks {
         for (to, message) in state.file_locks.take_messages() {
             state.send(to, message);
         }
-        if state.is_behind() && !was_behind {
+        let (fell_behind, wakeups) = (state.is_behind() && !was_behind, std::mem::take(&mut state.wakeups));
+        drop(guard);
+        wakeups.into_iter().for_each(Wakeup::deliver);
+        if fell_behind {
             self.fell_behind.raise();
         }
         result
@@ -290,10 +296,11 @@ impl Locks {
             main.trim(told);
             ToNode::Grant(Grant { id, serial, ranges, fresh, main })
         });
-        match connection.looks.remove(&id) {
-            Some(look) => _ = look.send(unread),
-            None => connection.outbox.flush(),
-        }
+        let wakeup = match connection.looks.remove(&id) {
+            Some(look) => Wakeup::Look(look, unread),
+            None => Wakeup::Writer(connection.outbox.clone()),
+        };
+        state.wakeups.push(wakeup);
     }
 }
 
