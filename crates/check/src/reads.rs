@@ -13,7 +13,8 @@ use futures::{StreamExt, TryStreamExt};
 use shoal_disk::{Access, Caching, Device, Disk, Error, Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
-use shoal_format::{Malformed, Ptr};
+use shoal_format::page::Page;
+use shoal_format::{Malformed, Ptr, block, outlines};
 
 /// The blocks of one batch take about this much of the disk.
 const BATCH_BYTES: u64 = 512 << 10;
@@ -38,10 +39,22 @@ pub fn blocks(volume: &Volume, ptrs: Vec<Ptr>, caching: Caching) -> BoxStream<'_
     }
     let read = move |batch: Vec<Ptr>| async move {
         let stored = stored(volume, &batch).await?;
-        let unpack = move |(ptr, stored): (Ptr, Result<Bytes, Malformed>)| volume.unpack(ptr, &stored?);
-        Ok::<_, Error>(stream::iter(batch.into_iter().zip(stored).map(unpack)))
+        let open = move |(ptr, stored): (Ptr, Result<Bytes, Malformed>)| unpack(volume, ptr, &stored?);
+        Ok::<_, Error>(stream::iter(batch.into_iter().zip(stored).map(open)))
     };
     stream::iter(batches).map(read).buffered(BATCHES).try_flatten().boxed()
+}
+
+/// Searches believe a leaf's digest without reading the leaf, so the two must agree.
+fn unpack(volume: &Volume, ptr: Ptr, stored: &[u8]) -> Result<Bytes> {
+    let contents = volume.unpack(ptr, stored)?;
+    if ptr.front > 0 {
+        let digest = block::unpack(block::split_front(&stored[..ptr.front_len().unwrap_or(0)])?.0)?;
+        if outlines::of(&Page::decode(contents.clone())?).is_none_or(|right| right != digest) {
+            return Err(Malformed("digest: it isn't that of its leaf").into());
+        }
+    }
+    Ok(contents)
 }
 
 /// What lies at each pointer, unverified, or why nothing can. All the requests go out at once.

@@ -238,7 +238,19 @@ impl Volume {
 
     /// Verifies a metadata block that was read along with its neighbours, and gives its contents.
     pub fn unpack(&self, ptr: Ptr, stored: &[u8]) -> Result<Bytes> {
-        if self.id().verifies(ptr, stored) { Ok(block::unpack(stored)?) } else { Err(Error::Mismatch(ptr)) }
+        if !self.id().verifies(ptr, stored) {
+            return Err(Error::Mismatch(ptr));
+        }
+        Ok(block::unpack(if ptr.front > 0 { block::split_front(stored)?.1 } else { stored })?)
+    }
+
+    /// The digest of a metadata block that has a front. It reads nothing more, and caches nothing.
+    pub async fn read_digest(&self, ptr: Ptr) -> Result<Bytes> {
+        let front = self.read_raw(ptr.addr, ptr.front_len().expect("the block has a front")).await?;
+        if !self.id().verifies_front(ptr, &front) {
+            return Err(Error::Mismatch(ptr));
+        }
+        Ok(block::unpack(block::split_front(&front)?.0)?)
     }
 
     pub fn cached(&self, ptr: Ptr) -> Option<Bytes> {

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use shoal_format::limits::SECTOR;
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, block};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr};
 
 use crate::{Caching, Error, Result, Volume};
 
@@ -151,7 +151,18 @@ impl BlockWriter {
 
     /// Adds a block. It can be read from the disk once [`BlockWriter::finish`] returns.
     pub async fn put(&mut self, contents: Bytes, caching: Caching) -> Result<Ptr> {
-        let stored = block::pack(&contents);
+        self.put_with_digest(contents, None, caching).await
+    }
+
+    /// The same, with a digest that can be read by itself if the pointer says so.
+    pub async fn put_with_digest(
+        &mut self,
+        contents: Bytes,
+        digest: Option<&[u8]>,
+        caching: Caching,
+    ) -> Result<Ptr> {
+        let packed = self.volume.id().pack(&contents, digest);
+        let stored = &packed.stored;
         let extent = match self.open {
             Some(extent) if (self.buffer.len() + stored.len()) as u64 <= extent.len => extent,
             _ => {
@@ -160,8 +171,8 @@ impl BlockWriter {
                 *self.open.insert(self.space.take(least, REQUEST_BYTES).await?)
             }
         };
-        let ptr = self.volume.id().point_to(extent.start + self.buffer.len() as u64, &stored);
-        self.buffer.extend_from_slice(&stored);
+        let ptr = self.volume.id().point_to_packed(extent.start + self.buffer.len() as u64, &packed);
+        self.buffer.extend_from_slice(stored);
         if self.packing == Packing::Aligned {
             self.pad();
         }

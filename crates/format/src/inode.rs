@@ -88,17 +88,36 @@ impl<'a> Head<'a> {
     }
 }
 
-/// A directory's inode with only what says where it is, and who may list and search it. Adding and removing its
-/// entries leaves that as it was. `None` for anything but a sound directory that has a name.
-pub fn outline(inode: &[u8]) -> Option<Bytes> {
-    Head::decode(inode).ok().filter(|head| head.file_type == FileType::Directory && head.nlink > 0)?;
-    let Inode { mode, uid, gid, parent, name, xattrs, spilled_names, .. } = Inode::decode(inode).ok()?;
-    let bare = Inode::new(FileType::Directory, mode, Timestamp(0));
-    let mut outline = Inode { uid, gid, parent, name, spilled_names: spilled_names.min(1), ..bare };
-    if let Some(acl) = xattrs.get(ACCESS_ACL) {
-        outline.xattrs.insert(ACCESS_ACL, acl);
+/// Lends an inode's *outline*: the same inode with only what says where it is, and who may read and search it. Writing
+/// to a file leaves that as it was, and so does adding and removing a directory's entries.
+pub fn with_outline<T>(inode: &[u8], use_bytes: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
+    let ((head, mut others), _) = codec::decode_front::<(Head, &[u8])>(inode, "inode")?;
+    let mut xattrs = &[][..];
+    while !others.is_empty() {
+        let (Pair(name, _), after) = codec::decode_front(others, "inline attribute")?;
+        if name == ACCESS_ACL {
+            xattrs = &others[..others.len() - after.len()];
+            break;
+        }
+        others = after;
     }
-    Some(outline.encode().into())
+    let nlink = head.nlink.min(if head.file_type == FileType::Directory { 1 } else { 2 });
+    let head = Head {
+        nlink,
+        rdev: 0,
+        sectors: 0,
+        trimming: false,
+        spilled_names: head.spilled_names.min(1),
+        ..head
+    };
+    let outline = Stored { head, xattrs, ctime: 0, mtime_before: 0, atime_before: 0, size: 0, inline: &[] };
+    Ok(codec::with_encoded(&outline, use_bytes))
+}
+
+/// `None` for anything but a sound directory that has a name.
+pub fn directory_outline(inode: &[u8]) -> Option<Bytes> {
+    Head::decode(inode).ok().filter(|head| head.file_type == FileType::Directory && head.nlink > 0)?;
+    with_outline(inode, Bytes::copy_from_slice).ok()
 }
 
 fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -95,7 +95,7 @@ impl Span {
                 .checked_add_signed(distance)
                 .filter(|s| *s < (1 << 63) / SECTOR)
                 .ok_or(Malformed("span"))?;
-            *place = Some(Ptr { addr: DiskAddr(sector * SECTOR), len: SECTOR as u32, sum });
+            *place = Some(Ptr { addr: DiskAddr(sector * SECTOR), len: SECTOR as u32, front: 0, sum });
             rest = after;
         }
         if rest.is_empty() { Ok(span) } else { Err(Malformed("span")) }

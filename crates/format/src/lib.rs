@@ -22,6 +22,7 @@ pub mod limits;
 pub mod lock;
 pub mod nbd;
 pub mod note;
+pub mod outlines;
 pub mod page;
 pub mod postings;
 pub mod record;

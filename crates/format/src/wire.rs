@@ -336,7 +336,7 @@ impl Call {
     }
 }
 
-/// What a commit does to the [outlines](crate::inode::outline) of directories. It is not journalled.
+/// What a commit does to the [outlines](crate::inode::with_outline) of directories. It is not journalled.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct DirectoryChanges {
     /// Every directory that had an outline, and now has another or none.

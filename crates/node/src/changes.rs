@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shoal_env::Instant;
-use shoal_format::inode::outline;
+use shoal_format::inode::directory_outline;
 use shoal_format::limits::SECTOR;
 use shoal_format::tag::Change;
 use shoal_format::wire::DirectoryChanges;
@@ -72,7 +72,7 @@ impl Changes {
     pub fn directories(&self) -> DirectoryChanges {
         let (mut changes, mut bytes) = (DirectoryChanges::default(), 0);
         for (key, Changed { value, before }) in self.items.iter().filter(|(key, _)| key.kind == Kind::Inode) {
-            let [new, old] = [value, before].map(|inode| outline(inode.as_deref()?));
+            let [new, old] = [value, before].map(|inode| directory_outline(inode.as_deref()?));
             if new != old {
                 changes.altered.extend(old.map(|_| key.ino));
                 bytes += new.as_ref().map_or(0, Bytes::len);

@@ -26,7 +26,7 @@ pub async fn write(
     settings: &Settings,
 ) -> Result<(Option<Arc<Run>>, Option<Chunk>)> {
     let mut writer = new_writer();
-    let mut builder = Builder::new(&mut writer, settings.page_bytes, Caching::Skip);
+    let mut builder = Builder::new(&mut writer, settings.page_bytes, Caching::Skip).with_digests();
     let mut touches: Vec<_> =
         touches.into_iter().map(|keys| Touch { keys, bytes: 0, ledger: Ledger::default() }).collect();
     let (mut place, mut encoded) = (0, Vec::new());

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
-use shoal_format::Ptr;
 use shoal_format::page::{Page, encode_child};
+use shoal_format::{Ptr, outlines};
 
 use crate::level::{Age, Cut, Level};
 use crate::pages;
@@ -34,6 +34,7 @@ pub struct Builder<'a> {
     /// Pages that are never taken apart.
     untouchable: Arc<[Ptr]>,
     inner_pages: Vec<Ptr>,
+    has_digests: bool,
 }
 
 pub(crate) struct Built {
@@ -65,7 +66,14 @@ impl<'a> Builder<'a> {
             last_graft: None,
             untouchable: Arc::default(),
             inner_pages: Vec::new(),
+            has_digests: false,
         }
+    }
+
+    /// For a tree of items: its leaves get the [`outlines`] of their inodes as digests.
+    #[must_use]
+    pub fn with_digests(self) -> Self {
+        Self { has_digests: true, ..self }
     }
 
     /// One that caches the pages that the next change is likely to need, and no others.
@@ -254,8 +262,10 @@ impl<'a> Builder<'a> {
         async move {
             let mut next = Some(cut);
             while let Some(Cut { low, page, hot, .. }) = next {
+                let digest = if self.has_digests { outlines::of(&page) } else { None };
+                let caching = if hot { self.hot } else { self.cold };
                 let ptr =
-                    self.writer.put(page.bytes().clone(), if hot { self.hot } else { self.cold }).await?;
+                    self.writer.put_with_digest(page.bytes().clone(), digest.as_deref(), caching).await?;
                 self.inner_pages.extend((page.level() > 0).then_some(ptr));
                 next = self.level(page.level() + 1).push(&low, Some(&encode_child(ptr)), None, Age::New);
             }

@@ -13,8 +13,8 @@ use shoal_format::lock::{LeafRef, Place, RunRef, Trail};
 use shoal_format::shard::Shard;
 use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr, Settings};
 
-use crate::Cursor;
 use crate::trails::follow;
+use crate::{Cursor, Detail};
 
 type Value = Arc<[u8]>;
 
@@ -150,7 +150,7 @@ impl Layers {
 
     /// The values of `keys`, which are sorted.
     pub async fn get_many(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
-        follow(volume, keys, &self.trails(keys)?).await
+        follow(volume, keys, &self.trails(keys)?, Detail::Whole).await
     }
 
     /// Of sorted `keys` that [`Layers::get_many`] has failed on, the first that it fails on.

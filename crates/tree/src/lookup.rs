@@ -5,6 +5,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{Caching, Result, Volume};
 use shoal_format::lock::{LeafRef, Place};
+use shoal_format::outlines::{Outlines, inode_of};
 use shoal_format::page::{Page, Reader};
 use shoal_format::shard::Shard;
 use shoal_format::{Key, KeyRange, Ptr};
@@ -26,21 +27,54 @@ pub async fn get_many(
     descend(volume, vec![(root, sorted_keys)], None, caching).await
 }
 
-/// The same, for keys whose leaves are known.
+/// How much of a value is wanted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Detail {
+    Whole,
+    /// The keys are those of inodes, and an [outline](shoal_format::inode::with_outline) will do in place of each.
+    Outline,
+}
+
+/// Like [`get_many`], for keys whose leaves are known. It caches none of those.
 pub async fn get_in_leaves(
     volume: &Volume,
     leaves: Vec<(Ptr, &[Vec<u8>])>,
-    caching: Caching,
+    detail: Detail,
 ) -> Result<Vec<Option<Option<Bytes>>>> {
+    let is_digested = |leaf: Ptr| detail == Detail::Outline && leaf.front > 0;
     // Neighbours are read together. Each group is decoded and dropped as it arrives, so that hundreds
     // of scattered leaves pass through a little warm memory instead of megabytes of cold.
-    let is_next = |a: Ptr, b: Ptr| a.extent().end() == b.addr;
-    let groups = leaves
-        .chunk_by(|a, b| is_next(a.0, b.0))
-        .map(|group| descend(volume, group.to_vec(), Some(0), caching));
-    let found: Vec<_> =
-        stream::iter(groups.collect::<Vec<_>>()).buffered(2 * pages::BATCH).try_collect().await?;
+    let is_next = |a: Ptr, b: Ptr| a.extent().end() == b.addr && !is_digested(a) && !is_digested(b);
+    let groups = leaves.chunk_by(|a, b| is_next(a.0, b.0)).map(|group| async move {
+        match *group {
+            [(leaf, keys)] if is_digested(leaf) => get_in_digest(volume, leaf, keys).await,
+            _ => Box::pin(descend(volume, group.to_vec(), Some(0), Caching::Skip)).await,
+        }
+    });
+    let at_once = if detail == Detail::Outline { 8 * pages::BATCH } else { 2 * pages::BATCH };
+    let found: Vec<_> = stream::iter(groups.collect::<Vec<_>>()).buffered(at_once).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
+}
+
+async fn get_in_digest(volume: &Volume, leaf: Ptr, keys: &[Vec<u8>]) -> Result<Vec<Option<Option<Bytes>>>> {
+    let digest = volume.read_digest(leaf).await?;
+    let mut outlines = Outlines::new(&digest);
+    let find = |key: &Vec<u8>| {
+        let found = outlines.find(inode_of(key).expect("only inodes have outlines"))?;
+        Ok(found.map(|outline| outline.map(Bytes::copy_from_slice)))
+    };
+    keys.iter().map(find).collect()
+}
+
+/// Like [`get_many`], but it reads only the digests of the leaves that have one.
+pub async fn get_outlines(
+    volume: &Volume,
+    root: Ptr,
+    mut keys: &[Vec<u8>],
+) -> Result<Vec<Option<Option<Bytes>>>> {
+    let leaves = leaves_of(volume, root, keys).await?;
+    let with_keys = |same: &[Ptr]| (same[0], keys.split_off(..same.len()).expect("each has a key"));
+    get_in_leaves(volume, leaves.chunk_by(|a, b| a == b).map(with_keys).collect(), Detail::Outline).await
 }
 
 /// The leaves that hold `keys`, from the first, which is in `shard`, as far as cached pages tell and up to `most`.
@@ -95,9 +129,14 @@ pub fn cached_places(
     places.extend(keys.iter().map(|_| Place::Tree(root)));
 }
 
+/// Only leaves have fronts.
+fn level_of(root: Ptr) -> Option<u8> {
+    (root.front > 0).then_some(0)
+}
+
 /// The leaf that would hold each key. Only the root and inner pages are read.
 pub async fn leaves_of(volume: &Volume, root: Ptr, sorted_keys: &[Vec<u8>]) -> Result<Vec<Ptr>> {
-    let (mut places, mut level) = (vec![root; sorted_keys.len()], None);
+    let (mut places, mut level) = (vec![root; sorted_keys.len()], level_of(root));
     while level != Some(0) {
         let mut ptrs = places.clone();
         ptrs.dedup();

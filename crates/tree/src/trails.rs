@@ -7,7 +7,7 @@ use shoal_disk::{Caching, Result, Volume};
 use shoal_format::Key;
 use shoal_format::lock::{Place, Trail};
 
-use crate::lookup::{cached_places, get_in_leaves, get_many, leaves_of};
+use crate::lookup::{Detail, cached_places, get_in_leaves, get_many, get_outlines, leaves_of};
 
 /// A place to look in for one key, and its rank on that key's trail.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,15 +61,20 @@ pub async fn shorten_by_reading(volume: &Volume, keys: &[Key], trails: &mut [Tra
 }
 
 /// The values of `keys`, which are sorted and have a trail each.
-pub async fn follow(volume: &Volume, keys: &[Key], trails: &[Trail]) -> Result<Vec<Option<Bytes>>> {
+pub async fn follow(
+    volume: &Volume,
+    keys: &[Key],
+    trails: &[Trail],
+    detail: Detail,
+) -> Result<Vec<Option<Bytes>>> {
     assert_eq!(keys.len(), trails.len());
     // The newest run nearly always has the key. Where it hasn't, all the other places are read at once.
     let mut found = vec![None; keys.len()];
     let first = visits(trails, |_, trail| if trail.runs > 0 { 0..1 } else { 0..usize::MAX });
-    look(volume, keys, &first, &mut found).await?;
+    look(volume, keys, &first, detail, &mut found).await?;
     let is_missed = |key: usize, trail: &Trail| trail.runs > 0 && found[key].is_none();
     let second = visits(trails, |key, trail| if is_missed(key, trail) { 1..usize::MAX } else { 0..0 });
-    look(volume, keys, &second, &mut found).await?;
+    look(volume, keys, &second, detail, &mut found).await?;
     Ok(found.into_iter().map(|item| item.and_then(|(_, value)| value)).collect())
 }
 
@@ -78,6 +83,7 @@ async fn look(
     volume: &Volume,
     keys: &[Key],
     visits: &[Visit],
+    detail: Detail,
     found: &mut [Option<(usize, Option<Bytes>)>],
 ) -> Result<()> {
     let encoded = encode(keys, visits);
@@ -86,11 +92,16 @@ async fn look(
         let keys = rest.split_off(..same.len()).expect("each visit has a key");
         match same[0].place {
             Place::Leaf(page) => leaves.push((page, keys)),
-            Place::Tree(root) => trees.push(get_many(volume, root, keys, Caching::Keep)),
+            Place::Tree(root) => trees.push(async move {
+                match detail {
+                    Detail::Whole => get_many(volume, root, keys, Caching::Keep).await,
+                    Detail::Outline => get_outlines(volume, root, keys).await,
+                }
+            }),
         }
     }
     let (in_leaves, in_trees) =
-        futures::try_join!(get_in_leaves(volume, leaves, Caching::Skip), try_join_all(trees))?;
+        futures::try_join!(get_in_leaves(volume, leaves, detail), try_join_all(trees))?;
     // Leaves sort before trees.
     for (visit, item) in visits.iter().zip(in_leaves.into_iter().chain(in_trees.into_iter().flatten())) {
         if let Some(value) = item

@@ -155,6 +155,21 @@ fn pages_that_are_not_what_their_parent_says() {
 }
 
 #[test]
+fn a_leaf_whose_digest_says_something_else() {
+    let mut forge = sample();
+    let mut page = PageWriter::default();
+    page.push(&Key::inode(Ino(1 << 30)).encode(), Some(&[0; 4000]));
+    (0..100u64)
+        .for_each(|i| page.push(&Key::span(Ino(1 << 30), i).encode(), Some(&(i * i * i).to_le_bytes())));
+    let page = page.finish(0).bytes().clone();
+    let write = async |writer: &mut shoal_disk::BlockWriter| {
+        writer.put_with_digest(page.clone(), Some(b"another"), Caching::Skip).await.unwrap()
+    };
+    forge.shard(0).root = Some(forge.write(Packing::Aligned, write).0);
+    assert_mentions(&forge.check(), &[(Structure, "it isn't that of its leaf")]);
+}
+
+#[test]
 fn a_tombstone_or_a_bad_key_in_the_main_tree() {
     let mut forge = sample();
     let mut page = PageWriter::default();

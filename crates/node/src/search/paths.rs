@@ -18,7 +18,7 @@ use shoal_format::lock::Trail;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Matching, Reply, View};
 use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag};
-use shoal_tree::Layers;
+use shoal_tree::{Detail, Layers};
 use smallvec::SmallVec;
 
 use super::found::{Found, PathId};
@@ -132,8 +132,10 @@ impl<'a> Batch<'a> {
         self.view = Some(view);
         let missing = inos.iter().zip(trails).filter(|(ino, _)| !self.inodes.contains_key(ino));
         let (keys, trails): (Vec<_>, Vec<_>) = missing.map(|(ino, trail)| (Key::inode(*ino), trail)).unzip();
-        for (key, value) in keys.iter().zip(shoal_tree::follow(&self.core.volume, &keys, &trails).await?) {
-            let known = Known::decode(value.as_deref(), self.sifter.caller, self.sifter.trial.is_some())?;
+        for (key, value) in
+            keys.iter().zip(shoal_tree::follow(&self.core.volume, &keys, &trails, Detail::Outline).await?)
+        {
+            let known = Known::decode(value.as_deref(), self.sifter.caller, false)?;
             self.inodes.insert(key.ino, known);
         }
         Ok(())
@@ -219,7 +221,7 @@ impl<'a> Batch<'a> {
             .filter(has_spilled)
             .flat_map(|&ino| names.iter().map(move |name| Key::xattr(ino, name)))
             .collect();
-        let values = self.get(keys.clone(), &Seen::default()).await?;
+        let values = self.get(keys.clone(), &Seen::default(), Detail::Whole).await?;
         let passes = |ino: &Ino| {
             let Some(Known { whole: Some(inode), .. }) = &self.inodes[ino] else { return false };
             let value = |name: &Vec<u8>| {
@@ -364,7 +366,8 @@ impl<'a> Batch<'a> {
     async fn load(&mut self, inos: &[Ino], dirs: &Seen, is_tried: bool) -> Result<()> {
         let caller = self.sifter.caller;
         let missing = inos.iter().filter(|ino| !self.inodes.contains_key(ino)).map(|ino| Key::inode(*ino));
-        for (ino, value) in self.get(missing.collect(), dirs).await? {
+        let detail = if is_tried { Detail::Whole } else { Detail::Outline };
+        for (ino, value) in self.get(missing.collect(), dirs, detail).await? {
             self.inodes.insert(ino, Known::decode(value.as_deref(), caller, is_tried)?);
         }
         if !caller.reads_everything {
@@ -377,7 +380,7 @@ impl<'a> Batch<'a> {
         let is_unjudged = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(|it| it.rights.is_none());
         let keys: Vec<_> = inos.iter().filter(is_unjudged).map(|ino| Key::xattr(*ino, ACCESS_ACL)).collect();
         for keys in keys.chunks(ACLS_AT_ONCE) {
-            for (ino, acl) in self.get(keys.to_vec(), dirs).await? {
+            for (ino, acl) in self.get(keys.to_vec(), dirs, Detail::Whole).await? {
                 let known = self.inodes.get_mut(&ino).and_then(Option::as_mut).expect("it is loaded");
                 let inode = known.whole.take().expect("it is kept until it is judged");
                 known.rights = Some(Rights::of(self.sifter.caller, &inode, acl.as_deref()));
@@ -388,7 +391,12 @@ impl<'a> Batch<'a> {
     }
 
     /// The values of sorted keys, each with its inode.
-    async fn get(&mut self, keys: Vec<Key>, dirs: &Seen) -> Result<Vec<(Ino, Option<bytes::Bytes>)>> {
+    async fn get(
+        &mut self,
+        keys: Vec<Key>,
+        dirs: &Seen,
+        detail: Detail,
+    ) -> Result<Vec<(Ino, Option<bytes::Bytes>)>> {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
@@ -396,7 +404,9 @@ impl<'a> Batch<'a> {
         let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= Matching::NEAR && !dirs.contains(&a.ino));
         let layers =
             self.locate(clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect()).await?;
-        match layers.get_many(&self.core.volume, &keys).await {
+        let reading =
+            async { shoal_tree::follow(&self.core.volume, &keys, &layers.trails(&keys)?, detail).await };
+        match reading.await {
             Ok(values) => Ok(keys.iter().map(|key| key.ino).zip(values).collect()),
             Err(error) => {
                 self.failed = Some((layers, keys));

@@ -1,4 +1,4 @@
-//! The [outlines](shoal_format::inode::outline) of directories, which are all that paths and permissions need.
+//! The [outlines](shoal_format::inode::with_outline) of directories, which are all that paths and permissions need.
 //!
 //! Most paths lead through directories that the searching node has never seen, so they are cached here, for all
 //! nodes. The cache is never searched for stale entries. Each commit says which outlines it alters, and an entry
@@ -16,8 +16,9 @@ use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use shoal_disk::{Result, Volume};
-use shoal_format::inode::{Head, outline};
+use shoal_format::inode::{Head, directory_outline};
 use shoal_format::{CommitNo, Ino, Key};
+use shoal_tree::Detail;
 use tokio::sync::Semaphore;
 
 use super::matching::trails;
@@ -120,6 +121,10 @@ async fn read(volume: &Volume, items: &Items, mut dirs: Vec<Ino>) -> Result<Vec<
     // Between two directories lie their entries, which every waiting run may touch.
     let mut trails = trails(volume, items, &keys, 0)?;
     shoal_tree::shorten_by_reading(volume, &keys, &mut trails).await;
-    let inodes = shoal_tree::follow(volume, &keys, &trails).await?;
-    Ok(dirs.into_iter().zip(inodes).filter_map(|(dir, inode)| Some((dir, outline(&inode?)?))).collect())
+    let inodes = shoal_tree::follow(volume, &keys, &trails, Detail::Outline).await?;
+    Ok(dirs
+        .into_iter()
+        .zip(inodes)
+        .filter_map(|(dir, inode)| Some((dir, directory_outline(&inode?)?)))
+        .collect())
 }

@@ -220,6 +220,11 @@ fn a_cold_leaf_gets_into_the_status_when_a_reader_or_a_search_meets_it() {
             rig.drain(&node).await;
             node.leave().await.unwrap();
             running.stop().await;
+            // A search reads only the front of a leaf.
+            let flip = |rig: &Rig, leaf: Ptr| match by_search {
+                false => flip(rig, leaf),
+                true => rig.platter.harm(leaf.addr + 20, Harm::FlippedBit),
+            };
             flip(&rig, leaf);
 
             let (_running, node) = (rig.serve(false, None).await, rig.join().await);

@@ -117,7 +117,7 @@ impl Output {
     }
 
     fn builder<'a>(&self, writer: &'a mut BlockWriter) -> Builder<'a> {
-        Builder::for_rewriting(writer, self.page_bytes, self.untouchable.clone())
+        Builder::for_rewriting(writer, self.page_bytes, self.untouchable.clone()).with_digests()
     }
 
     /// `None` if the page is damaged.
