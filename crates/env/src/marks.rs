@@ -108,6 +108,8 @@ pub enum Mark {
     SearchMatchedByDeposed,
     /// The leader answered a call on a node's connection for searches.
     SearchCalledApart,
+    /// A standby did, from its copy of the leader's state.
+    SearchAnsweredByStandby,
     VolumeFull,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.

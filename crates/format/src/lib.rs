@@ -10,6 +10,7 @@ pub mod codec;
 pub mod extent;
 pub mod file_lock;
 pub mod filter;
+pub mod follow;
 pub mod free;
 pub mod ids;
 pub mod inode;

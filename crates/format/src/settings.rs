@@ -109,6 +109,9 @@ settings! {
     /// A node has the leader find up to this many of the first matches of exact tags, which saves it several round
     /// trips. More than the default is no more. 0: never.
     search_leader_matches: u64 = KIB,
+    /// Above this many searches a second, the leader has the standbys answer them. That costs a search one or two
+    /// more round trips. 0: always.
+    leader_searches_per_s: u64 = 500,
 
     /// The server's cache of pages. The leader's cache of directories takes up to a quarter as much again.
     server_cache_bytes: u64 = 1024 * MIB,

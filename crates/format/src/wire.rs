@@ -64,6 +64,10 @@ pub enum Purpose {
     /// A member's second connection, for the [calls of its searches](Call::is_for_search) alone. It
     /// carries no state: any of those calls can be made on either connection, and any number of times.
     Search(Incarnation),
+    /// A standby, which listens at `address`, offers to answer searches. [`crate::follow`] has the rest.
+    Follow {
+        address: String,
+    },
 }
 
 /// An operator's change to a running cluster. Each is safe to repeat.
@@ -106,7 +110,7 @@ pub enum Greeting {
     Evicted,
     /// The helping server may write as this incarnation, for as long as the connection lasts.
     Hired(Incarnation),
-    /// The connection is ready for the calls of searches.
+    /// The connection is ready for the calls of searches, or for those of a follower.
     Searching,
 }
 
@@ -215,6 +219,8 @@ pub enum ToNode {
     Doubt(Ticket),
     /// Answered by [`ToServer::Noted`].
     Notice(Ticket, Notice),
+    /// On a connection for searches: the leader is busy, and the server at this address would answer them.
+    SearchAt(String),
 }
 
 /// A change to something that kernels keep with no lock.
@@ -274,7 +280,7 @@ impl ToNode {
                 }
                 _ => true,
             },
-            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) => true,
+            ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
 }

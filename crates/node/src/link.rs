@@ -197,6 +197,7 @@ impl State {
             ToNode::Reply { id, reply } => self.receive_reply(id, reply),
             ToNode::Grant(grant) => self.receive_grant(grant),
             ToNode::Recall(recall) => self.recall(recall),
+            ToNode::SearchAt(_) => {}
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),

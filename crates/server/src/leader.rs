@@ -25,7 +25,7 @@ use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
 use crate::pace::Holds;
-use crate::search::{Directories, SearchThreads, Searches};
+use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::status::Reporter;
@@ -104,7 +104,6 @@ impl Leader {
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings));
-        let directories = Directories::new(settings.server_cache_bytes / 4, state.accounts.last_commit);
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
@@ -178,16 +177,7 @@ impl Leader {
             events,
             workers,
         });
-        let searches = Arc::new(Searches {
-            env: env.clone(),
-            settings: settings.clone(),
-            heartbeat: heartbeat.clone(),
-            published: published.clone(),
-            term,
-            threads,
-            recent: Default::default(),
-            directories,
-        });
+        let searches = Searches::for_leader(env, settings, term, threads, published.clone());
         let writer = journal::Writer {
             env: env.clone(),
             journal: journal.clone(),

@@ -1,7 +1,8 @@
 //! The server. Any number run; the disk decides which one leads.
 //!
 //! The leader handles pointers and does nothing per file. All that it must remember is on the disk, so any
-//! one server is enough. A standby holds nothing, but takes merges and compactions off the leader's hands.
+//! one server is enough. A standby holds nothing that matters, but takes merges, compactions and, when they are many,
+//! searches off the leader's hands.
 //!
 //! Each part has its own state, and is handed the parts that it uses. It may use only those on the lines below its own:
 //!
@@ -128,6 +129,7 @@ impl Server {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
+                    never = search::stand_by(&self.env, &self.settings, &observer, &address, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 Leader::take_over(&self.env, &self.settings, &self.held, &observer, term, &address)

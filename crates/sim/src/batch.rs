@@ -17,7 +17,7 @@ use crate::Outcome;
 const STUCK: Duration = Duration::from_secs(120);
 
 /// The paths that a batch must reach, or it has proved too little.
-const RARE: [Mark; 29] = [
+const RARE: [Mark; 30] = [
     Mark::FencedIoRefused,
     Mark::WritesResent,
     Mark::StoreSilent,
@@ -45,6 +45,7 @@ const RARE: [Mark; 29] = [
     Mark::SearchRestarted,
     Mark::SearchMatched,
     Mark::SearchCalledApart,
+    Mark::SearchAnsweredByStandby,
     Mark::OrphanReaped,
     Mark::OrphansSwept,
 ];

@@ -220,6 +220,7 @@ fn settings(random: &mut Random) -> Settings {
         name_filter_misses: drawn.max_locks / 8,
         backlog_extents: 4 * drawn.pool_extents,
         search_leader_matches,
+        leader_searches_per_s: if drawn.pool_extents == 16 { 0 } else { drawn.leader_searches_per_s },
         ..drawn
     }
 }

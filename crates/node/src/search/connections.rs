@@ -1,4 +1,4 @@
-//! The connections that are kept for searches: one to the leader, and one to each disk.
+//! The connections that are kept for searches: one to the leader, or to a standby that it names, and one to each disk.
 //!
 //! On the session a search would wait behind other nodes' locks and commits, which share its thread at the leader. On
 //! the ordinary connections to the disks it would wait behind large reads. Nothing depends on these: while they are
@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_disk::{Access, Volume};
-use shoal_env::{Lane, Outbox, Side, Signal, Task};
+use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Call, Greeting, Hello, Invitation, Purpose, Reply, ToNode, ToServer};
@@ -20,6 +20,9 @@ use tracing::debug;
 
 use crate::Result;
 use crate::state::Core;
+
+/// After a standby has failed us, we stay with the leader for so many leases.
+const SHUNNING: u32 = 8;
 
 #[derive(Default)]
 pub struct Connections {
@@ -110,17 +113,23 @@ fn send(connections: &Connections, call: &Call) -> Option<oneshot::Receiver<Repl
 /// Keeps a connection to the leader at `address`. It is dropped along with the session.
 pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Infallible {
     let (Core { env, settings, .. }, connections) = (core, &core.search_connections);
+    let mut stays_until = Instant::default();
     loop {
         // After a failover all nodes connect at once, and their sessions should come first.
         let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
         let _ = env.timeout(pause, connections.changed.when(|| connections.leader.lock().is_wanted)).await;
-        let Err(why) = connect(core, address, who).await;
-        debug!("the connection for searches has ended: {why}");
+        let mut ended = connect(core, address, who, stays_until).await;
+        if let Ok(standby) = &ended {
+            ended = connect(core, standby, who, stays_until).await;
+            stays_until = env.now() + settings.lease * SHUNNING;
+        }
+        debug!("the connection for searches has ended: {ended:?}");
         env.sleep(settings.heartbeat).await;
     }
 }
 
-async fn connect(core: &Core, address: &str, who: Incarnation) -> io::Result<Infallible> {
+/// Ends well if we are sent to another address, which we heed only after `stays_until`.
+async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Instant) -> io::Result<String> {
     let (env, connections) = (&core.env, &core.search_connections);
     let dialling = async {
         let stream = env.secure(env.connect(address).await?, Side::Client).await?;
@@ -147,8 +156,11 @@ async fn connect(core: &Core, address: &str, who: Incarnation) -> io::Result<Inf
     let reading = async {
         loop {
             let message: ToNode = reader.read().await?;
-            let (true, ToNode::Reply { id, reply }) = (message.is_sound(), message) else {
-                return Err(io::Error::other("it sent nonsense"));
+            let (id, reply) = match (message.is_sound(), message) {
+                (true, ToNode::Reply { id, reply }) => (id, reply),
+                (_, ToNode::SearchAt(_)) if env.now() < stays_until => continue,
+                (_, ToNode::SearchAt(address)) => return Ok(address),
+                _ => return Err(io::Error::other("it sent nonsense")),
             };
             let caller = connections.leader.lock().calls.remove(&id);
             if let Some(caller) = caller {

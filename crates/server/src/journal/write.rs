@@ -51,7 +51,7 @@ pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record])) -> 
         // What the records point to was flushed before they were queued.
         writes.flush().await?;
 
-        publisher.publish(&records, end, env.now());
+        publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");
         on_published(&records);
         {
             let mut queue = journal.queue.lock();

@@ -8,6 +8,7 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -17,12 +18,13 @@ use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use shoal_disk::{Result, Volume};
 use shoal_format::inode::{Head, directory_outline};
+use shoal_format::wire::DirectoryChanges;
 use shoal_format::{CommitNo, Ino, Key};
 use shoal_tree::Detail;
 use tokio::sync::Semaphore;
 
 use super::matching::trails;
-use crate::view::Items;
+use crate::view::{Feed, Items, Subscription};
 
 /// The most that one answer holds. The node asks again for the rest.
 const MAX_OUTLINES: usize = 4096;
@@ -32,11 +34,16 @@ const MAX_READINGS: usize = 8;
 /// What an entry takes besides its bytes.
 const OVERHEAD: u64 = 128;
 
+pub type Noted = Arc<(CommitNo, DirectoryChanges)>;
+
 pub struct Directories {
     /// Each outline, and the commit as of which it is.
     cache: Cache<Ino, (CommitNo, Bytes), BySize, FixedState>,
     /// The last commit that may have altered a directory. Many directories share each of these.
     altered: Box<[AtomicU64]>,
+    /// The last that may have altered any.
+    last_noted: AtomicU64,
+    changes: Feed<Noted>,
 }
 
 #[derive(Clone)]
@@ -55,6 +62,8 @@ impl Directories {
         Self {
             cache: Cache::with(entries, bytes, BySize, FixedState::default(), lifecycle),
             altered: (0..entries.div_ceil(8)).map(|_| AtomicU64::new(last_commit.0)).collect(),
+            last_noted: AtomicU64::new(last_commit.0),
+            changes: Feed::default(),
         }
     }
 
@@ -63,8 +72,19 @@ impl Directories {
     }
 
     /// Must be called before the commit can be published.
-    pub fn alter(&self, commit: CommitNo, dirs: &[Ino]) {
-        dirs.iter().for_each(|dir| _ = self.last_altered(*dir).fetch_max(commit.0, SeqCst));
+    pub fn alter(&self, commit: CommitNo, changes: &DirectoryChanges) {
+        changes.altered.iter().for_each(|dir| _ = self.last_altered(*dir).fetch_max(commit.0, SeqCst));
+        if !changes.altered.is_empty() || !changes.outlines.is_empty() {
+            self.last_noted.fetch_max(commit.0, SeqCst);
+            self.changes.send(|| Arc::new((commit, changes.clone())));
+        }
+    }
+
+    /// To the changes of all commits after the one that it gives.
+    pub fn subscribe(&self) -> (Subscription<Noted>, CommitNo) {
+        // In this order, so that a change which misses the subscription is counted.
+        let subscription = self.changes.subscribe();
+        (subscription, CommitNo(self.last_noted.load(SeqCst)))
     }
 
     pub fn remember(&self, as_of: CommitNo, outlines: impl IntoIterator<Item = (Ino, Bytes)>) {

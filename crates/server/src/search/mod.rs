@@ -2,8 +2,13 @@
 //!
 //! All of it runs on threads of its own, with their own connections to the disks, and mostly on a connection from the
 //! node that is kept for it. So it waits for no lock, commit or merge, and delays none.
+//!
+//! When searches are many, the leader sends the nodes to standbys, which run the same code on a copy of its state.
 
+mod connection;
 mod directories;
+mod followers;
+mod following;
 mod matching;
 mod recent;
 mod snapshot;
@@ -19,12 +24,16 @@ use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{Settings, Term};
+use shoal_format::{CommitNo, Incarnation, Settings, Term};
 use tokio::sync::Semaphore;
 
-pub use self::directories::Directories;
+pub use self::connection::serve;
+use self::directories::Directories;
+use self::followers::Followers;
+pub use self::followers::feed;
+use self::following::Freshness;
+pub use self::following::stand_by;
 use self::recent::Recent;
-use crate::election::Heartbeat;
 use crate::view;
 
 /// So many searches at once may have us read the main tree, whose pages later ones will want too. The others get only
@@ -32,14 +41,52 @@ use crate::view;
 const READERS: usize = 4;
 
 pub struct Searches {
-    pub env: Env,
-    pub settings: Settings,
-    pub term: Term,
+    env: Env,
+    settings: Settings,
+    term: Term,
+    role: Role,
     pub threads: SearchThreads,
-    pub heartbeat: Arc<Heartbeat>,
-    pub published: view::Reader,
-    pub recent: Mutex<Recent>,
+    published: view::Reader,
+    recent: Mutex<Recent>,
     pub directories: Directories,
+}
+
+enum Role {
+    Leader(Followers),
+    Follower(Freshness),
+}
+
+impl Searches {
+    pub fn for_leader(
+        env: &Env,
+        settings: &Settings,
+        term: Term,
+        threads: SearchThreads,
+        published: view::Reader,
+    ) -> Arc<Self> {
+        let last_commit = published.read().state.accounts.last_commit;
+        Self::new(env, settings, term, Role::Leader(Followers::default()), threads, published, last_commit)
+    }
+
+    /// We will be told what the commits after `directories_after` do to directories.
+    fn new(
+        env: &Env,
+        settings: &Settings,
+        term: Term,
+        role: Role,
+        threads: SearchThreads,
+        published: view::Reader,
+        directories_after: CommitNo,
+    ) -> Arc<Self> {
+        let (env, settings, recent) = (env.clone(), settings.clone(), Mutex::default());
+        let directories = Directories::new(settings.server_cache_bytes / 4, directories_after);
+        Arc::new(Self { env, settings, term, role, threads, published, recent, directories })
+    }
+
+    /// A node lays its unsynced changes over our answers. Once it is fenced, those are changes that never happened.
+    fn check_member(&self, who: Incarnation) -> io::Result<()> {
+        self.published.read().state.accounts.open(who).map(drop).map_err(io::Error::other)
+    }
 }
 
 /// Each has its own connections to the disks.
@@ -66,13 +113,26 @@ impl SearchThreads {
     }
 }
 
-/// To be run on the thread at `place`. An error is the peer's fault.
-pub async fn answer(searches: &Searches, place: usize, call: Call) -> io::Result<Reply> {
+/// To be run on the thread at `place`. `who` is the caller, unless its session has vouched for it. After an error
+/// the connection must end.
+pub async fn answer(
+    searches: &Searches,
+    place: usize,
+    who: Option<Incarnation>,
+    call: Call,
+) -> io::Result<Reply> {
     let meter = Arc::default();
     let volume = &searches.threads.volumes[place].metered(&meter);
+    let count = u64::from(matches!(call, Call::Match(_) | Call::Snapshot(_)));
+    match (&searches.role, &call) {
+        (Role::Leader(followers), _) => followers.count(searches, count),
+        (_, Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. }) => {}
+        (Role::Follower(freshness), _) => freshness.catch_up(count, &meter).await,
+    }
+    who.map_or(Ok(()), |who| searches.check_member(who))?;
     let mut reply = match call {
         Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS => {
-            snapshot::take(searches, volume, &meter, &sought).await
+            snapshot::take(searches, volume, &meter, &sought).await?
         }
         Call::Match(asked) if asked.is_sound() => matching::first_matches(searches, volume, asked).await,
         Call::Directories { dirs, top, view } => {

@@ -1,6 +1,7 @@
 //! Tells a node where the index entries and the items are that it will read for itself.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use futures::future::join_all;
 use shoal_disk::{Meter, Volume};
@@ -76,15 +77,22 @@ impl Snapshot {
 }
 
 /// As of every commit that was acknowledged before the call.
-pub async fn take(searches: &Searches, volume: &Volume, meter: &Meter, sought: &[Sought]) -> Reply {
+pub async fn take(
+    searches: &Searches,
+    volume: &Volume,
+    meter: &Meter,
+    sought: &[Sought],
+) -> io::Result<Reply> {
     let Some(snapshot) = Snapshot::of(searches, &searches.published.read(), sought) else {
-        return Reply::Busy;
+        return Ok(Reply::Busy);
     };
     // A successor may have acknowledged commits that we know nothing of.
-    let confirm =
-        meter.count(searches.heartbeat.confirm(), |&round_trips| Cost { round_trips, ..Cost::default() });
-    let ((sources, end), _) = futures::join!(snapshot.with_recent(searches, volume, sought), confirm);
-    Reply::Snapshot { sources, end, cost: Cost::default() }
+    let lead = meter.count(volume.arbiter().lead(), |_| Cost::ROUND_TRIP);
+    let ((sources, end), lead) = futures::join!(snapshot.with_recent(searches, volume, sought), lead);
+    if lead.map_err(io::Error::other)?.term > searches.term {
+        return Err(io::Error::other("there is a new leader"));
+    }
+    Ok(Reply::Snapshot { sources, end, cost: Cost::default() })
 }
 
 /// The runs and leaves that hold `ranges`, in `view` or else as of now.

@@ -59,7 +59,7 @@ impl Session<'_> {
             }
             Call::Snapshot(_) | Call::Match(_) | Call::Directories { .. } | Call::Locate { .. } => {
                 let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
-                let answering = async move { search::answer(&searches, place, call).await };
+                let answering = async move { search::answer(&searches, place, None, call).await };
                 Ok(parts.env.start(Lane::Search(place), answering).await?)
             }
             // Refused only if it was done already.
@@ -93,7 +93,7 @@ impl Session<'_> {
         let (by, counter) = (self.who, commit.counter);
         // While the journal's queue is locked, and so before any view holds the commit.
         let number = |accounts: &Accounts| {
-            searches.directories.alter(accounts.last_commit, &directories.altered);
+            searches.directories.alter(accounts.last_commit, &directories);
             accounts.last_commit
         };
         let (number, ticket) = match journal.enqueue(Record::Committed { by, commit }, number).await {

@@ -25,6 +25,8 @@ pub enum Peer {
     Node(Incarnation, Holder),
     /// A member's connection for searches.
     Searcher(Incarnation),
+    /// A standby that would answer searches at this address.
+    Follower(String),
     /// A standby, which has yet to be answered.
     Helper {
         name: String,
@@ -50,6 +52,10 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
             Hello { purpose: Purpose::Search(who), .. } => {
                 outbox.send(&Greeting::Searching);
                 return Ok(Some(Peer::Searcher(who)));
+            }
+            Hello { purpose: Purpose::Follow { address }, .. } => {
+                outbox.send(&Greeting::Searching);
+                return Ok(Some(Peer::Follower(address)));
             }
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(parts, order).await)

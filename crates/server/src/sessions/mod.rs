@@ -6,7 +6,6 @@
 mod calls;
 mod changes;
 mod greeting;
-mod searcher;
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use shoal_disk::Volume;
-use shoal_env::{Env, FrameReader, Lane, Mark, Outbox, Side, Stream};
+use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_NAME;
 use shoal_format::lock::{Intent, Mode, Need};
@@ -32,7 +31,7 @@ use crate::journal::{Journal, Notes};
 use crate::locks::{Disconnected, Holder, Locks};
 use crate::members::{Members, Posted, Roster};
 use crate::merge::Merger;
-use crate::search::Searches;
+use crate::search::{self, Searches};
 use crate::space::{Allocator, DiskAdder};
 use crate::status::Reporter;
 use crate::view;
@@ -86,16 +85,20 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
         peer = greeting => peer?,
         written = &mut writing => return written,
     };
-    if let Some(Peer::Searcher(who)) = peer {
-        let (searches, place) = (parts.searches.clone(), parts.searches.threads.take_turn());
-        let serving = future::try_join(searcher::serve(searches, place, who, reader, outbox), writing);
-        return env.start(Lane::Search(place), serving).await.map(drop);
-    }
+    let peer = match (peer, parts.searches.clone()) {
+        (Some(Peer::Searcher(who)), searches) => {
+            return search::serve(searches, who, reader, outbox, writing).await;
+        }
+        (Some(Peer::Follower(at)), searches) => {
+            return search::feed(searches, at, reader, outbox, writing).await;
+        }
+        (peer, _) => peer,
+    };
     let reading = async move {
         match peer {
             Some(Peer::Node(who, holder)) => Session { parts, who, holder, outbox }.run(reader).await,
             Some(Peer::Helper { name, threads }) => parts.hiring.employ(name, threads, reader, outbox).await,
-            Some(Peer::Searcher(_)) | None => Ok(()),
+            _ => Ok(()),
         }
     };
     // Once reading is done, writing ends by itself when the last words are sent.

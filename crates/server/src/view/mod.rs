@@ -1,8 +1,10 @@
 //! The durable state, and what is derived from it to answer nodes quickly.
 //!
 //! It is all that a node is ever told: a root that a failover could take back would let a node drop runs that it
-//! still needs. Only the journal's writer has the [`Publisher`], and so nothing else can change it.
+//! still needs. Only the journal's writer has the [`Publisher`], and so nothing else can change it. A standby that answers
+//! searches has a copy, to which it applies the same records.
 
+mod feed;
 mod run_index;
 mod tally;
 
@@ -16,12 +18,13 @@ use shoal_env::Instant;
 use shoal_format::catalog::{Catalog, SortedFile};
 use shoal_format::journal::JournalPos;
 use shoal_format::lock::{LeafRef, RunRef};
-use shoal_format::record::Record;
+use shoal_format::record::{Record, Refusal};
 use shoal_format::shard::MainTree;
 use shoal_format::state::State;
 use shoal_format::wire::View;
 use shoal_format::{CommitNo, KeyRange};
 
+pub use self::feed::{Feed, Subscription};
 use self::run_index::RunIndex;
 use self::tally::Tally;
 
@@ -51,6 +54,8 @@ pub struct Published {
     /// The entries in the waiting chunks.
     pub chunk_entries: u64,
     pub tally: Tally,
+    /// Gets each batch in the same moment as `state` does.
+    pub batches: Feed<Arc<[Record]>>,
     /// When commits up to each number had been published, back to the oldest that awaits some work.
     arrivals: VecDeque<(CommitNo, Instant)>,
 }
@@ -86,8 +91,8 @@ impl Published {
         let run_index = RunIndex::new(catalog.main.floor)
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
-        let (earlier_trees, tally) = Default::default();
-        Self { run_index, earlier_trees, chunk_entries, tally, arrivals, journal_end, state }
+        let (earlier_trees, tally, batches) = Default::default();
+        Self { run_index, earlier_trees, chunk_entries, tally, batches, arrivals, journal_end, state }
     }
 
     /// As they are now.
@@ -130,12 +135,12 @@ impl Published {
         self.arrivals.get(self.arrivals.partition_point(|(last, _)| *last < commit)).map(|(_, at)| *at)
     }
 
-    fn apply(&mut self, record: &Record, now: Instant) {
+    fn apply(&mut self, record: &Record, now: Instant) -> Result<(), Refusal> {
         if let Record::Merged { .. } = record {
             while self.earlier_trees.pop_front_if(|(_, replaced)| now - *replaced > VIEWS_LAST).is_some() {}
             self.earlier_trees.push_back((self.state.catalog.main.clone(), now));
         }
-        self.state.apply(record).expect("the record was judged when it was queued");
+        self.state.apply(record)?;
         self.tally.count(record);
         match record {
             Record::Committed { commit, .. } => {
@@ -146,6 +151,7 @@ impl Published {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn note_arrivals(&mut self, now: Instant) {
@@ -171,15 +177,22 @@ impl Publisher {
         Reader(self.0.clone())
     }
 
-    /// Makes a durable batch known.
-    pub fn publish(&mut self, records: &[Record], journal_end: JournalPos, now: Instant) {
+    /// Makes a durable batch known. After a refusal the state is of no use.
+    pub fn publish(
+        &mut self,
+        records: &[Record],
+        journal_end: JournalPos,
+        now: Instant,
+    ) -> Result<(), Refusal> {
         let mut run_index = self.next_run_index(records);
         let mut published = self.0.write();
         // The old one is dropped once the lock is free.
         std::mem::swap(&mut published.run_index, &mut run_index);
-        records.iter().for_each(|record| published.apply(record, now));
+        records.iter().try_for_each(|record| published.apply(record, now))?;
+        published.batches.send(|| records.into());
         published.note_arrivals(now);
         published.journal_end = journal_end;
+        Ok(())
     }
 
     /// Only the journal's writer publishes, so nothing changes between this and the batch.

@@ -24,6 +24,7 @@ pub fn decode_all(bytes: &[u8]) -> usize {
         both_ways::<wire::ToNode>(bytes).is_some_and(|message| message.is_sound()),
         both_ways::<work::ToHelper>(bytes).is_some(),
         both_ways::<work::FromHelper>(bytes).is_some(),
+        both_ways::<shoal_format::follow::CatchUp>(bytes).is_some(),
         both_ways::<State>(bytes).is_some(),
         both_ways::<reservation::Hello>(bytes).is_some(),
         both_ways::<reservation::Control>(bytes).is_some(),

@@ -10,6 +10,7 @@ mod compaction;
 mod crowds;
 mod failover;
 mod fencing;
+mod followers;
 mod helpers;
 mod leases;
 mod listings;

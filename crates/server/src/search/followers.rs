@@ -1,0 +1,148 @@
+//! The leader's end of the standbys that [follow](super::following) it: when they are needed, and who searches where.
+//!
+//! While searches are few the standbys rest, since the leader answers a round trip sooner.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join;
+use parking_lot::Mutex;
+use shoal_env::{FrameReader, Instant, Lane, Outbox, Signal};
+use shoal_format::Incarnation;
+use shoal_format::follow::{CatchUp, Update};
+use shoal_format::record::Record;
+
+use super::directories::Noted;
+use super::{Role, Searches};
+use crate::view::Subscription;
+
+/// The standbys go on for this long after the last second that had too many searches.
+const LINGER: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Followers {
+    demand: Mutex<Demand>,
+    /// By connection: the address, and whether it has the state.
+    connected: Mutex<BTreeMap<u64, (String, bool)>>,
+    changed: Signal,
+}
+
+#[derive(Default)]
+struct Demand {
+    second_ends: Instant,
+    searches: u64,
+    is_high_until: Instant,
+}
+
+impl Followers {
+    /// Counts searches, whoever answered them.
+    pub fn count(&self, Searches { env, settings, .. }: &Searches, searches: u64) {
+        let (now, demand) = (env.now(), &mut *self.demand.lock());
+        if now >= demand.second_ends {
+            (demand.second_ends, demand.searches) = (now + Duration::from_secs(1), 0);
+        }
+        demand.searches = demand.searches.saturating_add(searches);
+        if demand.searches >= settings.leader_searches_per_s {
+            demand.is_high_until = now + LINGER;
+        }
+    }
+
+    /// Waits until the standby whose turn this node is has the state. Were any that is ready taken, the first would get all.
+    pub async fn ready_for(&self, who: Incarnation) -> String {
+        let ready = || {
+            let connected = self.connected.lock();
+            let (address, has_state) =
+                connected.values().nth((who.0 as usize).checked_rem(connected.len())?)?;
+            has_state.then(|| address.clone())
+        };
+        self.changed.until(ready).await
+    }
+}
+
+/// A follower's entry, for as long as its connection lasts.
+struct Entry<'a>(&'a Followers, u64);
+
+impl Entry<'_> {
+    fn set(&self, address: &str, has_state: bool) {
+        let before = self.0.connected.lock().insert(self.1, (address.into(), has_state));
+        if before.is_none_or(|(_, had_state)| had_state != has_state) {
+            self.0.changed.raise();
+        }
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        self.0.connected.lock().remove(&self.1);
+        self.0.changed.raise();
+    }
+}
+
+/// Takes over a follower's connection that has been greeted.
+pub async fn feed(
+    searches: Arc<Searches>,
+    address: String,
+    reader: FrameReader,
+    outbox: Outbox,
+    writing: impl Future<Output = io::Result<()>> + Send + 'static,
+) -> io::Result<()> {
+    let (env, place) = (searches.env.clone(), searches.threads.take_turn());
+    env.start(Lane::Search(place), try_join(answer_all(searches, address, reader, outbox), writing))
+        .await
+        .map(drop)
+}
+
+async fn answer_all(
+    searches: Arc<Searches>,
+    address: String,
+    mut reader: FrameReader,
+    outbox: Outbox,
+) -> io::Result<()> {
+    let Searches { env, settings, role: Role::Leader(followers), .. } = &*searches else {
+        unreachable!("only the leader greets a follower")
+    };
+    let (entry, mut copy) = (Entry(followers, env.random()), None);
+    loop {
+        let CatchUp { has_state, searches: count } = env.timeout(settings.lease, reader.read()).await??;
+        followers.count(&searches, count);
+        let is_needed = env.now() < followers.demand.lock().is_high_until;
+        let update = match copy.take().filter(|_| has_state) {
+            None if is_needed && !has_state => Some(Replica::begin(&searches)),
+            Some(copy) if is_needed => Replica::update(copy, &searches),
+            _ => None,
+        };
+        entry.set(&address, has_state && update.is_some());
+        let (kept, update) = update.unzip();
+        copy = kept;
+        outbox.queue(&update.unwrap_or(Update::Rest));
+        outbox.write_here();
+    }
+}
+
+/// What a follower that has the state has yet to be told.
+struct Replica {
+    batches: Subscription<Arc<[Record]>>,
+    directories: Subscription<Noted>,
+}
+
+impl Replica {
+    fn begin(searches: &Searches) -> (Self, Update) {
+        let (directories, directories_after) = searches.directories.subscribe();
+        let published = searches.published.read();
+        let (batches, state) = (published.batches.subscribe(), Box::new(published.state.clone()));
+        (Self { batches, directories }, Update::Whole { term: searches.term, state, directories_after })
+    }
+
+    /// `None` if it has fallen too far behind.
+    fn update(mut self, searches: &Searches) -> Option<(Self, Update)> {
+        // Under the lock, so that whatever anybody may have been told is among them.
+        let published = searches.published.read();
+        let batches = self.batches.drain()?;
+        drop(published);
+        // Afterwards, since a commit's changes to directories are noted before it is published.
+        let directories = self.directories.drain()?;
+        Some((self, Update::Changes { directories, batches }))
+    }
+}

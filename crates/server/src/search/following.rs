@@ -1,0 +1,202 @@
+//! A standby's part in searches: it keeps a copy of the leader's state while the leader wants it to, and answers from that.
+//!
+//! Invariant: before it gives a search a new view, it has asked the leader for all changes, and asked *after* the search
+//! did. So its answer is one that the leader could have given. One question serves all who are waiting.
+//!
+//! Any trouble drops the copy and ends the nodes' connections. They go back to the leader.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{self, UnboundedSender};
+use parking_lot::Mutex;
+use shoal_disk::{Access, Meter, Volume};
+use shoal_env::{Env, FrameReader, Lane, Listener, Outbox, Side, Signal, Stream};
+use shoal_format::follow::{CatchUp, Update};
+use shoal_format::journal::JournalPos;
+use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::wire::{Cost, Greeting, Hello, Invitation, Purpose};
+use shoal_format::{Settings, codec};
+use tracing::{debug, info};
+
+use super::{Role, SearchThreads, Searches};
+use crate::view::Publisher;
+
+/// The questions to the leader, by number.
+#[derive(Default)]
+pub struct Freshness {
+    questions: Mutex<Questions>,
+    wanted: Signal,
+    answered: Signal,
+}
+
+#[derive(Default)]
+struct Questions {
+    wanted: u64,
+    asked: u64,
+    answered: u64,
+    searches: u64,
+}
+
+impl Freshness {
+    /// Returns once the copy has all that the leader had published at the call.
+    pub async fn catch_up(&self, searches: u64, meter: &Meter) {
+        let (wanted, round_trips) = {
+            let questions = &mut *self.questions.lock();
+            questions.searches += searches;
+            questions.wanted = questions.asked + 1;
+            (questions.wanted, questions.wanted - questions.answered)
+        };
+        self.wanted.raise();
+        let answered = self.answered.when(|| self.questions.lock().answered >= wanted);
+        meter.count(answered, |()| Cost { round_trips, ..Cost::default() }).await;
+    }
+}
+
+/// Follows whoever leads, until it is dropped. It accepts connections only while it has a copy.
+pub async fn stand_by(
+    env: &Env,
+    settings: &Settings,
+    observer: &Volume,
+    address: &str,
+    listener: &mut dyn Listener,
+) -> Infallible {
+    let (copies, mut next_copy) = mpsc::unbounded();
+    let follower = Follower {
+        env: env.clone(),
+        settings: settings.clone(),
+        observer: observer.clone(),
+        address: address.into(),
+        copies,
+    };
+    let _following = env.start(Lane::Prompt, follower.run());
+    let mut copy: Option<Arc<Searches>> = None;
+    loop {
+        let serving = async {
+            let Some(searches) = copy else { return std::future::pending().await };
+            shoal_env::serve(env, listener, |stream| admit(searches.clone(), stream)).await
+        };
+        copy = tokio::select! {
+            biased;
+            Some(next) = next_copy.next() => next,
+            never = serving => match never {},
+        };
+    }
+}
+
+/// Anybody who takes us for the leader is hung up on.
+async fn admit(searches: Arc<Searches>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
+    let mut stream = searches.env.secure(stream, Side::Server).await?;
+    shoal_env::write_frame(&mut stream, &Invitation).await?;
+    let (mut reader, outbox, writing) = shoal_env::split(stream);
+    let ours = searches.threads.volumes[0].id();
+    let who = match codec::decode(&reader.read_bytes().await?, "hello") {
+        Ok(Hello { version: PROTOCOL_VERSION, volume, purpose: Purpose::Search(who) }) if volume == ours => {
+            who
+        }
+        _ => return Err(io::Error::other("we answer only searches")),
+    };
+    outbox.send(&Greeting::Searching);
+    Ok(async move { drop(super::serve(searches, who, reader, outbox, writing).await) })
+}
+
+struct Follower {
+    env: Env,
+    settings: Settings,
+    observer: Volume,
+    address: String,
+    copies: UnboundedSender<Option<Arc<Searches>>>,
+}
+
+impl Follower {
+    async fn run(self) {
+        loop {
+            let lead = self.observer.arbiter().lead().await.unwrap_or_default();
+            if let Some(leader) = lead.address.filter(|leader| *leader != self.address) {
+                let Err(why) = self.connect(&leader).await;
+                debug!("not following {leader}: {why}");
+                let _ = self.copies.unbounded_send(None);
+            }
+            // Sending the whole state is dear, so a follower that keeps failing must not ask for it often.
+            self.env.sleep(self.settings.leader_timeout).await;
+        }
+    }
+
+    async fn connect(&self, leader: &str) -> io::Result<Infallible> {
+        let Self { env, settings, .. } = self;
+        let connecting = async { env.secure(env.connect(leader).await?, Side::Client).await };
+        let (mut reader, outbox, writing) = shoal_env::split(env.timeout(settings.lease, connecting).await??);
+        let following = async {
+            let Invitation = env.timeout(settings.lease, reader.read()).await??;
+            let purpose = Purpose::Follow { address: self.address.clone() };
+            outbox.send(&Hello { version: PROTOCOL_VERSION, volume: self.observer.id(), purpose });
+            let Greeting::Searching = env.timeout(settings.lease, reader.read()).await?? else {
+                return Err(io::Error::other("it declined"));
+            };
+            loop {
+                self.follow_if_wanted(&mut reader, &outbox).await?;
+                env.sleep(settings.heartbeat).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = following => ended,
+            written = writing => written.and(Err(io::ErrorKind::ConnectionAborted.into())),
+        }
+    }
+
+    /// Returns when the leader has no use for us.
+    async fn follow_if_wanted(&self, reader: &mut FrameReader, outbox: &Outbox) -> io::Result<()> {
+        let Self { env, settings, .. } = self;
+        let mut ask = async |question: CatchUp| {
+            outbox.queue(&question);
+            outbox.write_here();
+            env.timeout(settings.lease, reader.read::<Update>()).await?
+        };
+        let Update::Whole { term, state, directories_after } =
+            ask(CatchUp { has_state: false, searches: 0 }).await?
+        else {
+            return Ok(());
+        };
+        let opening = async {
+            let volume = self.observer.reopen(Access::Observer, settings.server_cache_bytes / 2).await?;
+            SearchThreads::open(env, &volume, Access::Observer, settings).await
+        };
+        let threads = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
+        let mut publisher = Publisher::new(*state, JournalPos(0), env.now());
+        let role = Role::Follower(Freshness::default());
+        let searches =
+            Searches::new(env, settings, term, role, threads, publisher.reader(), directories_after);
+        let Role::Follower(Freshness { questions, wanted, answered }) = &searches.role else {
+            unreachable!()
+        };
+        info!(event = "answering_searches", term = term.0, "answering searches for the leader");
+        let _ = self.copies.unbounded_send(Some(searches.clone()));
+
+        loop {
+            let (number, count) = {
+                let questions = &mut *questions.lock();
+                questions.asked += 1;
+                (questions.asked, std::mem::take(&mut questions.searches))
+            };
+            let Update::Changes { directories, batches } =
+                ask(CatchUp { has_state: true, searches: count }).await?
+            else {
+                let _ = self.copies.unbounded_send(None);
+                return Ok(());
+            };
+            for (commit, changes) in directories.iter().map(|noted| &**noted) {
+                searches.directories.alter(*commit, changes);
+                searches.directories.remember(*commit, changes.outlines.iter().cloned());
+            }
+            for batch in batches {
+                publisher.publish(&batch, JournalPos(0), env.now()).map_err(io::Error::other)?;
+            }
+            questions.lock().answered = number;
+            answered.raise();
+            let _ = env.timeout(settings.heartbeat, wanted.when(|| questions.lock().wanted > number)).await;
+        }
+    }
+}

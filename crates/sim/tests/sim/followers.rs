@@ -1,0 +1,137 @@
+//! Standbys that answer searches from a copy of the leader's state.
+
+use shoal_env::Mark;
+use shoal_node::{Query, Rename};
+use shoal_sim::model::Op;
+
+use super::*;
+
+/// No standby catches up in the time that a search takes, unless a search makes it.
+fn always() -> Shape {
+    let mut shape = small();
+    (shape.settings.leader_searches_per_s, shape.settings.lease) = (0, 20 * SECOND);
+    shape
+}
+
+fn answers(cluster: &Cluster) -> u64 {
+    cluster.world.count(Mark::SearchAnsweredByStandby)
+}
+
+async fn paths(reader: &Client) -> Vec<String> {
+    let hits = reader.search(tag("a=x")).await.unwrap();
+    hits.into_iter().map(|hit| String::from_utf8(hit.path).unwrap()).collect()
+}
+
+/// Searches until the standby answers, and gives its machine.
+async fn go_to_standby(cluster: &Cluster, reader: &Client) -> Machine {
+    let (before, leader) = (answers(cluster), cluster.leader().await.machine);
+    while answers(cluster) == before {
+        paths(reader).await;
+        cluster.world.sleep(SECOND / 10).await;
+    }
+    [0, 1].map(Machine::Server).into_iter().find(|server| *server != leader).unwrap()
+}
+
+#[test]
+fn a_standby_knows_of_every_file_and_every_move_that_was_synced_before_a_search() {
+    play(0..3, always(), async |cluster, [writer, reader]| {
+        let dir = writer.create(Ino::ROOT, "0", FileType::Directory).await.unwrap();
+        go_to_standby(cluster, &reader).await;
+        for round in 1..=20 {
+            let file = writer.create(dir, &format!("f{round}"), FileType::Regular).await.unwrap();
+            writer.tag(file, "a", "x").await.unwrap();
+            let [from, to] = [round - 1, round].map(|name| (Ino::ROOT, name.to_string().as_str().into()));
+            writer.call(Op::Rename { from, to, how: Rename::Replace }).await.unwrap();
+            writer.sync().await.unwrap();
+
+            let before = answers(cluster);
+            assert_eq!(
+                paths(&reader).await,
+                Vec::from_iter((1..=round).map(|file| format!("{round}/f{file}")))
+            );
+            assert!(answers(cluster) > before);
+        }
+    });
+}
+
+#[test]
+fn a_standby_that_is_paused_killed_or_cut_off_from_the_leader_costs_a_search_only_time() {
+    for fault in 0..3 {
+        play(0..2, always(), async |cluster, [writer, reader]| {
+            let (leader, standby) = (cluster.leader().await.machine, go_to_standby(cluster, &reader).await);
+            // It must not take over, or the search would go to it as the leader.
+            match fault {
+                0 => cluster.process(standby).strike(Blow::Pause(30 * SECOND)),
+                1 => cluster.process(standby).strike(Blow::PowerLoss),
+                _ => sever(cluster, standby, [leader]),
+            }
+            tagged_file(&writer, "f").await;
+            writer.sync().await.unwrap();
+            let before = answers(cluster);
+            assert_eq!(paths(&reader).await, ["f"]);
+            assert_eq!(answers(cluster), before);
+
+            cluster.world.heal();
+            if fault == 1 {
+                cluster.start(standby);
+            }
+            go_to_standby(cluster, &reader).await;
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
+    for search_leader_matches in [0, 1024] {
+        let mut shape = Shape { servers: 3, ..always() };
+        shape.settings.search_leader_matches = search_leader_matches;
+        play(0..2, shape, async |cluster, [writer, reader]| {
+            let query = Query { paths: false, ..Query::tags([tag("a=x")]) };
+            let found = async || reader.begin_search(query.clone()).finish().await.unwrap().len();
+            let file = tagged_file(&writer, "f").await;
+            writer.sync().await.unwrap();
+            drained(cluster).await;
+            go_to_standby(cluster, &reader).await;
+            assert_eq!(found().await, 1);
+
+            // The old leader, its follower and the reader can't see that the third server has taken over.
+            let (old, servers) = (cluster.leader().await.machine, [0, 1, 2].map(Machine::Server));
+            let has_answered =
+                |server: &Machine| cluster.process(*server).count(Mark::SearchAnsweredByStandby) > 0;
+            let follower = servers.into_iter().find(has_answered).unwrap();
+            writer.tag(file, "a", "y").await.unwrap();
+            sever(cluster, old, [writer.process.machine]);
+            [old, follower, reader.process.machine]
+                .into_iter()
+                .for_each(|it| sever(cluster, it, cluster.stores()));
+            writer.sync().await.unwrap();
+            let asked = cluster.process(follower).count(Mark::SnapshotAsked);
+            let (count, ()) = futures::join!(found(), async {
+                cluster.world.sleep(SECOND).await;
+                assert_eq!(cluster.process(follower).count(Mark::SnapshotAsked), asked + 1);
+                cluster.world.heal();
+            });
+            assert_eq!(count, 0);
+        });
+    }
+}
+
+#[test]
+fn standbys_are_called_in_by_many_searches_and_rest_when_those_are_over() {
+    let mut shape = small();
+    shape.settings.leader_searches_per_s = 20;
+    play(0..2, shape, async |cluster, [reader]| {
+        let answered_by_standby = async |pause: Duration, count| {
+            let before = answers(cluster);
+            for _ in 0..count {
+                paths(&reader).await;
+                cluster.world.sleep(pause).await;
+            }
+            answers(cluster) > before
+        };
+        assert!(!answered_by_standby(SECOND / 10, 50).await);
+        assert!(answered_by_standby(SECOND / 50, 200).await);
+        cluster.world.sleep(70 * SECOND).await;
+        assert!(!answered_by_standby(SECOND / 10, 50).await);
+    });
+}
