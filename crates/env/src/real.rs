@@ -18,6 +18,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream, socket};
 
+const SHORTEST_SLICE: Duration = Duration::from_micros(100);
+
 /// How many threads each [`Lane`] has.
 #[derive(Debug, Clone, Copy)]
 pub struct Threads {
@@ -122,11 +124,25 @@ impl RealHost {
         Instant::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
-    /// Puts this thread ahead of all ordinary work on the machine, where that is allowed.
+    /// Puts this thread ahead of all ordinary work on the machine, where that is allowed. Elsewhere it asks for the
+    /// shortest time slices. That gets it no more time, but since Linux 6.12 it then runs as soon as it wakes.
     pub fn put_first(priority: i32) {
         let parameter = libc::sched_param { sched_priority: priority };
         // SAFETY: the parameter is valid for reading, and 0 is this thread.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) };
+        if unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &parameter) } == 0
+        {
+            return;
+        }
+        // SAFETY: all zeros is a valid `sched_attr`, which is valid for reading and writing, and 0 is this thread.
+        unsafe {
+            let mut attributes: libc::sched_attr = std::mem::zeroed();
+            if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of_val(&attributes), 0)
+                == 0
+            {
+                attributes.sched_runtime = SHORTEST_SLICE.as_nanos() as u64;
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
     }
 
     fn here(&self) -> &Handle {
