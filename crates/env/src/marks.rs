@@ -47,6 +47,8 @@ pub enum Mark {
     Walk,
     /// It had to wait for a name that somebody might have changed.
     WalkWaited,
+    /// It has locked every step of a path, for a mount.
+    PathLocked,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,

@@ -97,6 +97,10 @@ settings! {
     /// How long a mount waits awake for a busy program's next call, on a machine with cores to spare. 0: never.
     #[serde(with = "humantime_serde")]
     linger: Duration = Duration::from_micros(200),
+    /// A mount that lacks a lock on the way along a path reads the path from its caller, asks for all of
+    /// its locks at once, and waits this long for them at most. 0: it reads no path.
+    #[serde(with = "humantime_serde")]
+    whole_path_wait: Duration = ms(100),
     /// A search gives up, with the retry error, after this many restarts in a row without a result.
     search_restarts: u64 = 16,
     /// What one search may hold of the files that its ranges and prefixes match. With more of them than

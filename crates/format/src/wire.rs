@@ -169,6 +169,9 @@ pub struct Walk {
     pub from: Ino,
     pub names: Vec<Vec<u8>>,
     pub aim: Aim,
+    /// For a mount, whose kernel will follow the path for this user. Each name and inode on it is locked, as far
+    /// as the user plainly may go, and the answer only brings their items.
+    pub for_user: Option<u32>,
 }
 
 impl Walk {

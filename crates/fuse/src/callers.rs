@@ -2,11 +2,16 @@
 //!
 //! All of this blocks.
 
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
+
+use shoal_node::Aim;
 
 /// The caller may not have gone to sleep yet. On a crowded machine that can take this many naps.
 const NAPS: u32 = 50_000;
 const NAP: Duration = Duration::from_micros(20);
+/// The least size of a page, and the most of a path.
+const PAGE: u64 = 4096;
 
 /// The call's number, six arguments, and the stack and instruction pointers. `None` if it can't be seen.
 fn call_of(thread: u32) -> Option<String> {
@@ -55,4 +60,48 @@ pub fn truncates(thread: u32) -> bool {
 pub fn descriptor(thread: u32) -> Option<u32> {
     // The kernel ignores the upper half.
     Some(u64::from_str_radix(call_of(thread)?.split(' ').nth(1)?.strip_prefix("0x")?, 16).ok()? as u32)
+}
+
+/// The path that a call is following, and what it will do at the end. It is only a guess: the program's other
+/// threads can change its memory, and the kernel may be following a symbolic link.
+pub fn path(thread: u32) -> Option<(Vec<u8>, Aim)> {
+    let call = call_of(thread)?;
+    let (number, arguments) = call.split_once(' ')?;
+    let (place, aim) = place_of_path(number.parse().ok()?)?;
+    let mut from = u64::from_str_radix(arguments.split(' ').nth(place)?.strip_prefix("0x")?, 16).ok()?;
+    let (memory, mut path) = (std::fs::File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
+    // A page at a time, since the one after the path's end may have to be fetched.
+    for _ in 0..2 {
+        let (known, more) = (path.len(), PAGE - from % PAGE);
+        path.resize(known + more as usize, 0);
+        memory.read_exact_at(&mut path[known..], from).ok()?;
+        if let Some(end) = path.iter().position(|&byte| byte == 0) {
+            path.truncate(end);
+            return Some((path, aim));
+        }
+        from = from.checked_add(more)?;
+    }
+    None
+}
+
+/// Which of a call's arguments is its first path.
+fn place_of_path(call: i64) -> Option<(usize, Aim)> {
+    use libc as c;
+    Some(match call {
+        c::SYS_unlinkat => (1, Aim::Remove),
+        c::SYS_openat | c::SYS_openat2 | c::SYS_newfstatat | c::SYS_statx => (1, Aim::Read),
+        c::SYS_mkdirat | c::SYS_renameat2 | c::SYS_linkat | c::SYS_readlinkat => (1, Aim::Read),
+        c::SYS_faccessat | c::SYS_faccessat2 | c::SYS_fchmodat | c::SYS_fchownat => (1, Aim::Read),
+        c::SYS_utimensat => (1, Aim::Read),
+        c::SYS_getxattr | c::SYS_setxattr | c::SYS_listxattr | c::SYS_removexattr => (0, Aim::Read),
+        c::SYS_lgetxattr | c::SYS_lsetxattr | c::SYS_llistxattr | c::SYS_lremovexattr => (0, Aim::Read),
+        c::SYS_chdir | c::SYS_execve => (0, Aim::Read),
+        #[cfg(target_arch = "x86_64")]
+        c::SYS_unlink => (0, Aim::Remove),
+        #[cfg(target_arch = "x86_64")]
+        c::SYS_open | c::SYS_stat | c::SYS_lstat | c::SYS_access => (0, Aim::Read),
+        #[cfg(target_arch = "x86_64")]
+        c::SYS_mkdir | c::SYS_rename | c::SYS_chmod => (0, Aim::Read),
+        _ => return None,
+    })
 }

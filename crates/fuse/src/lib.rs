@@ -30,6 +30,7 @@ mod retries;
 mod revoker;
 mod sweep;
 mod warden;
+mod whole_paths;
 
 use std::io;
 use std::os::fd::AsFd;

@@ -11,7 +11,7 @@ use shoal_env::{Instant, Outbox};
 use shoal_format::key::range;
 use shoal_format::lock::{Need, Release};
 use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
-use shoal_format::{Ino, KeyRange, Kind};
+use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use crate::locks::OpId;
 use crate::look::Awaited;
@@ -117,10 +117,6 @@ impl Link {
         self.request(|id| ToServer::Acquire { id, needs }, Some(op), now)
     }
 
-    pub fn walk(&mut self, walk: Walk, now: Instant) -> Answer {
-        self.request(|id| ToServer::Walk { id, walk }, None, now)
-    }
-
     /// With no connection there is nobody to tell: the next hello says what we hold.
     pub fn release(&self, range: KeyRange, keep_shared: bool) {
         self.send(&ToServer::Release(Release { range, keep_shared, seen: self.seen }));
@@ -187,6 +183,15 @@ impl State {
             self.await_items(&mut awaited, &keys);
         }
         let answer = self.link.request(|id| ToServer::Look { id, keys, need }, Some(op), self.env.now());
+        self.link.pending.entry(self.link.last_id).and_modify(|pending| pending.awaited = awaited);
+        answer
+    }
+
+    /// If we hold the first name, the answer may bring that too.
+    pub fn walk(&mut self, walk: Walk) -> Answer {
+        let mut awaited = Awaited::default();
+        self.await_items(&mut awaited, &Key::entry(walk.from, &walk.names[0]).only());
+        let answer = self.link.request(|id| ToServer::Walk { id, walk }, None, self.env.now());
         self.link.pending.entry(self.link.last_id).and_modify(|pending| pending.awaited = awaited);
         answer
     }

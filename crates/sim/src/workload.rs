@@ -258,6 +258,9 @@ impl Worker {
         if self.chance(if aim == Aim::Add { 0.8 } else { 0.1 }) {
             names.push(self.new_place().1);
         }
+        if self.chance(0.3) {
+            return self.follow_as_kernel(from, names, aim).await;
+        }
         let last = names[names.len() - 1].clone();
         let Answer::Ino(ino) = self.call(Op::Follow { from, names, aim }).await? else {
             unreachable!("a path gives an inode")
@@ -272,6 +275,25 @@ impl Worker {
             Aim::Remove => Op::Unlink((ino, last)),
         };
         self.call(op).await.map(drop)
+    }
+
+    /// Has the path's locks fetched, perhaps not waiting for them, and then looks up each name.
+    async fn follow_as_kernel(&mut self, mut at: Ino, names: Vec<String>, aim: Aim) -> Result<()> {
+        let (node, path, user) = (self.client.node.clone(), names.join("/"), self.one_of(&[0, 0, 1, 7]));
+        let patience = Duration::from_millis(self.one_of(&[1, 100, 100]));
+        let _ = node.env().timeout(patience, node.lock_path(at, path.as_bytes(), aim, user)).await;
+        let mut last = None;
+        for name in names {
+            let place = last.insert((at, name)).clone();
+            let Answer::Facts(found) = self.call(Op::Lookup(place)).await? else {
+                unreachable!("a lookup gives facts")
+            };
+            at = found.ino;
+        }
+        match last.filter(|_| aim == Aim::Remove) {
+            Some(place) => self.call(Op::Unlink(place)).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     async fn fill(&mut self) -> Result<()> {

@@ -27,3 +27,4 @@ mod suites;
 mod tag;
 mod uninvited;
 mod watch;
+mod whole_paths;

@@ -28,6 +28,7 @@ use crate::moves::Moves;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
 use crate::warden::Warden;
+use crate::whole_paths::WholePaths;
 
 pub struct Mounted {
     pub node: Node,
@@ -42,6 +43,7 @@ pub struct Mounted {
     at: PathBuf,
     known: Known,
     moves: Moves,
+    whole_paths: WholePaths,
     pub retries: Retries,
     pub locks: Locks,
     pub seats: Seats,
@@ -73,6 +75,7 @@ impl Mounted {
             at,
             known,
             moves,
+            whole_paths: WholePaths::default(),
             retries,
             locks,
             seats,

@@ -1,7 +1,7 @@
 //! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
 
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Rename, Result};
+use shoal_node::{Attr, Error, FileType, Rename, Result};
 
 use super::Mounted;
 use crate::owners::Asker;
@@ -14,6 +14,17 @@ impl Mounted {
     }
 
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
+        let is_last = !matches!(name, b"." | b"..")
+            && self.whole_paths.may_pay(&self.node, dir, name)
+            && !Box::pin(self.whole_paths.lock(&self.node, asker, dir, name)).await;
+        let found = self.look_up_one(asker, dir, name).await;
+        if is_last && !found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
+            self.whole_paths.note_end(dir, self.node.env().now());
+        }
+        found
+    }
+
+    async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         self.settle_moves(asker).await;
         let _under_way = self.moves.begin_lookup(self.node.env().now());
         let found = match name {

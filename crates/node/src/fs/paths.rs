@@ -1,8 +1,9 @@
-//! Following paths, for programs that link this library. A kernel follows its own, a name at a time.
+//! Following paths, for programs that link this library. A kernel follows its own, a name at a time, and for it
+//! we can only fetch a path's locks beforehand ([`Node::lock_path`]).
 //!
 //! As on one machine, each name is true at some moment during the call, and those moments are in order.
 //! The names that we hold are read here. For the rest one request has the leader go to the end of the
-//! path, and lock only that (`server/locks/walks.rs`).
+//! path, and lock only that (`server/locks/walks/`).
 //!
 //! Invariant: nothing is kept of a name that was read without a lock, here or in a kernel.
 
@@ -65,11 +66,9 @@ enum Next {
 
 impl State {
     fn plan_walk(&mut self, from: Ino, names: &[&[u8]], aim: Aim) -> Next {
-        let is_plain = |name: &&&[u8]| name.len() <= MAX_NAME && **name != b"..";
-        let count = names.iter().take(Walk::MAX_NAMES).take_while(is_plain).count();
-        let aim = if count == names.len() { aim } else { Aim::Pass };
+        let (names, aim) = leaders_part(names, aim);
         // A file's own name is locked as any other is, with its neighbours if they seem to be wanted.
-        let directories = &names[..count - usize::from(aim != Aim::Pass)];
+        let directories = &names[..names.len() - usize::from(aim != Aim::Pass)];
         let is_ours = |name: Key| {
             self.locks.is_exclusive(&name) || self.locks.at(&name).is_some() && self.items.knows(&name)
         };
@@ -78,10 +77,21 @@ impl State {
         } else if self.recent_walks.repeats((from, directories), self.short_idle_time(), self.env.now()) {
             Next::LockAll
         } else {
-            let names = names[..count].iter().map(|name| name.to_vec()).collect();
-            Next::Leader(self.link.walk(Walk { from, names, aim }, self.env.now()))
+            self.ask_for_walk(from, names, aim, None)
         }
     }
+
+    fn ask_for_walk(&mut self, from: Ino, names: &[&[u8]], aim: Aim, for_user: Option<u32>) -> Next {
+        let names = names.iter().map(|name| name.to_vec()).collect();
+        Next::Leader(self.walk(Walk { from, names, aim, for_user }))
+    }
+}
+
+/// The first names of a path, as many as the leader can follow, and what is to be done at their end.
+fn leaders_part<'a>(names: &'a [&'a [u8]], aim: Aim) -> (&'a [&'a [u8]], Aim) {
+    let is_plain = |name: &&&[u8]| name.len() <= MAX_NAME && **name != b"..";
+    let count = names.iter().take(Walk::MAX_NAMES).take_while(is_plain).count();
+    (&names[..count], if count == names.len() { aim } else { Aim::Pass })
 }
 
 fn names_in(path: &[u8]) -> SmallVec<[&[u8]; 8]> {
@@ -98,7 +108,7 @@ impl Node {
         let (mut at, mut rest, mut may_ask) = (from, &names[..], true);
         let end = usize::from(aim.changes_name());
         while rest.len() > end {
-            let next = if may_ask { self.plan_walk(at, rest, aim)? } else { Next::Lock };
+            let next = if may_ask { self.plan(|state| state.plan_walk(at, rest, aim))? } else { Next::Lock };
             match next {
                 // An answer that is lost with our incarnation, or comes after our lease, tells nothing.
                 Next::Leader(answer) => {
@@ -117,11 +127,41 @@ impl Node {
         Ok(at)
     }
 
-    fn plan_walk(&self, from: Ino, names: &[&[u8]], aim: Aim) -> Result<Next> {
+    /// Whether a lookup would have to ask the leader for this name, or for the directory that it leads to.
+    pub fn must_ask_for(&self, dir: Ino, name: &[u8]) -> bool {
+        let (key, state) = (Key::entry(dir, name), self.core.state.lock());
+        let is_lacking = |Entry { ino, file_type }| {
+            file_type == FileType::Directory && state.locks.at(&Key::inode(ino)).is_none()
+        };
+        state.locks.at(&key).is_none()
+            || match state.items.get(&key) {
+                Ok(value) => value.is_some_and(|value| Entry::decode(&value).is_ok_and(is_lacking)),
+                Err(_) => state.should_look_at(&key),
+            }
+    }
+
+    /// Fetches in one request the locks and items that lookups along `path` will need, as far as `user` plainly
+    /// may follow it. With [`Aim::Remove`], also those for removing the file at its end.
+    ///
+    /// It changes no answer, and may be given up at any time.
+    pub async fn lock_path(&self, from: Ino, path: &[u8], aim: Aim, user: u32) {
+        let names = names_in(path);
+        let (names, aim) = leaders_part(&names, aim);
+        let ask = |state: &mut State| match state.may_look() && !names.is_empty() {
+            true => state.ask_for_walk(from, names, aim, Some(user)),
+            false => Next::Lock,
+        };
+        if let Ok(Next::Leader(answer)) = self.plan(ask) {
+            let _ = answer.await;
+        }
+    }
+
+    /// Sends any request that `plan` makes. A node that can't ask goes by locks, and waits or fails there.
+    fn plan(&self, plan: impl FnOnce(&mut State) -> Next) -> Result<Next> {
         let (next, outbox) = self.core.with(|state| {
             state.check_alive()?;
             let is_ready = !state.leaving && state.has_lease(state.env.now());
-            let next = if is_ready { state.plan_walk(from, names, aim) } else { Next::Lock };
+            let next = if is_ready { plan(state) } else { Next::Lock };
             let outbox = matches!(next, Next::Leader(_)).then(|| state.link.outbox()).flatten();
             Ok::<_, Error>((next, outbox))
         })?;

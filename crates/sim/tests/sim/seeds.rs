@@ -38,6 +38,7 @@ fn seeds_with_any_queries_keep_every_promise() {
 fn seeds_that_follow_paths_keep_every_promise() {
     let batch = pass(WALK_SEEDS.start..WALK_SEEDS.start + 200, run);
     assert!(batch.seeds_with.get(Mark::WalkWaited) > 50);
+    assert!(batch.seeds_with.get(Mark::PathLocked) > 50);
 }
 
 #[test]

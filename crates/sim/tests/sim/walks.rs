@@ -161,3 +161,74 @@ fn a_leader_that_has_been_replaced_is_not_believed_about_a_path() {
         assert_eq!(followed, Err(Error::NotFound));
     });
 }
+
+/// Looks up each name of a path, as a kernel does.
+async fn look_up(node: &Client, path: &str) -> Result<Ino, Error> {
+    let mut at = Ino::ROOT;
+    for name in path.split('/') {
+        let Answer::Facts(found) = node.call(Op::Lookup((at, name.into()))).await? else { unreachable!() };
+        at = found.ino;
+    }
+    Ok(at)
+}
+
+#[test]
+fn a_kernel_retags_or_deletes_for_one_request_if_its_path_is_known() {
+    play(0..3, small(), async |cluster, [maker, tagger, remover]| {
+        let [_, b, file] = cold_path(cluster, &maker).await;
+        let before = counts(cluster);
+        tagger.node.lock_path(Ino::ROOT, b"a/b/file", Aim::Read, 0).await;
+        assert_eq!(look_up(&tagger, "a/b/file").await, Ok(file));
+        tagger.tag(file, "a", "x").await.unwrap();
+        assert_eq!(cost(cluster, before), [1, 4, 0]);
+
+        let before = counts(cluster);
+        remover.node.lock_path(Ino::ROOT, b"a/b/file", Aim::Remove, 0).await;
+        assert_eq!(look_up(&remover, "a/b/file").await, Ok(file));
+        remover.call(Op::Unlink((b, "file".into()))).await.unwrap();
+        assert_eq!(cost(cluster, before)[0], 1);
+    });
+}
+
+#[test]
+fn a_path_that_is_locked_for_a_kernel_shows_what_is_not_committed() {
+    play(0..3, small(), async |cluster, [maker, mounted]| {
+        let [a, _, file] = cold_path(cluster, &maker).await;
+        rename(&maker, a).await;
+        maker.call(Op::Permit { ino: file, mode: 0o600, uid: 7 }).await.unwrap();
+        mounted.node.lock_path(Ino::ROOT, b"a/b/file", Aim::Read, 0).await;
+        assert_eq!(look_up(&mounted, "a/b/file").await, Err(Error::NotFound));
+        maker.call(Op::Permit { ino: file, mode: 0o640, uid: 7 }).await.unwrap();
+        mounted.node.lock_path(Ino::ROOT, b"a/c/file", Aim::Read, 0).await;
+        // The model knows which mode this must give.
+        assert_eq!(look_up(&mounted, "a/c/file").await, Ok(file));
+    });
+}
+
+#[test]
+fn a_user_takes_no_lock_from_others_that_its_call_could_not() {
+    let mut shape = small();
+    shape.settings.lock_idle_time = LONG;
+    play(0..3, shape, async |cluster, [maker, mounted]| {
+        let a = maker.create(Ino::ROOT, "a", FileType::Directory).await.unwrap();
+        maker.create(a, "dir", FileType::Directory).await.unwrap();
+        maker.create(a, "file", FileType::Regular).await.unwrap();
+        // The mode of `a`, which user 7 owns; the call; and whether the last name is locked, and for writing.
+        for (mode, user, aim, name, expected) in [
+            (0o770, 8, Aim::Read, "file", (false, false)),
+            (0o707, 8, Aim::Remove, "file", (false, false)),
+            (0o755, 8, Aim::Remove, "file", (true, false)),
+            (0o1777, 8, Aim::Remove, "file", (true, false)),
+            (0o700, 0, Aim::Remove, "dir", (true, false)),
+            (0o700, 7, Aim::Remove, "file", (true, true)),
+        ] {
+            maker.call(Op::Permit { ino: a, mode, uid: 7 }).await.unwrap();
+            maker.call(Op::Lookup((a, name.into()))).await.unwrap();
+            maker.sync().await.unwrap();
+            mounted.node.lock_path(Ino::ROOT, format!("a/{name}").as_bytes(), aim, user).await;
+            let lacks = |node: &Client| node.node.must_ask_for(a, name.as_bytes());
+            assert_eq!((!lacks(&mounted), lacks(&maker)), expected, "{mode:o}, user {user}, {name}");
+        }
+        assert_eq!(cluster.world.count(Mark::PathLocked), 6);
+    });
+}

@@ -9,6 +9,9 @@
 //! held it exclusively. The node keeps nothing of such a name, and believes it only within its lease.
 //!
 //! What is locked at the end only saves the node from asking. It isn't pinned, and may be recalled at once.
+//! A kernel needs a lock on every step, and gets them in the same way (`whole`).
+
+mod whole;
 
 use shoal_env::Mark;
 use shoal_format::inode::FileType;
@@ -21,27 +24,39 @@ use tokio::sync::oneshot;
 
 use super::{Disconnected, Holder, Locks};
 
+/// The intents for a directory, and for a name in it.
+const TO_READ: [Intent; 2] = [Intent::Pass, Intent::Read];
+const TO_CHANGE: [Intent; 2] = [Intent::Stamp, Intent::Write];
+
 /// One walk, for one request of one node.
 struct Walker<'a> {
     locks: &'a Locks,
     holder: Holder,
     id: u64,
-    /// The items under the locks that it has granted.
+    /// The items under the locks that it has granted, or that the node had.
     found: Vec<Found>,
 }
 
 impl Locks {
     /// It stops short at anything unusual, which the node then meets for itself.
     pub async fn walk(&self, holder: Holder, id: u64, walk: Walk) -> Result<Walked, Disconnected> {
-        self.env.mark(Mark::Walk);
         let mut walker = Walker { locks: self, holder, id, found: Vec::new() };
+        if let Some(user) = walk.for_user {
+            self.env.mark(Mark::PathLocked);
+            walker.lock_path(&walk, user).await?;
+            return Ok(Walked { steps: 0, at: walk.from, found: walker.found });
+        }
+        self.env.mark(Mark::Walk);
         let (mut steps, mut at) = (0, walk.from);
         for name in &walk.names {
             let aim = if steps + 1 == walk.names.len() { walk.aim } else { Aim::Pass };
             let key = Key::entry(at, name);
             if aim.changes_name() {
                 let is_removed = |entry: &Entry| aim == Aim::Remove && entry.file_type != FileType::Directory;
-                if let Some(file) = walker.lock_name(key).await?.filter(is_removed) {
+                // A node that holds the name knows more of it than we do.
+                if !walker.is_met(&exactly(key.only(), Intent::Write))?
+                    && let Some(file) = walker.lock_name(key, TO_CHANGE).await?.filter(is_removed)
+                {
                     walker.lock_file(file, Intent::Write).await?;
                 }
                 break;
@@ -97,23 +112,21 @@ impl Walker<'_> {
         Ok(())
     }
 
-    /// Locks a name and its directory for a change, and gives what the name leads to, if that was read.
-    async fn lock_name(&mut self, name: Key) -> Result<Option<Entry>, Disconnected> {
-        let of_dir = exactly(range::body(name.ino), Intent::Stamp);
-        let of_name = exactly(name.only(), Intent::Write);
-        if self.is_met(&of_name)? {
-            return Ok(None);
-        }
-        let dir_mode = if !self.is_met(&of_dir)? {
-            self.acquire(vec![of_dir, of_name]).await?
-        } else if self.acquire(vec![of_name]).await?.is_some() {
-            None
-        } else {
+    /// Locks a name and its directory with one grant, and gives what the name leads to.
+    async fn lock_name(&mut self, name: Key, intents: [Intent; 2]) -> Result<Option<Entry>, Disconnected> {
+        let of_dir = exactly(range::body(name.ino), intents[0]);
+        let of_name = exactly(name.only(), intents[1]);
+        let (lacks_dir, lacks_name) = (!self.is_met(&of_dir)?, !self.is_met(&of_name)?);
+        let needs =
+            Vec::from_iter(lacks_dir.then_some(of_dir).into_iter().chain(lacks_name.then_some(of_name)));
+        let first_mode = if needs.is_empty() { None } else { self.acquire(needs).await? };
+        if lacks_name && !lacks_dir && first_mode.is_none() {
             // The grant says that the name is vacant.
             return Ok(None);
-        };
+        }
+        let dir_mode = first_mode.filter(|_| lacks_dir);
         let (dir, name) =
-            futures::join!(self.read_body(name.ino, dir_mode), self.locks.read(name.only(), Mode::Exclusive));
+            futures::join!(self.read_body(name.ino, dir_mode), self.locks.read(name.only(), Mode::Shared));
         let entry = self.entry_in(name.as_ref());
         self.found.extend(dir.into_iter().chain(name));
         Ok(entry)

@@ -1,0 +1,87 @@
+//! Fetches the locks for a whole path when the kernel comes to the first name that we lack.
+//!
+//! The kernel asks for one name at a time, and each would cost a round trip to the leader. It doesn't say what
+//! comes next, but the caller's own call does (`callers`). What we read there only decides which locks to
+//! ask for early, so no answer depends on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_env::Instant;
+use shoal_format::Ino;
+use shoal_node::Node;
+
+use crate::callers;
+use crate::owners::Asker;
+
+/// A program can make its memory slow to read, and must not tie up the threads that revocations need too.
+const MAX_READERS: usize = 32;
+/// So many directories are remembered to hold files, each for so long.
+const MAX_ENDS: usize = 4096;
+const END_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct WholePaths {
+    /// The directories in which a path has ended at a file or at nothing, and when. Reading the path gains nothing there.
+    ends: Mutex<BTreeMap<Ino, Instant>>,
+    /// Each thread that is reading a path has a clone.
+    readers: Arc<()>,
+}
+
+impl WholePaths {
+    /// Whether to call [`WholePaths::lock`] before this lookup.
+    pub fn may_pay(&self, node: &Node, dir: Ino, name: &[u8]) -> bool {
+        !node.settings().whole_path_wait.is_zero()
+            && node.must_ask_for(dir, name)
+            && self.ends.lock().get(&dir).is_none_or(|since| node.env().now() - *since > END_TIME)
+            && Arc::strong_count(&self.readers) <= MAX_READERS
+    }
+
+    /// False if the caller's path ends at `name`, or can't be read.
+    ///
+    /// Other calls may be waiting in the kernel for this name alone, so it doesn't wait long for what is beyond.
+    pub async fn lock(&self, node: &Node, asker: Asker, dir: Ino, name: &[u8]) -> bool {
+        let reader = self.readers.clone();
+        let locking = async {
+            let (path, aim) = node.env().blocking(move || (callers::path(asker.thread), reader).0).await?;
+            node.lock_path(dir, going_on_from(name, &path)?, aim, asker.uid).await;
+            Some(())
+        };
+        !matches!(node.env().timeout(node.settings().whole_path_wait, locking).await, Ok(None))
+    }
+
+    pub fn note_end(&self, dir: Ino, now: Instant) {
+        let mut ends = self.ends.lock();
+        if ends.len() >= MAX_ENDS {
+            ends.clear();
+        }
+        ends.insert(dir, now);
+    }
+}
+
+/// The part of `path` that starts with `name`, if another name follows.
+fn going_on_from<'a>(name: &[u8], mut path: &'a [u8]) -> Option<&'a [u8]> {
+    loop {
+        let (first, rest) = path.split_at(path.iter().position(|&byte| byte == b'/')?);
+        if first == name {
+            return rest.iter().any(|&byte| byte != b'/').then_some(path);
+        }
+        path = &rest[1..];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_goes_on_only_from_a_whole_name_that_is_not_its_last() {
+        assert_eq!(going_on_from(b"b", b"/mnt/ab/b//c"), Some(&b"b//c"[..]));
+        assert_eq!(going_on_from(b"a", b"a/a/c"), Some(&b"a/a/c"[..]));
+        for path in ["", "b", "a/b", "a/b//", "ab/c"] {
+            assert_eq!(going_on_from(b"b", path.as_bytes()), None, "{path}");
+        }
+    }
+}
