@@ -82,7 +82,7 @@ settings! {
     /// At a failover it declares a quarter as many.
     max_locks: u64 = 8192,
     /// A lock unused for this long is given up, so that the next taker needs no recall. One that we
-    /// have no reason to expect to want again goes in a twentieth of the time.
+    /// have no reason to expect to want again goes in a 120th of the time, once its changes are committed.
     #[serde(with = "humantime_serde")]
     lock_idle_time: Duration = ms(30_000),
     /// Inode numbers that a node takes at once, at most. It starts with fewer.

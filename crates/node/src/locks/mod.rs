@@ -325,7 +325,7 @@ impl State {
 
     /// How long an unused lock is kept, if we have no reason to expect to want it again.
     pub fn short_idle_time(&self) -> Duration {
-        self.settings.lock_idle_time / 20
+        self.settings.lock_idle_time / 120
     }
 
     /// Gives up locks that have been idle, or that are too many.

@@ -232,3 +232,24 @@ fn a_user_takes_no_lock_from_others_that_its_call_could_not() {
         assert_eq!(cluster.world.count(Mark::PathLocked), 6);
     });
 }
+
+#[test]
+fn what_a_node_has_finished_with_goes_back_once_it_is_committed() {
+    play(0..3, small(), async |cluster, [maker, first, second]| {
+        cold_path(cluster, &maker).await;
+        let file = follow(&first, "a/b/file", Aim::Write).await.unwrap();
+        first.tag(file, "a", "x").await.unwrap();
+        // Idle as it is, the lock must stay for as long as the change isn't committed.
+        cluster.world.sleep(SECOND).await;
+        assert_eq!(follow(&second, "a/b/file", Aim::Write).await, Ok(file));
+        assert_eq!(cluster.world.count(Mark::CommitForRecall), 1);
+
+        second.tag(file, "a", "y").await.unwrap();
+        second.sync().await.unwrap();
+        cluster.world.sleep(3 * cluster.shape.settings.heartbeat).await;
+        let before = counts(cluster);
+        follow(&maker, "a/b/file", Aim::Write).await.unwrap();
+        maker.tag(file, "a", "z").await.unwrap();
+        assert_eq!(cost(cluster, before), [1, 1, 0]);
+    });
+}
