@@ -106,3 +106,16 @@ fn tagging_outside_a_mount_works_and_warns_once() {
     assert!(said.lines().count() == 1 && said.contains("not on a Shoal mount"), "{said}");
     assert_eq!(scratch.ok("shoal tag ls a b; shoal tag rm k a b 2>&1"), "a\tk=v\nb\tk=v\n");
 }
+
+#[test]
+fn many_files_are_dealt_with_at_once_and_reported_in_order() {
+    let cluster = Scratch::up(ONLY_SYNCS_COMMIT);
+    cluster.ok(
+        "cd D/mnt/0; mkdir -p {a,b}/{c,d}; touch {a,b}/{c,d}/{1..500}; find a b -type f > ../../../names",
+    );
+    let said = cluster.ok("sed 's/00$/&x/' names | shoal tag set -C D/mnt/1 k=v 2>&1 || [ $? = 1 ]");
+    let missing =
+        cluster.ok("grep '00$' names | sed 's/.*/shoal: &x: No such file or directory (os error 2)/'");
+    assert_eq!(said, missing + "shoal: 20 of 2000 files failed\n");
+    assert_eq!(cluster.ok("shoal tag ls -C D/mnt/0 < names"), cluster.ok(r"sed '/00$/! s/$/\tk=v/' names"));
+}

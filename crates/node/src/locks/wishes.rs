@@ -20,8 +20,10 @@ const LATEST_NAMES: usize = 16;
 
 #[derive(Default)]
 pub struct Wishes {
-    /// The last inode that we had to ask for, when, and how many of its group came just before it.
+    /// The last inode that we had to ask for, when, and how many of its group came shortly before it.
     walk: (Ino, Instant, u32),
+    /// The same for each group, by its first inode, since many threads may be walking at once.
+    walks: BTreeMap<Ino, (Ino, Instant, u32)>,
     /// The last directory that a lookup came to.
     pub directory: Ino,
     /// For each directory, since when we have been asking for its names, and for how many.
@@ -58,6 +60,7 @@ impl Wishes {
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Instant) {
+        self.walks.retain(|_, (_, then, _)| now - *then < STRIDE);
         self.visits.retain(|_, (since, _)| now - *since < STRIDE);
         self.tries.retain(|_, (since, _)| now - *since < age);
     }
@@ -93,9 +96,10 @@ impl Wishes {
     /// One file here and there is no reason to take its neighbours from a node that is using them.
     /// Three in a row are: somebody is walking a directory.
     pub fn step_to(&mut self, ino: Ino, now: Instant) -> bool {
-        let (last, then, steps) = self.walk;
-        let follows = range::group(last) == range::group(ino) && now - then < STRIDE;
-        self.walk = (ino, now, if follows { steps + u32::from(last != ino) } else { 0 });
+        let walk = self.walks.entry(range::group(ino).start.ino).or_insert((ino, now, 0));
+        let (last, then, steps) = *walk;
+        *walk = (ino, now, if now - then < STRIDE { steps + u32::from(last != ino) } else { 0 });
+        self.walk = *walk;
         self.is_walking(now)
     }
 

@@ -2,15 +2,19 @@
 //!
 //! These are plain calls on extended attributes, so the kernel checks permissions, and files can be
 //! tagged on another file system before they are copied in. A file that fails doesn't stop the rest.
+//! Many files are dealt with at once (`batches`), but what is printed is in the order of their names.
+
+mod batches;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufWriter, IsTerminal, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
@@ -90,17 +94,18 @@ impl Tagging {
                 change.input.enter()?;
                 let (tags, files) = tags_and_files(words, files)?;
                 let xattrs: Vec<_> = tags.iter().map(|tag| (xattr(tag.key()), tag.value())).collect();
-                let (mut devices, mut outside) = (BTreeSet::new(), None);
+                let (devices, outside) = (Mutex::new(BTreeSet::new()), OnceLock::new());
                 let outcome = change.make(files, |file, device| {
                     xattrs
                         .iter()
                         .try_for_each(|(name, value)| setxattr(file, name, value, XattrFlags::empty()))?;
-                    if devices.insert(device) && shoal_fuse::is_outside_shoal(file).unwrap_or(false) {
-                        outside.get_or_insert_with(|| printable(file.as_os_str().as_bytes()));
+                    let is_first = devices.lock().expect("no thread panics").insert(device);
+                    if is_first && shoal_fuse::is_outside_shoal(file).unwrap_or(false) {
+                        outside.get_or_init(|| printable(file.as_os_str().as_bytes()));
                     }
                     Ok(())
                 });
-                if let Some(file) = outside {
+                if let Some(file) = outside.get() {
                     let advice = "no search finds it until it is copied into one, with `cp -a` or `rsync -X`";
                     say(format_args!(
                         "shoal: warning: {file} is tagged, but is not on a Shoal mount; {advice}"
@@ -154,39 +159,42 @@ impl Input {
         std::env::set_current_dir(dir).with_context(|| format!("can't enter {}", dir.display()))
     }
 
-    /// Visits `files`, or else those that standard input names. A visit's inner error is its file's alone.
+    /// Visits `files`, or else those that standard input names, and shows in order what each visit gave.
     /// `doing` labels the progress bar, if there is to be one.
-    fn each(
+    fn each<T: Send>(
         &self,
         files: Vec<PathBuf>,
         doing: Option<&str>,
-        mut visit: impl FnMut(&Path) -> Result<io::Result<()>>,
+        visit: impl Fn(&Path) -> io::Result<T> + Sync,
+        mut show: impl FnMut(&Path, T) -> Result<()>,
     ) -> Result<()> {
         let is_piped = files.is_empty();
         if is_piped && io::stdin().is_terminal() {
             return Err(Exit::with(Exit::USAGE, "name some files, or pipe their names in; see --help"));
         }
         let bar = doing.map(|doing| Bar::of_files(doing, (!is_piped).then_some(files.len())));
-        let piped = is_piped.then(|| io::stdin().lock().split(if self.null { 0 } else { b'\n' }));
-        let piped = piped.into_iter().flatten().map(|name| name.map(|name| OsString::from_vec(name).into()));
+        let names = if is_piped {
+            batches::from_stdin(if self.null { 0 } else { b'\n' })?
+        } else {
+            batches::of(files)
+        };
         let (mut all, mut failed, mut are_from_elsewhere) = (0, 0, is_piped && self.directory.is_none());
-        for file in files.into_iter().map(Ok).chain(piped) {
-            let file: PathBuf = file.context("can't read standard input")?;
-            let name = file.as_os_str().as_bytes();
-            if name.contains(&0) {
-                return Err(Exit::with(Exit::USAGE, "the names on standard input end with NUL; give -0"));
-            } else if is_piped && name.is_empty() {
-                continue;
+        for batch in names {
+            let batch = batch?;
+            for (file, outcome) in batch.iter().zip(batches::visit_all(&batch, &visit)) {
+                are_from_elsewhere &= file.is_relative() && outcome.as_ref().is_err_and(is_not_found);
+                match outcome {
+                    Ok(found) => show(file, found)?,
+                    Err(error) => {
+                        let name = printable(file.as_os_str().as_bytes());
+                        let complain = || say(format_args!("shoal: {name}: {error}"));
+                        bar.as_ref().map_or_else(complain, |bar| bar.above(complain));
+                        failed += 1;
+                    }
+                }
             }
-            let error = visit(&file)?.err();
-            are_from_elsewhere &= file.is_relative() && error.as_ref().is_some_and(is_not_found);
-            if let Some(error) = error {
-                let complain = || say(format_args!("shoal: {}: {error}", printable(name)));
-                bar.as_ref().map_or_else(complain, |bar| bar.above(complain));
-                failed += 1;
-            }
-            all += 1;
-            bar.iter().for_each(|bar| bar.advance(1));
+            all += batch.len();
+            bar.iter().for_each(|bar| bar.advance(batch.len()));
         }
         match failed {
             0 => Ok(()),
@@ -207,24 +215,26 @@ impl Change {
     fn make(
         &self,
         files: Vec<PathBuf>,
-        mut change: impl FnMut(&Path, u64) -> Result<(), Errno>,
+        change: impl Fn(&Path, u64) -> Result<(), Errno> + Sync,
     ) -> Result<()> {
         // A file of each file system, opened before the first change to it. If a mount dies with our
         // changes and another takes its place, it is the dead one that we sync, and that fails.
-        let mut handles = BTreeMap::new();
-        let mut change = |file: &Path| {
+        let handles = Mutex::new(BTreeMap::new());
+        let change = |file: &Path| {
             let found = fs::metadata(file)?;
             if !found.is_file() && !found.is_dir() {
                 return Err(io::Error::other("only files and directories have tags"));
             }
-            if let (Entry::Vacant(place), false) = (handles.entry(found.dev()), self.no_sync) {
+            if !self.no_sync
+                && let Entry::Vacant(place) = handles.lock().expect("no thread panics").entry(found.dev())
+            {
                 place.insert(File::open(file).or_else(|_| File::options().write(true).open(file))?);
             }
             Ok(change(file, found.dev())?)
         };
-        let outcome = self.input.each(files, Some("Changing tags"), |file| Ok(change(file)));
+        let outcome = self.input.each(files, Some("Changing tags"), change, |_, ()| Ok(()));
         let _syncing = Bar::spinner("Syncing");
-        for handle in handles.values() {
+        for handle in handles.into_inner().expect("no thread panics").values() {
             // Other file systems need the first, and a mount that root didn't make needs the second.
             let synced = rustix::fs::syncfs(handle).map_err(io::Error::from).and_then(|()| handle.sync_all());
             synced.context("the changes may be lost, since the sync failed")?;
@@ -234,19 +244,15 @@ impl Change {
 }
 
 fn list(input: &Input, files: Vec<PathBuf>, json: bool) -> Result<()> {
-    let (mut out, mut buffer) = (BufWriter::new(io::stdout().lock()), vec![0; MAX_XATTR_VALUE]);
-    let is_watched = io::stdout().is_terminal();
-    let outcome = input.each(files, (!is_watched).then_some("Reading tags"), |file| {
-        let tags = match tags_of(file, &mut buffer) {
-            Ok(tags) => tags,
-            Err(error) => return Ok(Err(error.into())),
-        };
+    let (mut out, is_watched) = (BufWriter::new(io::stdout().lock()), io::stdout().is_terminal());
+    let read = |file: &Path| Ok(tags_of(file, &mut [0; MAX_XATTR_VALUE])?);
+    let outcome = input.each(files, (!is_watched).then_some("Reading tags"), read, |file, tags| {
         let path = file.as_os_str().as_bytes();
         writeln!(out, "{}", if json { as_json(path, &tags) } else { as_text(path, &tags) })?;
         if is_watched {
             out.flush()?;
         }
-        Ok(Ok(()))
+        Ok(())
     });
     out.flush()?;
     outcome

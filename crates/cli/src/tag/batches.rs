@@ -1,0 +1,71 @@
+//! Takes files' names in batches, and visits each batch with many threads.
+//!
+//! A file that the node hasn't seen lately costs a round trip to the leader, so one at a time is slow. Each thread
+//! takes files that were named in a row. A search names neighbours in a row, and the node locks those together.
+//!
+//! A batch is whatever has arrived, so a slow pipe's files don't wait for those that come later.
+
+use std::ffi::OsString;
+use std::io::{self, BufRead};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::{iter, thread};
+
+use anyhow::{Context, Result};
+
+use crate::Exit;
+
+/// Half as many as a node lets ask the leader at once.
+const THREADS: usize = 128;
+/// Gives each thread a group of inode numbers.
+const BATCH: usize = THREADS * shoal_format::limits::INODE_GROUP as usize;
+
+pub type Batches = Box<dyn Iterator<Item = Result<Vec<PathBuf>>>>;
+
+pub fn of(files: Vec<PathBuf>) -> Batches {
+    let mut files = files.into_iter().peekable();
+    Box::new(iter::from_fn(move || files.peek().is_some().then(|| Ok(files.by_ref().take(BATCH).collect()))))
+}
+
+/// A name that can't be read gives an error, after those before it. Empty names are left out.
+pub fn from_stdin(separator: u8) -> Result<Batches> {
+    let (sender, names) = mpsc::sync_channel(BATCH);
+    let read = move || {
+        let names =
+            io::stdin().lock().split(separator).filter(|name| !name.as_ref().is_ok_and(Vec::is_empty));
+        names.map(path_of).try_for_each(|name| sender.send(name))
+    };
+    thread::Builder::new().spawn(read).context("can't start a thread")?;
+    let mut failure = None;
+    Ok(Box::new(iter::from_fn(move || {
+        if let Some(error) = failure.take() {
+            return Some(Err(error));
+        }
+        let arrived = iter::once(names.recv().ok()?).chain(names.try_iter()).take(BATCH);
+        Some(Ok(arrived.map_while(|name| name.map_err(|error| failure = Some(error)).ok()).collect()))
+    })))
+}
+
+fn path_of(name: io::Result<Vec<u8>>) -> Result<PathBuf> {
+    let name = name.context("can't read standard input")?;
+    if name.contains(&0) {
+        return Err(Exit::with(Exit::USAGE, "the names on standard input end with NUL; give -0"));
+    }
+    Ok(OsString::from_vec(name).into())
+}
+
+/// What each visit gave, in the order of `files`.
+pub fn visit_all<T: Send>(files: &[PathBuf], visit: &(impl Fn(&Path) -> T + Sync)) -> Vec<T> {
+    let visit_each = |files: &[PathBuf]| Vec::from_iter(files.iter().map(|file| visit(file)));
+    thread::scope(|scope| {
+        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || visit_each(part)));
+        let started = Vec::from_iter(files.chunks(files.len().div_ceil(THREADS).max(1)).map(start));
+        let outcomes = started.into_iter().flat_map(|(part, thread)| match thread {
+            Ok(thread) => thread.join().expect("no thread panics"),
+            // The user may have no more threads.
+            Err(_) => visit_each(part),
+        });
+        outcomes.collect()
+    })
+}
