@@ -160,3 +160,8 @@ pub struct Release {
     /// message on the wire, stands.
     pub seen: u64,
 }
+
+impl Release {
+    /// In one message. The server takes them in with one hold of its mutex.
+    pub const MAX_AT_ONCE: usize = 64;
+}

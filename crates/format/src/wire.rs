@@ -149,7 +149,8 @@ pub enum ToServer {
         id: u64,
         walk: Walk,
     },
-    Release(Release),
+    /// At most [`Release::MAX_AT_ONCE`].
+    Release(Vec<Release>),
     /// Has the [`Call::FileLock`] with this id answered now: by [`Reply::Busy`], if it still waits.
     Withdraw {
         id: u64,

@@ -118,8 +118,11 @@ impl Link {
     }
 
     /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&self, range: KeyRange, keep_shared: bool) {
-        self.send(&ToServer::Release(Release { range, keep_shared, seen: self.seen }));
+    pub fn release(&self, ranges: &[KeyRange], keep_shared: bool) {
+        let release = |range: &KeyRange| Release { range: range.clone(), keep_shared, seen: self.seen };
+        for some in ranges.chunks(Release::MAX_AT_ONCE) {
+            self.send(&ToServer::Release(some.iter().map(release).collect()));
+        }
     }
 
     pub fn unanswered_count(&self) -> usize {

@@ -75,6 +75,7 @@ pub struct LockCosts {
     requests: f64,
     grants: f64,
     recalls: f64,
+    /// Messages, each of which may give back many locks.
     releases: f64,
     /// Those that no sync asked for. Nearly all are forced by a recall.
     extra_commits: f64,

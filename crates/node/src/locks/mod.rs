@@ -374,28 +374,27 @@ impl State {
             .into_iter()
             .filter(|(_, lock)| is_idle(lock))
             .map(|(start, lock)| start.clone()..lock.end.clone());
-        for keys in idle.collect::<Vec<_>>() {
-            if !self.is_in_use(&keys) {
-                self.locks.shed.insert(keys.start.ino, now);
-                self.release(keys, false);
-            }
-        }
+        let unused = Vec::from_iter(idle.filter(|keys| !self.is_in_use(keys)));
+        self.locks.shed.extend(unused.iter().map(|keys| (keys.start.ino, now)));
+        self.release(&unused, false);
         self.locks.held_before = self.locks.held.len();
         self.locks.wishes.forget_older_than(long, now);
         self.locks.shed.retain(|_, since| now - *since < long);
     }
 
-    /// Nothing in `keys` is uncommitted, and nothing that the release forbids is pinned or promised.
-    fn release(&mut self, keys: KeyRange, keep_shared: bool) {
-        debug_assert!(!self.items.has_changes_in(&keys));
-        self.let_sizes_go(&keys, keep_shared);
-        for (start, lock) in self.locks.cut(&keys) {
-            if keep_shared && lock.mode != Mode::Joint {
-                self.locks.held.insert(start, Lock { mode: Mode::Shared, is_fresh: false, ..lock });
-            } else {
-                self.items.forget(&(start..lock.end));
+    /// Nothing in `ranges` is uncommitted, and nothing that the release forbids is pinned or promised.
+    fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+        for keys in ranges {
+            debug_assert!(!self.items.has_changes_in(keys));
+            self.let_sizes_go(keys, keep_shared);
+            for (start, lock) in self.locks.cut(keys) {
+                if keep_shared && lock.mode != Mode::Joint {
+                    self.locks.held.insert(start, Lock { mode: Mode::Shared, is_fresh: false, ..lock });
+                } else {
+                    self.items.forget(&(start..lock.end));
+                }
             }
         }
-        self.link.release(keys, keep_shared);
+        self.link.release(ranges, keep_shared);
     }
 }

@@ -141,9 +141,9 @@ impl Locks {
         })
     }
 
-    pub fn release(&self, holder: Holder, release: Release) -> Result<(), Disconnected> {
+    pub fn release(&self, holder: Holder, releases: Vec<Release>) -> Result<(), Disconnected> {
         self.env.mark(Mark::LockReleased);
-        self.with_holder(holder, |state| state.table.release(holder, release))
+        self.with_holder(holder, |state| state.table.release(holder, releases))
     }
 
     /// Grants inode numbers that were never used. False if anyone has locked them.

@@ -16,7 +16,7 @@ use shoal_disk::Volume;
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_NAME;
-use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::lock::{Intent, Mode, Need, Release};
 use shoal_format::record::Refusal;
 use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Incarnation, Ino, KeyRange, Settings, Term};
@@ -248,8 +248,12 @@ impl Session<'_> {
             }
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
-            ToServer::Release(release) if release.range.is_empty() => return Err(broken("an empty release")),
-            ToServer::Release(release) => locks.release(holder, release)?,
+            ToServer::Release(releases) => {
+                if releases.len() > Release::MAX_AT_ONCE || releases.iter().any(|it| it.range.is_empty()) {
+                    return Err(broken("an empty release, or too many"));
+                }
+                locks.release(holder, releases)?
+            }
             ToServer::Acquire { id, needs } => {
                 if let Some(ino) = self.unused_inode(&needs)? {
                     return Ok(Some((id, Errand::Refuse(ino))));

@@ -47,7 +47,7 @@ impl Watched {
     }
 
     fn release(&mut self, holder: Holder, range: KeyRange) {
-        self.call(|table| table.release(holder, Release { range, keep_shared: false, seen: u64::MAX }));
+        self.call(|table| table.release(holder, [Release { range, keep_shared: false, seen: u64::MAX }]));
     }
 
     /// Finishes the backlog, and gives the grants and recalls since the last time.
@@ -232,7 +232,7 @@ proptest! {
             };
             match what {
                 // A request can't overtake a release.
-                0..=8 => peer.outbox.drain(..).for_each(|release| table.release(peer.holder, release)),
+                0..=8 => peer.outbox.drain(..).for_each(|release| table.release(peer.holder, [release])),
                 9..=11 => peer.receive(),
                 12 => (0..peer.inbox.len()).for_each(|_| peer.receive()),
                 13 => peer.release(keys, a < b),
@@ -254,7 +254,7 @@ proptest! {
         while table.is_behind() || peers.iter().any(|peer| peer.inbox.len() + peer.outbox.len() > 0) {
             for peer in &mut peers {
                 (0..peer.inbox.len()).for_each(|_| peer.receive());
-                peer.outbox.drain(..).for_each(|release| table.release(peer.holder, release));
+                peer.outbox.drain(..).for_each(|release| table.release(peer.holder, [release]));
             }
             table.catch_up();
             deliver(&mut table, &mut peers);

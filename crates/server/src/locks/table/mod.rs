@@ -240,9 +240,11 @@ impl Table {
         is_free
     }
 
-    pub fn release(&mut self, holder: Holder, release: Release) {
-        trace!(?holder, ?release);
-        self.chores.push(Chore::Release(holder, release));
+    pub fn release(&mut self, holder: Holder, releases: impl IntoIterator<Item = Release>) {
+        for release in releases {
+            trace!(?holder, ?release);
+            self.chores.push(Chore::Release(holder, release));
+        }
         self.work();
     }
 

@@ -27,7 +27,7 @@ fn body(intent: Intent) -> Vec<Need> {
 }
 
 fn release(locks: &mut Table, holder: Holder, range: KeyRange, seen: u64) {
-    locks.release(holder, Release { range, keep_shared: false, seen });
+    locks.release(holder, [Release { range, keep_shared: false, seen }]);
 }
 
 /// The actions so far, as "grant 0 Shared" and "recall 1".
