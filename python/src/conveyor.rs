@@ -4,6 +4,8 @@
 //! failure at its next call. Each side naps when it must wait for the other, since waking a thread
 //! for each file would cost more than the file.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -11,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::executor::block_on;
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, abortable, join, poll_immediate};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use shoal_format::Ino;
@@ -26,6 +28,8 @@ use crate::text::{Xattrs, relative, xattrs};
 const CAPACITY: usize = 4 << 20;
 /// What a file weighs beside its contents.
 const TARE: usize = 1 << 10;
+/// The files whose names are asked for together.
+const PREPARED: usize = 64;
 const NAP: Duration = Duration::from_micros(500);
 
 struct File {
@@ -109,12 +113,23 @@ async fn carry(joined: Arc<Joined>, files: Receiver<File>, skips_existing: bool,
     while let Ok(first) = files.recv() {
         std::thread::sleep(NAP);
         // Neighbours mostly share a directory. It is found anew after each pause.
-        let (mut last, mut next) = (None, Some(first));
-        while let Some(file) = next.take().or_else(|| files.try_recv().ok()) {
-            match create(&joined, &file, &mut last).await {
+        let (mut last, mut prepared) = (None, VecDeque::from([first]));
+        while let Some(file) = prepared.pop_front().or_else(|| files.try_recv().ok()) {
+            let mut creating = pin!(create(&joined, &file, &mut last));
+            let created = match poll_immediate(&mut creating).await {
+                Some(created) => created,
+                // It may be waiting for its name in a shared directory, and then so would each of the next.
+                None if prepared.is_empty() => {
+                    prepared.extend(files.try_iter().take(PREPARED));
+                    let paths = Vec::from_iter(prepared.iter().map(|file| (Ino::ROOT, &file.path[..])));
+                    join(creating, joined.node.prepare_to_create(paths)).await.0
+                }
+                None => creating.await,
+            };
+            match created {
                 Ok(()) => _ = tally.created.fetch_add(1, SeqCst),
                 Err(Error::Exists) if skips_existing => {}
-                Err(error) => return drop(tally.failure.set((error, file.path))),
+                Err(error) => return drop(tally.failure.set((error, file.path.clone()))),
             }
             tally.weight.fetch_sub(TARE + file.contents.len(), SeqCst);
         }

@@ -1,5 +1,6 @@
 //! Messages over a stream: each is its length (`u32`, little-endian), then its encoding.
 
+use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -65,6 +66,10 @@ pub struct Outbox {
     unsent: Arc<Mutex<Vec<Piece>>>,
     bell: mpsc::Sender<()>,
     writer: Weak<Mutex<Writer>>,
+}
+
+thread_local! {
+    static HOLDS_WRITES: Cell<bool> = const { Cell::new(false) };
 }
 
 enum Piece {
@@ -144,8 +149,19 @@ impl Outbox {
         let _ = self.bell.try_send(());
     }
 
+    /// Within `work`, [`Outbox::write_here`] does nothing on this thread. The caller must do it afterwards.
+    pub fn holding_writes<T>(work: impl FnOnce() -> T) -> T {
+        let before = HOLDS_WRITES.replace(true);
+        let output = work();
+        HOLDS_WRITES.set(before);
+        output
+    }
+
     /// A flush that wakes nobody, but writes on this thread, if that takes no waiting.
     pub fn write_here(&self) {
+        if HOLDS_WRITES.get() {
+            return;
+        }
         let written = self.writer.upgrade().and_then(|writer| {
             let mut writer = writer.try_lock().filter(|writer| !writer.is_awaited)?;
             Some(writer.poll_drain(&self.unsent, &mut Context::from_waker(Waker::noop())))

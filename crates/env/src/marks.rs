@@ -57,6 +57,8 @@ pub enum Mark {
     ListedFromView,
     /// The blocks of its view had been reused, and it took a later one.
     ListingOvertaken,
+    /// Counts the names that were fetched ahead of the calls on them.
+    NamesForeseen,
     NameFilterBuilt,
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,

@@ -17,7 +17,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Overtaken, ReadAhead, RecentWalks, SectorCache};
+use crate::fs::{Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Growth, Locks, Notices, Promises, Sizes, Tails};
@@ -108,6 +108,7 @@ pub struct State {
     pub opens: BTreeMap<Ino, u32>,
     pub overtaken: Overtaken,
     pub recent_walks: RecentWalks,
+    pub listed: Listed,
     pub orphans: Orphans,
     pub meters: Meters,
     pub troubles: Troubles,
@@ -148,6 +149,7 @@ impl Core {
                 opens: BTreeMap::new(),
                 overtaken: Overtaken::default(),
                 recent_walks: RecentWalks::default(),
+                listed: Listed::default(),
                 orphans: Orphans::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::executor::block_on;
 use shoal_cluster::Config;
 use shoal_env::Threads;
@@ -100,6 +101,11 @@ impl Client for Library {
             self.0.write(file.ino, contents.len() as u64, rest).await?;
             Ok(())
         })
+    }
+
+    fn prepare_to_create(&self, paths: &[(&Ino, Vec<u8>)]) {
+        let preparing = self.0.prepare_to_create(paths.iter().map(|(at, path)| (**at, &path[..])));
+        _ = wait(preparing.map(Ok));
     }
 
     fn write_pieces(

@@ -42,6 +42,9 @@ pub trait Client: Sync {
         xattrs: impl Iterator<Item = (&'a CStr, &'a [u8])>,
     ) -> io::Result<()>;
 
+    /// Says that files are about to be created at these paths. POSIX has no way to.
+    fn prepare_to_create(&self, _: &[(&Self::Dir, Vec<u8>)]) {}
+
     /// Creates a file with one write for each piece, and perhaps syncs before closing it.
     fn write_pieces(
         &self,

@@ -40,6 +40,9 @@ pub struct Args {
     #[arg(long, help_heading = VARIATIONS, value_name = "N", default_value_t = 50, conflicts_with = "no_searches")]
     #[arg(value_parser = value_parser!(u64).range(1..=100_000))]
     pub searches_per_s: u64,
+    /// Tell a library node, for each N files, the names of those that will go to shared directories
+    #[arg(long, help_heading = VARIATIONS, value_name = "N", value_parser = value_parser!(u64).range(2..=256))]
+    pub names_ahead: Option<u64>,
     /// Make no searches but the scan and the audit's
     #[arg(long, help_heading = VARIATIONS)]
     pub no_searches: bool,

@@ -148,6 +148,7 @@ fn orders(args: &Args, job: &Job, site: &Site, board: &Board, earlier: &[Earlier
         board: board.path(),
         window: Duration::from_secs(args.secs),
         rate: args.rate,
+        names_ahead: args.names_ahead,
         searchable,
         searches: searchable && !args.no_searches,
         searches_per_s: args.searches_per_s,

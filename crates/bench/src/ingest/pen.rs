@@ -85,6 +85,21 @@ impl<'a, C: Client> Pen<'a, C> {
         self.create(file).with_context(|| format!("can't write {}", self.workload.name(file)))
     }
 
+    /// Tells the node which of these will go to shared directories.
+    pub fn announce(&self, files: impl Iterator<Item = FileId>) {
+        let Self { workload, client, places: Places { top, shared }, .. } = *self;
+        let paths = files.filter_map(|file| match workload.directory(file) {
+            Directory::Own { .. } => None,
+            Directory::Shared { .. } if workload.job.shape.full_paths => Some((top, workload.path(file))),
+            Directory::Shared { survey } => {
+                let mut name = Vec::new();
+                workload.append_name(&mut name, file);
+                Some((&shared[survey as usize], name))
+            }
+        });
+        client.prepare_to_create(&Vec::from_iter(paths));
+    }
+
     fn create(&mut self, file: FileId) -> Result<Step> {
         let Self { workload, client, places: Places { top, shared }, .. } = *self;
         let directory = workload.directory(file);

@@ -31,6 +31,7 @@ pub struct Orders {
     pub board: PathBuf,
     pub window: Duration,
     pub rate: Option<u64>,
+    pub names_ahead: Option<u64>,
     /// Whether files can be searched for at all.
     pub searchable: bool,
     pub searches: bool,

@@ -80,6 +80,9 @@ impl<'a, C: Client> Writer<'a, C> {
             self.done.files += 1;
             board.post(self.id, Stage::Begun, self.done);
             let mut began = (clock.now(), waits_so_far());
+            if let Some(count) = orders.names_ahead.filter(|count| file.serial().is_multiple_of(*count)) {
+                self.pen.announce((0..count).map(|nth| FileId::new(self.id, file.serial() + nth)));
+            }
             let step = self.pen.write(file)?;
             board.post(self.id, Stage::Done, self.done);
             began = self.time(step, began, clock)?;

@@ -65,11 +65,23 @@ impl Node {
         reading.await
     }
 
-    /// Up to `most` names, in order, from the one after `after`. None means that there are no more.
+    /// Up to `most` names, in order, from the one after `after`. An empty answer means that there are no more.
     ///
     /// Each name is given, or left out, as of some moment since `listing` began. So one that is there
     /// throughout is neither skipped nor repeated, whatever else changes.
     pub async fn list(
+        &self,
+        listing: &mut Listing,
+        dir: Ino,
+        after: Option<&[u8]>,
+        most: usize,
+    ) -> Result<Names> {
+        let names = self.next_names(listing, dir, after, most).await?;
+        self.core.with(|state| state.listed.note(dir, after, &names));
+        Ok(names)
+    }
+
+    async fn next_names(
         &self,
         listing: &mut Listing,
         dir: Ino,
@@ -126,6 +138,7 @@ impl Core {
         if holding.await? { self.sync().await } else { Ok(()) }
     }
 
+    /// By the session, and not by the connection for searches. That may still lead to a leader that has been replaced.
     async fn latest_view(&self, keys: &KeyRange) -> Result<Layers> {
         match self.call(Call::Locate { ranges: vec![keys.clone()], view: None }).await? {
             Reply::Located { shards, runs, .. } => Ok(Layers { shards, runs, leaves: Vec::new() }),

@@ -30,7 +30,7 @@ pub fn entry(txn: &mut Txn, dir: Ino, name: &[u8], intent: Intent) -> Step<(Key,
 }
 
 /// Locks a name that must not exist, in a directory that must.
-fn vacancy(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<(File, Key)> {
+pub fn vacancy(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<(File, Key)> {
     let parent = File::load_dir(txn, dir, Intent::Stamp);
     // A kernel has looked the name up first, so we know all that we need, and lack only the right to change it.
     if matches!(parent, Err(Stop::Missed(_)))
@@ -111,6 +111,8 @@ impl Node {
             } else if open {
                 txn.open(file.ino)?;
             }
+            let has_waited = txn.has_waited_for_lock();
+            txn.state.look_ahead_of(&key, has_waited, txn.now);
             Ok(file.attr_at(txn, key))
         });
         looking.await

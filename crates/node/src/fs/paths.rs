@@ -94,7 +94,7 @@ fn leaders_part<'a>(names: &'a [&'a [u8]], aim: Aim) -> (&'a [&'a [u8]], Aim) {
     (&names[..count], if count == names.len() { aim } else { Aim::Pass })
 }
 
-fn names_in(path: &[u8]) -> SmallVec<[&[u8]; 8]> {
+pub fn names_in(path: &[u8]) -> SmallVec<[&[u8]; 8]> {
     path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")).collect()
 }
 
@@ -170,7 +170,7 @@ impl Node {
     }
 
     /// Follows one name under its lock. Unlike a lookup, it needs no lock on what the name leads to.
-    async fn step(&self, dir: Ino, name: &[u8], must_be_directory: bool) -> Result<Ino> {
+    pub(super) async fn step(&self, dir: Ino, name: &[u8], must_be_directory: bool) -> Result<Ino> {
         if name == b".." {
             return self.parent(dir).await;
         }

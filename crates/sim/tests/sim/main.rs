@@ -11,6 +11,7 @@ mod crowds;
 mod failover;
 mod fencing;
 mod followers;
+mod foresight;
 mod helpers;
 mod leases;
 mod listings;

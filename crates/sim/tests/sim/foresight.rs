@@ -1,0 +1,79 @@
+//! Names and files that are fetched ahead of the calls on them.
+
+use futures::FutureExt;
+use futures::future::join_all;
+use shoal_env::Mark;
+use shoal_sim::model::{Answer, Op};
+
+use super::*;
+
+fn hashed(number: u64) -> String {
+    format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// Gives the call's outcome, and whether it had to wait.
+async fn watch<T>(call: impl Future<Output = T>) -> (T, bool) {
+    let mut call = std::pin::pin!(call);
+    match (&mut call).now_or_never() {
+        Some(outcome) => (outcome, false),
+        None => (call.await, true),
+    }
+}
+
+#[test]
+fn prepared_names_take_no_waiting_and_each_is_still_made_only_once() {
+    play(0..4, small(), async |cluster, nodes: [Client; 3]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        // One name in sixteen is every node's.
+        let work = async |(me, node): (u64, &Client)| {
+            let (mut made, mut waits) = (0, 0);
+            for batch in 0..10 {
+                let number = |nth: u64| (batch * 32 + nth) * 4 + if nth % 16 == 5 { 3 } else { me };
+                let names = Vec::from_iter((0..32).map(number).map(hashed));
+                let paths = Vec::from_iter(names.iter().map(|name| format!("drop/{name}")));
+                node.node.prepare_to_create(paths.iter().map(|path| (Ino::ROOT, path.as_bytes()))).await;
+                for name in &names {
+                    let (outcome, has_waited) = watch(node.create(dir, name, FileType::Regular)).await;
+                    (made, waits) = (made + u64::from(outcome.is_ok()), waits + u64::from(has_waited));
+                }
+                if (me, batch) == (0, 5) {
+                    cluster.leader().await.strike(Blow::Kill);
+                }
+            }
+            (made, waits)
+        };
+        let counts = join_all((0..).zip(&nodes).map(work)).await;
+        assert_eq!(counts.iter().map(|(made, _)| made).sum::<u64>(), 10 * (3 * 30 + 2));
+        assert!(counts.iter().all(|(_, waits)| *waits < 320 / 3), "{counts:?}");
+    });
+}
+
+#[test]
+fn lookups_that_follow_a_listing_seldom_wait_and_see_later_changes() {
+    play(0..3, small(), async |cluster, [lister, makers @ ..]: [Client; 7]| {
+        let dir = lister.create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        // Neighbours in the listing are different nodes' files.
+        let make = async |(me, node): (u64, &Client)| {
+            for nth in 0..60 {
+                node.create(dir, &format!("{nth:02}.{me}"), FileType::Regular).await.unwrap();
+            }
+        };
+        join_all((0..).zip(&makers).map(make)).await;
+        let listing = lister.call(Op::ListAll { dir, most: 100, pause: Duration::ZERO }).await;
+        let Ok(Answer::Entries(entries)) = listing else { panic!("{listing:?}") };
+        let mut waits = 0;
+        for (nth, (name, ..)) in entries.iter().enumerate() {
+            if let Some((name, ino, _)) = entries.get(nth + 10).filter(|_| nth % 60 == 30) {
+                // These have been fetched already.
+                makers[0].call(Op::Resize { ino: *ino, size: 7 }).await.unwrap();
+                if nth % 120 == 30 {
+                    makers[1].call(Op::Unlink((dir, name.clone()))).await.unwrap();
+                }
+            }
+            waits += u64::from(watch(lister.call(Op::Lookup((dir, name.clone())))).await.1);
+            cluster.world.sleep(SECOND / 2000).await;
+        }
+        assert!(waits < 360 / 6, "{waits}");
+        assert!(lister.process.count(Mark::NamesForeseen) > 300);
+    });
+}
