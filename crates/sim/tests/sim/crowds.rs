@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use shoal_env::Mark;
-use shoal_sim::model::Op;
+use shoal_sim::model::{Answer, Op};
 
 use super::*;
 
@@ -48,6 +48,43 @@ fn no_name_is_made_twice_through_a_failover_and_a_fence() {
             }
             assert!(cluster.world.count(Mark::NamesGuessed) > 0);
             assert_eq!(cluster.world.count(Mark::NodeFenced), 1);
+        });
+    }
+}
+
+/// Six nodes make a directory each in `dir`, one after another.
+async fn take_turns(cluster: &Cluster, nodes: &[Client], dir: Ino, round: u64) {
+    for (me, node) in nodes.iter().enumerate() {
+        let name = format!("{:x}", (round * 8 + me as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        node.call(Op::Lookup((Ino::ROOT, "drop".into()))).await.unwrap();
+        node.create(dir, &name, FileType::Directory).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+    }
+}
+
+#[test]
+fn many_nodes_that_take_turns_recall_nothing_and_their_stamps_add_up() {
+    // With late merging, stamps are only in runs. With no cache, a node must read its own again.
+    for (merge_delay, item_cache_bytes) in [(SECOND / 10, MIB), (20 * SECOND, MIB), (20 * SECOND, 0)] {
+        let settings =
+            Settings { merge_delay, item_cache_bytes, commit_interval: SECOND, ..small().settings };
+        play(0..2, Shape { settings, ..small() }, async |cluster, nodes: [Client; 6]| {
+            let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+            let counts = || [Mark::LockRequest, Mark::LockRecalled].map(|mark| cluster.world.count(mark));
+            for round in 0..3 {
+                take_turns(cluster, &nodes, dir, round).await;
+            }
+            let before = counts();
+            take_turns(cluster, &nodes, dir, 3).await;
+            if item_cache_bytes > 0 {
+                assert_eq!(counts(), [before[0] + 6, before[1]]);
+            }
+            // This takes the directory from them all, and each then gets it back with its own stamp.
+            nodes[0].call(Op::Stat(dir)).await.unwrap();
+            take_turns(cluster, &nodes, dir, 4).await;
+            cluster.world.sleep(10 * SECOND).await;
+            let Ok(Answer::Facts(facts)) = nodes[1].call(Op::Glance(dir)).await else { panic!() };
+            assert_eq!(facts.nlink, 2 + 30);
         });
     }
 }
