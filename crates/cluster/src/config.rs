@@ -113,7 +113,7 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
     let mut why = "it doesn't answer".to_owned();
     let asking = async {
         loop {
-            match env.timeout(2 * settings.leader_timeout, shoal_node::status(env, devices)).await {
+            match env.timeout(3 * settings.leader_timeout, shoal_node::status(env, devices)).await {
                 Ok(Ok(status)) => return Ok(status),
                 Ok(Err(shoal_node::Error::Disk(error))) => bail!(error),
                 Ok(Err(error)) => why = error.to_string(),
@@ -122,7 +122,7 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
             env.sleep(settings.heartbeat / 4).await;
         }
     };
-    if let Ok(answer) = env.timeout(4 * settings.leader_timeout, asking).await {
+    if let Ok(answer) = env.timeout(6 * settings.leader_timeout, asking).await {
         return answer;
     }
     for device in devices {

@@ -86,12 +86,14 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     }
     // First, since an old disk may lack the checkpoint, or name one that is gone.
     let notes = Notes::verified(volume).await?;
-    for label in volume.labels() {
-        for addr in LABEL_OFFSETS.map(|offset| DiskAddr::new(label.index, offset)) {
-            if superblock::unseal(&volume.read_raw(addr, SECTOR as usize).await?) != Ok(*label) {
-                bad_copies.push(format!("the label at {addr}"));
-                repairs.push((addr, superblock::seal(label).into()));
-            }
+    let places =
+        volume.labels().flat_map(|label| LABEL_OFFSETS.map(|at| (label, DiskAddr::new(label.index, at))));
+    let places = Vec::from_iter(places);
+    let copies = try_join_all(places.iter().map(|(_, addr)| volume.read_raw(*addr, SECTOR as usize))).await?;
+    for ((label, addr), copy) in places.into_iter().zip(copies) {
+        if superblock::unseal(&copy) != Ok(*label) {
+            bad_copies.push(format!("the label at {addr}"));
+            repairs.push((addr, superblock::seal(label).into()));
         }
     }
     let mut bad_superblocks = Vec::new();

@@ -52,9 +52,9 @@ settings! {
     #[serde(with = "humantime_serde")]
     heartbeat: Duration = ms(250),
     /// A standby takes over when the leader hasn't touched the first disk for this long, or another disk
-    /// for twice as long.
+    /// for twice as long. Two lost packets in a row hold a beat up for 600 ms.
     #[serde(with = "humantime_serde")]
-    leader_timeout: Duration = ms(1500),
+    leader_timeout: Duration = ms(1000),
     /// A silent node is fenced after this long even if nobody needs its locks.
     #[serde(with = "humantime_serde")]
     absence_timeout: Duration = ms(60_000),

@@ -59,8 +59,7 @@ pub async fn order(env: &Env, devices: &[Arc<dyn Device>], order: Order, patienc
 }
 
 async fn ask_status(env: &Env, volume: &Volume) -> Result<Status> {
-    match session::greet(env, volume, Settings::default().leader_timeout, || Purpose::Status).await?.greeting
-    {
+    match session::greet(env, volume, Settings::default().lease / 2, || Purpose::Status).await?.greeting {
         Greeting::Status(status) => Ok(*status),
         _ => Err(Error::unexpected()),
     }

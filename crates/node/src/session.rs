@@ -193,12 +193,17 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
     let Core { env, volume, .. } = core;
     let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
     // Counted in looks, so that a pause of our own isn't held against the leader.
-    let mut late = 0;
+    let (mut silence, mut since) = (Duration::ZERO, env.now());
     loop {
-        let asked = env.now();
-        env.sleep(interval).await;
-        late = if core.with(|state| state.link.last_heard) < asked { late + 1 } else { 0 };
-        if late >= 2 && (interval * late > lease / 2 || volume.arbiter().lead().await?.term > term) {
+        // Once it is silent everybody is waiting, so its successor is looked for more often.
+        let step = if silence < 2 * interval { interval } else { interval / 4 };
+        env.sleep(step).await;
+        if core.with(|state| state.link.last_heard) >= since {
+            (silence, since) = (Duration::ZERO, env.now());
+            continue;
+        }
+        silence += step;
+        if silence >= 2 * interval && (silence > lease / 2 || volume.arbiter().lead().await?.term > term) {
             return Ok(());
         }
     }
