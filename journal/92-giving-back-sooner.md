@@ -1,0 +1,34 @@
+# Giving back sooner
+
+## The problem
+
+After [81](81-a-path-in-one-request.md) a change by library still caused a recall. A trace of the leader's table showed whose locks those were: the last node to delete in that directory, and the file's maker.
+Both had finished long before, but a lock was kept for a second and a half after its last use. A recall wakes two processes while a caller waits. A release goes with the heartbeat, and wakes nobody more.
+
+## The choices
+
+We had meant to give locks back *with the commit*. But a node already looks for idle locks at every heartbeat, and passes over those with uncommitted changes. Doing so at each commit too would be a second way to the same end,
+and a program that syncs every file would pay for it at each sync. So we only shortened the idle time, to a quarter of a second. A lock that turns out to be wanted again is still kept for thirty seconds the next time.
+
+One build, with only that time changed. 48 library nodes at 150,000 files a second, on a very busy machine; for 1,000 files, of which ten are changed:
+
+| Idle time | Requests | Recalls | Processor time for a file |
+|---|---|---|---|
+| 1.5 s | 21.4 | 13.4 | 36.6 µs |
+| 0.25 s | 23.5 | 6.9 | 34.0 µs |
+
+The further requests are the cost, and were for names in shared directories. A program that touches a file every second or so asks for its lock twice rather than once.
+
+Releases were then the commonest message, and each took the leader's mutex by itself. Now up to 64 go in one message, and under one hold: 8.5 messages for 1,000 files, where there had been 31.6.
+
+## Not built: a small commit in its message
+
+That was to make forced commits cheap. But only one change in twelve forces a commit, and what it forces is the node's whole open set, which in the main job is far from small. A commit's writes and its flush already
+travel together, so the message would save one round trip of three. The case for it is [thousands of nodes that write little](47-ten-thousand-nodes-and-a-trillion-files.md), and that case still stands.
+
+## Planted bugs
+
+| The bug | A test that fails, in `sim/tests/sim/walks.rs` |
+|---|---|
+| An idle lock goes though its change isn't committed, and the assertion against that is gone | `what_a_node_has_finished_with_goes_back_once_it_is_committed` |
+| Only the first release of a message is sent | `a_retag_is_one_request_and_leaves_nothing_on_its_path_to_be_recalled` |
