@@ -7,7 +7,7 @@ use shoal_sim::model::Op;
 use super::*;
 
 /// No standby catches up in the time that a search takes, unless a search makes it.
-fn always() -> Shape {
+pub fn always() -> Shape {
     let mut shape = small();
     (shape.settings.leader_searches_per_s, shape.settings.lease) = (0, 20 * SECOND);
     shape
@@ -23,7 +23,7 @@ async fn paths(reader: &Client) -> Vec<String> {
 }
 
 /// Searches until the standby answers, and gives its machine.
-async fn go_to_standby(cluster: &Cluster, reader: &Client) -> Machine {
+pub async fn go_to_standby(cluster: &Cluster, reader: &Client) -> Machine {
     let (before, leader) = (answers(cluster), cluster.leader().await.machine);
     while answers(cluster) == before {
         paths(reader).await;
@@ -55,11 +55,61 @@ fn a_standby_knows_of_every_file_and_every_move_that_was_synced_before_a_search(
 }
 
 #[test]
+fn a_standby_does_not_make_do_with_a_question_that_it_asked_before_the_search() {
+    play(0..3, always(), async |cluster, [writer, reader]| {
+        let (leader, standby) = (cluster.leader().await.machine, go_to_standby(cluster, &reader).await);
+        // The leader answers a question, and that answer is held up.
+        cluster.world.cut(leader, standby, LONG);
+        cluster.world.sleep(SECOND / 2).await;
+        tagged_file(&writer, "f").await;
+        writer.sync().await.unwrap();
+        let before = answers(cluster);
+        let (found, ()) = futures::join!(paths(&reader), async {
+            cluster.world.sleep(SECOND / 10).await;
+            cluster.world.heal();
+        });
+        assert!(found == ["f"] && answers(cluster) > before, "{found:?}");
+    });
+}
+
+#[test]
+fn a_standby_that_begins_to_follow_during_a_commit_does_not_keep_the_directory_that_it_moves() {
+    let mut shape = always();
+    shape.settings.leader_timeout = 15 * SECOND;
+    play(0..3, shape, async |cluster, [writer, reader]| {
+        let leader = cluster.leader().await;
+        let standby = [0, 1].map(Machine::Server).into_iter().find(|it| *it != leader.machine).unwrap();
+        let dir = writer.create(Ino::ROOT, "old", FileType::Directory).await.unwrap();
+        let file = writer.create(dir, "f", FileType::Regular).await.unwrap();
+        writer.tag(file, "a", "x").await.unwrap();
+        writer.sync().await.unwrap();
+        go_to_standby(cluster, &reader).await;
+        cluster.process(standby).strike(Blow::Kill);
+        // By then the reader is willing to try a standby again.
+        cluster.world.sleep(200 * SECOND).await;
+
+        let [from, to] = ["old", "new"].map(|name| (Ino::ROOT, name.into()));
+        writer.call(Op::Rename { from, to, how: Rename::Replace }).await.unwrap();
+        let (commits, before) = (leader.count(Mark::Commit), answers(cluster));
+        sever(cluster, leader.machine, cluster.stores());
+        let (synced, ()) = futures::join!(writer.sync(), async {
+            cluster.world.sleep(SECOND).await;
+            assert_eq!(leader.count(Mark::Commit), commits + 1, "the commit has its number");
+            cluster.start(standby);
+            cluster.world.sleep(2 * SECOND).await;
+            assert!(paths(&reader).await == ["old/f"] && answers(cluster) > before);
+            cluster.world.heal();
+        });
+        synced.unwrap();
+        assert_eq!(paths(&reader).await, ["new/f"]);
+    });
+}
+
+#[test]
 fn a_standby_that_is_paused_killed_or_cut_off_from_the_leader_costs_a_search_only_time() {
     for fault in 0..3 {
         play(0..2, always(), async |cluster, [writer, reader]| {
             let (leader, standby) = (cluster.leader().await.machine, go_to_standby(cluster, &reader).await);
-            // It must not take over, or the search would go to it as the leader.
             match fault {
                 0 => cluster.process(standby).strike(Blow::Pause(30 * SECOND)),
                 1 => cluster.process(standby).strike(Blow::PowerLoss),

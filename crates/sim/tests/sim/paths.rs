@@ -64,34 +64,53 @@ fn a_hundred_paths_take_four_round_trips_whether_they_are_merged_or_not() {
 
 #[test]
 fn a_cached_directory_is_not_believed_once_it_has_been_moved_or_closed() {
-    play(0..3, small(), async |_, [writer, reader]| {
-        let mut earlier = Vec::new();
-        for i in 0..100 {
-            earlier.push(directory(&writer, Ino::ROOT, &format!("{i:0200}")).await);
-        }
-        let outer = directory(&writer, Ino::ROOT, "outer").await;
-        let inner = directory(&writer, outer, "inner").await;
-        file_in(&writer, inner, "f", "x").await;
-        let query = Query {
-            caller: Caller { uid: 7, reads_everything: false, ..Caller::ROOT },
-            ..Query::tags([tag("a=x")])
-        };
-        let found = async || {
-            writer.sync().await.unwrap();
-            paths(reader.begin_search(query.clone()).finish().await)
-        };
-        assert_eq!(found().await, ["outer/inner/f"]);
-
-        rename(&writer, (Ino::ROOT, "outer"), (Ino::ROOT, "moved")).await;
-        assert_eq!(found().await, ["moved/inner/f"]);
-        // These commits alter so many directories that the one which matters gets no new outline.
-        for (mode, uid, is_found) in
-            [(0o700, 0, false), (0o700, 7, true), (0o300, 7, false), (0o755, 0, true)]
-        {
-            for &ino in earlier.iter().chain([&outer]) {
-                writer.call(Op::Permit { ino, mode, uid }).await.unwrap();
+    for shape in [small(), followers::always()] {
+        play(0..3, shape, async |cluster, [writer, reader]| {
+            if cluster.shape.settings.leader_searches_per_s == 0 {
+                followers::go_to_standby(cluster, &reader).await;
             }
-            assert_eq!(found().await.len(), usize::from(is_found));
+            let mut earlier = Vec::new();
+            for i in 0..100 {
+                earlier.push(directory(&writer, Ino::ROOT, &format!("{i:0200}")).await);
+            }
+            let outer = directory(&writer, Ino::ROOT, "outer").await;
+            let inner = directory(&writer, outer, "inner").await;
+            file_in(&writer, inner, "f", "x").await;
+            let query = Query {
+                caller: Caller { uid: 7, reads_everything: false, ..Caller::ROOT },
+                ..Query::tags([tag("a=x")])
+            };
+            let found = async || {
+                writer.sync().await.unwrap();
+                paths(reader.begin_search(query.clone()).finish().await)
+            };
+            assert_eq!(found().await, ["outer/inner/f"]);
+
+            rename(&writer, (Ino::ROOT, "outer"), (Ino::ROOT, "moved")).await;
+            assert_eq!(found().await, ["moved/inner/f"]);
+            // These commits alter so many directories that the one which matters gets no new outline.
+            for (mode, uid, is_found) in
+                [(0o700, 0, false), (0o700, 7, true), (0o300, 7, false), (0o755, 0, true)]
+            {
+                for &ino in earlier.iter().chain([&outer]) {
+                    writer.call(Op::Permit { ino, mode, uid }).await.unwrap();
+                }
+                assert_eq!(found().await.len(), usize::from(is_found));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_chunk_that_takes_the_place_of_another_between_two_searches_is_not_missed() {
+    play(0..3, small(), async |cluster, [writer, reader]| {
+        for count in 1..=3 {
+            cluster.hold(Work::Compacting, true);
+            tagged_file(&writer, &format!("f{count}")).await;
+            writer.sync().await.unwrap();
+            assert_eq!(reader.search(tag("a=x")).await.unwrap().len(), count);
+            cluster.hold(Work::Compacting, false);
+            drained(cluster).await;
         }
     });
 }
