@@ -38,7 +38,10 @@ pub struct Mount {
 
 impl Mount {
     pub fn run(self) -> Result<()> {
-        let config = self.reach.config()?;
+        let mut config = self.reach.config()?;
+        if config.settings.data_cache_bytes == 0 {
+            config.settings.data_cache_bytes = shoal_cluster::data_cache_bytes(1);
+        }
         shoal_cluster::ensure_fuse()?;
         let at = self.at.display();
         // It gives other errors if a dead mount is there.

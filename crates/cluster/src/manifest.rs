@@ -200,6 +200,10 @@ impl Manifest {
     fn written(&self) -> Written {
         let Options { tls, settings, .. } = &self.options;
         let pairs = settings.iter().filter_map(|assignment| assignment.split_once('='));
+        // A mount sizes its cache as if it had the machine to itself, with a few others at most.
+        let share = crate::data_cache_bytes(self.named(Role::Node).count());
+        let share = (share < crate::data_cache_bytes(1)).then(|| share.to_string());
+        let pairs = share.iter().map(|share| ("data_cache_bytes", share.as_str())).chain(pairs);
         Written {
             stores: self
                 .named(Role::Store)

@@ -134,6 +134,7 @@ pub enum Mark {
     CommitInCrumbs,
     DataSentEarly,
     SectorsReadAhead,
+    SectorsReadAround,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,

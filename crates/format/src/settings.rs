@@ -76,8 +76,11 @@ settings! {
     /// A node's cache of items that its locks cover. Filters of the names in big directories take up to
     /// half as much again.
     item_cache_bytes: u64 = 16 * MIB,
-    /// A node's cache of pages.
+    /// A node's cache of pages. What it reads ahead of a file takes up to twice as much again.
     node_cache_bytes: u64 = 8 * MIB,
+    /// A node's cache of file data, which fills only as files are read. 0: for a mount a 128th of the machine's memory,
+    /// from 16 MiB to 1 GiB, and for a program that links the library half of `node_cache_bytes`.
+    data_cache_bytes: u64 = 0,
     /// A node gives up its least used locks beyond this many. A shared directory takes three, with the way to it.
     /// At a failover it declares a quarter as many.
     max_locks: u64 = 8192,

@@ -34,7 +34,7 @@ pub struct Core {
     /// For reading. It outlives incarnations, and its reads don't queue behind a commit's writes.
     pub volume: Volume,
     pub search_connections: search::Connections,
-    pub sectors: SectorCache,
+    pub sectors: Arc<SectorCache>,
     pub ahead: ReadAhead,
     pub state: Mutex<State>,
     pub signals: Arc<Signals>,
@@ -118,6 +118,10 @@ impl Core {
     pub fn new(env: &Env, volume: Volume, name: &str, settings: Settings) -> Arc<Self> {
         let (settings, signals, ended) =
             (Arc::new(settings), Arc::<Signals>::default(), Arc::<Signal>::default());
+        let sectors = Arc::new(SectorCache::new(match settings.data_cache_bytes {
+            0 => settings.node_cache_bytes / 2,
+            bytes => bytes,
+        }));
         Arc::new_cyclic(|core| Self {
             state: Mutex::new(State {
                 env: env.clone(),
@@ -156,9 +160,9 @@ impl Core {
             }),
             env: env.clone(),
             name: name.to_owned(),
-            ahead: ReadAhead::new(env, &volume, settings.node_cache_bytes),
+            ahead: ReadAhead::new(env, &volume, &sectors, settings.node_cache_bytes),
+            sectors,
             search_connections: Default::default(),
-            sectors: SectorCache::new(settings.node_cache_bytes / 2),
             settings,
             volume,
             signals,

@@ -221,6 +221,7 @@ fn settings(random: &mut Random) -> Settings {
         backlog_extents: 4 * drawn.pool_extents,
         search_leader_matches,
         leader_searches_per_s: if drawn.pool_extents == 16 { 0 } else { drawn.leader_searches_per_s },
+        data_cache_bytes: drawn.node_cache_bytes,
         ..drawn
     }
 }

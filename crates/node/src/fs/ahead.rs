@@ -1,4 +1,5 @@
-//! Reading ahead: through a file, and through small files that follow one another on the disk.
+//! Reading ahead: through a file, in `strides` across one, through small files that follow one another on the disk,
+//! and `around` reads that keep missing.
 //!
 //! What is fetched is known only by its address. It is verified when a pointer asks for it, so it
 //! needs no lock, is never stale, and fails no read if it is damaged or was fetched too soon.
@@ -18,6 +19,10 @@ use shoal_format::limits::SECTOR;
 use shoal_format::nbd::MAX_REQUEST;
 use shoal_format::{DiskAddr, Extent, Ino, Ptr};
 
+use super::SectorCache;
+use super::around::Misses;
+use super::strides::Strides;
+
 /// How far ahead a pass through a file starts. It then keeps twice as far ahead as it has come.
 const FIRST_LEAD: u64 = 512 << 10;
 /// A fetch that nobody has used up in this time makes way for others.
@@ -28,10 +33,13 @@ const MOST_FETCHES: usize = 128;
 pub struct ReadAhead {
     env: Env,
     volume: Volume,
+    cache: Arc<SectorCache>,
+    pub(super) misses: Misses,
     /// The longest lead of one pass. All together hold twice as much.
     most: u64,
     in_files: Mutex<Passes>,
     on_disk: Mutex<Passes>,
+    strides: Mutex<Strides>,
     fetches: Mutex<BTreeMap<DiskAddr, Fetch>>,
 }
 
@@ -41,6 +49,8 @@ type Sectors = Arc<[(Ptr, Bytes)]>;
 struct Fetch {
     extent: Extent,
     began: Instant,
+    /// It goes into the cache as it arrives.
+    is_kept: bool,
     /// With the pointer that each answers to. None if the read failed.
     sectors: Shared<Task<Sectors>>,
 }
@@ -74,20 +84,30 @@ impl Passes {
     }
 }
 
+/// Where these sectors are, joined where they follow one another.
+pub fn stretches(ptrs: &[Ptr]) -> impl Iterator<Item = Extent> {
+    ptrs.chunk_by(|a, b| a.addr + SECTOR == b.addr)
+        .map(|stretch| Extent { start: stretch[0].addr, len: stretch.len() as u64 * SECTOR })
+}
+
 impl ReadAhead {
-    pub fn new(env: &Env, volume: &Volume, most: u64) -> Self {
-        let (in_files, on_disk, fetches) = Default::default();
-        Self { env: env.clone(), volume: volume.clone(), most, in_files, on_disk, fetches }
+    pub fn new(env: &Env, volume: &Volume, cache: &Arc<SectorCache>, most: u64) -> Self {
+        let (in_files, on_disk, strides, fetches) = Default::default();
+        let (env, volume, cache, misses) =
+            (env.clone(), volume.clone(), cache.clone(), Misses::new(cache.bytes));
+        Self { env, volume, cache, misses, most, in_files, on_disk, strides, fetches }
     }
 
     /// Notes a read of a file, and gives the bytes after it whose sectors should be fetched.
-    pub fn after(&self, ino: Ino, read: Range<u64>) -> Range<u64> {
+    pub fn after(&self, ino: Ino, read: Range<u64>) -> Vec<Range<u64>> {
         let starts_file = read.start == 0;
         let lead = |come: u64| match come {
             0 if !starts_file => 0,
             _ => come.saturating_mul(2).max(FIRST_LEAD).min(self.most),
         };
-        self.in_files.lock().advance(ino, read, lead)
+        let mut ahead = self.strides.lock().advance(ino, &read, self.most);
+        ahead.extend(Some(self.in_files.lock().advance(ino, read, lead)).filter(|bytes| !bytes.is_empty()));
+        ahead
     }
 
     /// Notes that a whole file has been read from here. Files that were written in turn lie in
@@ -95,11 +115,38 @@ impl ReadAhead {
     pub fn after_file(&self, file: Extent) {
         let lead = |come: u64| come.min(self.most / 2) / (2 * SECTOR) * (4 * SECTOR);
         let next = self.on_disk.lock().advance(Ino::VOLUME, file.start.0..file.end().0, lead);
-        self.fetch(Extent { start: DiskAddr(next.start), len: next.end - next.start });
+        self.start(Extent { start: DiskAddr(next.start), len: next.end - next.start }, false);
+    }
+
+    /// For sectors that are expected to be read next.
+    pub fn fetch(&self, ptrs: &[Ptr]) {
+        stretches(ptrs).for_each(|stretch| self.start(stretch, false));
+    }
+
+    /// For sectors that may be read at any time.
+    pub fn fetch_into_cache(&self, mut ptrs: Vec<Ptr>) {
+        ptrs.retain(|ptr| !self.cache.has(*ptr) && !self.is_fetching(ptr));
+        ptrs.sort_unstable_by_key(|ptr| ptr.addr);
+        self.env.marks().add(Mark::SectorsReadAround, ptrs.len() as u64);
+        stretches(&ptrs).for_each(|stretch| self.start(stretch, true));
+    }
+
+    pub fn is_fetching(&self, ptr: &Ptr) -> bool {
+        self.holder(ptr).is_some()
+    }
+
+    fn holder(&self, ptr: &Ptr) -> Option<Fetch> {
+        let fetches = self.fetches.lock();
+        fetches
+            .range(..=ptr.addr)
+            .next_back()
+            .map(|(_, it)| it)
+            .filter(|it| ptr.addr < it.extent.end())
+            .cloned()
     }
 
     /// Starts reading, as far as there is room.
-    pub fn fetch(&self, mut rest: Extent) {
+    fn start(&self, mut rest: Extent, is_kept: bool) {
         while rest.len > 0 {
             let (extent, began) = (rest.split_front(MAX_REQUEST.into()), self.env.now());
             let mut fetches = self.fetches.lock();
@@ -108,35 +155,32 @@ impl ReadAhead {
                 fetches.len() >= MOST_FETCHES || held() + extent.len > 2 * self.most
             };
             if is_full(&fetches) {
-                fetches.retain(|_, fetch| began - fetch.began < ABANDONED);
+                let is_cached =
+                    |fetch: &Fetch| fetch.is_kept && fetch.sectors.clone().now_or_never().is_some();
+                fetches.retain(|_, fetch| began - fetch.began < ABANDONED && !is_cached(fetch));
                 if is_full(&fetches) {
                     return;
                 }
             }
-            let volume = self.volume.clone();
+            let (volume, cache) = (self.volume.clone(), is_kept.then(|| self.cache.clone()));
             // The checksums too are worked out ahead, on another thread than the reader's.
             let sectors = self.env.start(Lane::Bulk, async move {
                 let bytes = volume.read_raw(extent.start, extent.len as usize).await.unwrap_or_default();
                 let sectors = (0..).step_by(SECTOR as usize).zip(bytes.chunks(SECTOR as usize));
                 sectors
                     .map(|(at, it)| (volume.id().point_to(extent.start + at, it), bytes.slice_ref(it)))
+                    .inspect(|(ptr, sector)| cache.iter().for_each(|cache| cache.keep(*ptr, sector)))
                     .collect()
             });
-            fetches.insert(extent.start, Fetch { extent, began, sectors: sectors.shared() });
+            fetches.insert(extent.start, Fetch { extent, began, is_kept, sectors: sectors.shared() });
         }
     }
 
     /// The first few of `ptrs`, verified, if one fetch has them.
     pub async fn take(&self, ptrs: &[Ptr]) -> Vec<Bytes> {
-        let holder = |ptr: &Ptr| {
-            let fetches = self.fetches.lock();
-            fetches
-                .range(..=ptr.addr)
-                .next_back()
-                .filter(|(_, it)| ptr.addr < it.extent.end())
-                .map(|it| it.1.clone())
+        let Some(Fetch { extent, sectors, .. }) = ptrs.first().and_then(|ptr| self.holder(ptr)) else {
+            return Vec::new();
         };
-        let Some(Fetch { extent, sectors, .. }) = ptrs.first().and_then(holder) else { return Vec::new() };
         let fetched = sectors.await;
         let sector = |ptr: &Ptr| {
             let (found, sector) = fetched.get((ptr.addr.0.checked_sub(extent.start.0)? / SECTOR) as usize)?;

@@ -6,6 +6,7 @@
 
 mod access;
 mod ahead;
+mod around;
 mod attrs;
 mod contents;
 mod data;
@@ -18,7 +19,9 @@ mod overtaken;
 mod paths;
 mod read;
 mod rename;
+mod sectors;
 mod seek;
+mod strides;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller, Covered};
@@ -31,7 +34,7 @@ pub use self::listing::Listing;
 pub use self::new::{New, Owner};
 pub use self::overtaken::Overtaken;
 pub use self::paths::RecentWalks;
-pub use self::read::SectorCache;
 pub use self::rename::Rename;
+pub use self::sectors::SectorCache;
 pub use self::seek::Whence;
 pub use self::xattrs::Existing;

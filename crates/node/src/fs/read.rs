@@ -6,47 +6,31 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
-use parking_lot::Mutex;
-use quick_cache::UnitWeighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
 use shoal_disk::Error::Mismatch;
 use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::limits::{SECTOR, SPAN_SECTORS};
 use shoal_format::lock::Intent;
-use shoal_format::{Extent, Ino, Ptr};
+use shoal_format::{Ino, Ptr};
 use tracing::error;
 
 use super::File;
+use super::ahead::stretches;
+use super::around::Area;
 use crate::locks::{BusyPages, PageUse};
 use crate::state::Core;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-/// What a longer read took whole is unlikely to be wanted again.
-const CACHED_READ: u64 = 64 << 10;
 static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
-
-/// Sectors read lately. Keyed by pointer, and so never stale.
-pub struct SectorCache(Mutex<Cache<Ptr, Bytes, UnitWeighter, FixedState>>);
-
-impl SectorCache {
-    pub fn new(bytes: u64) -> Self {
-        let count = (bytes / SECTOR).max(1);
-        Self(Mutex::new(Cache::with(count, UnitWeighter, FixedState::default(), DefaultLifecycle::default())))
-    }
-
-    pub fn get(&self, ptr: Ptr) -> Option<Bytes> {
-        self.0.lock().get(&ptr).cloned()
-    }
-}
 
 /// What a read found under the lock.
 #[derive(Default)]
 struct Plan {
     bytes: Range<u64>,
     is_whole_file: bool,
+    /// Where it is, if it is worth keeping in the cache.
+    area: Option<Area>,
     /// Those that hold `bytes`.
     sectors: Vec<Bytes>,
     /// What is still to be read, and the places in `sectors` where it goes.
@@ -63,12 +47,6 @@ impl Plan {
         }
         self.sectors
     }
-}
-
-/// Where these sectors are, joined where they follow one another.
-fn stretches(ptrs: &[Ptr]) -> impl Iterator<Item = Extent> {
-    ptrs.chunk_by(|a, b| a.addr + SECTOR == b.addr)
-        .map(|stretch| Extent { start: stretch[0].addr, len: stretch.len() as u64 * SECTOR })
 }
 
 /// Calls `visit` with each stored sector among `numbers`.
@@ -106,7 +84,7 @@ impl Core {
         }
     }
 
-    fn plan_read(&self, txn: &mut Txn, ino: Ino, read: &Range<u64>, ahead: &Range<u64>) -> Step<Plan> {
+    fn plan_read(&self, txn: &mut Txn, ino: Ino, read: &Range<u64>, ahead: &[Range<u64>]) -> Step<Plan> {
         let file = File::load(txn, ino, Intent::Pass)?;
         file.check_regular()?;
         let bytes = read.start..read.end.min(file.size);
@@ -115,7 +93,10 @@ impl Core {
         }
         let numbers = bytes.start / SECTOR..bytes.end.div_ceil(SECTOR);
         let sectors = vec![Bytes::from_static(&HOLE); (numbers.end - numbers.start) as usize];
-        let mut plan = Plan { is_whole_file: bytes == (0..file.size), bytes, sectors, ..Plan::default() };
+        let is_cached = self.sectors.is_for(read.end - read.start, file.size);
+        let area = is_cached.then(|| Area::of(ino, bytes.start, file.size));
+        let mut plan =
+            Plan { is_whole_file: bytes == (0..file.size), area, bytes, sectors, ..Plan::default() };
         if numbers.start == 0 && !file.inline.is_empty() {
             let mut first = file.inline.to_vec();
             first.resize(plan.bytes.end.min(SECTOR) as usize, 0);
@@ -132,8 +113,11 @@ impl Core {
                 plan.places.push(place);
             }
         })?;
-        let later = ahead.start.div_ceil(SECTOR)..ahead.end.min(file.size).div_ceil(SECTOR);
-        each_sector(txn, &file, later, |_, ptr| plan.ahead.extend(at_hand(ptr).is_none().then_some(ptr)))?;
+        let is_lacking = |ptr: &Ptr| txn.state.items.unwritten(ptr.addr).is_none() && !self.sectors.has(*ptr);
+        for bytes in ahead {
+            let later = bytes.start.div_ceil(SECTOR)..bytes.end.min(file.size).div_ceil(SECTOR);
+            each_sector(txn, &file, later, |_, ptr| plan.ahead.extend(Some(ptr).filter(is_lacking)))?;
+        }
         Ok(plan)
     }
 
@@ -159,8 +143,14 @@ impl Core {
 
     /// As [`Core::read_sectors`], but with what was read ahead. It reads further ahead meanwhile.
     async fn read_planned(&self, plan: &Plan, suspect: &mut Option<Ptr>) -> Result<Option<Vec<Bytes>>> {
+        let is_miss = plan.missing.first().is_some_and(|ptr| !self.ahead.is_fetching(ptr));
         let fetch_more = || {
-            stretches(&plan.ahead).for_each(|stretch| self.ahead.fetch(stretch));
+            self.ahead.fetch(&plan.ahead);
+            if let Some(area) = plan.area.filter(|area| is_miss && self.ahead.misses.count(*area)) {
+                let mut around = self.with(|state| area.sectors(&state.items));
+                around.retain(|ptr| !plan.missing.contains(ptr));
+                self.ahead.fetch_into_cache(around);
+            }
             if plan.is_whole_file {
                 stretches(&plan.missing).for_each(|stretch| self.ahead.after_file(stretch));
             }
@@ -235,11 +225,9 @@ impl Node {
                 }
             };
             turn.into_iter().for_each(BusyPages::end_soon);
-            let mut cache = core.sectors.0.lock();
             for ((&place, &ptr), sector) in plan.places.iter().zip(&plan.missing).zip(sectors) {
-                if len as u64 <= CACHED_READ || place + 1 == plan.sectors.len() {
-                    // The copy lets go of the buffer that the sector came in.
-                    cache.insert(ptr, Bytes::copy_from_slice(&sector));
+                if plan.area.is_some() || place + 1 == plan.sectors.len() {
+                    core.sectors.keep(ptr, &sector);
                 }
                 plan.sectors[place] = sector;
             }

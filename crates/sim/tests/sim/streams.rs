@@ -76,3 +76,76 @@ fn a_page_that_the_disk_was_slow_to_give_is_not_filled_with_what_has_since_chang
         }
     });
 }
+
+fn caching() -> Shape {
+    let Shape { settings, .. } = streaming();
+    Shape {
+        settings: Settings { data_cache_bytes: 64 * MIB, page_bytes: 16 << 10, ..settings },
+        ..streaming()
+    }
+}
+
+/// With the store cut off, only what the node has in memory can be read within a lease.
+async fn reads_without_its_store(cluster: &Cluster, reader: &Client, reads: impl Iterator<Item = Op>) {
+    cluster.world.sleep(SECOND / 4).await;
+    (0..2).for_each(|store| cluster.world.cut(Machine::Store(store), reader.process.machine, SECOND));
+    let began = reader.node.env().now();
+    for read in reads {
+        reader.call(read).await.unwrap();
+    }
+    assert!(reader.node.env().now() - began < SECOND, "a read waited for the store");
+    cluster.world.sleep(SECOND).await;
+}
+
+#[test]
+fn a_few_scattered_reads_bring_in_what_is_around_them_and_a_write_elsewhere_is_seen_at_once() {
+    play(0..4, caching(), async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "database", FileType::Regular).await.unwrap();
+        let page = |number: u64| Op::Read { ino, offset: number * 4096, len: 4096 };
+        for round in 0..3 {
+            writer.write(ino, 0, noise(round, MIB)).await.unwrap();
+            for number in [200, 9, 130, 77, 31] {
+                reader.call(page(number)).await.unwrap();
+            }
+            reads_without_its_store(cluster, &reader, (0..256).rev().map(page)).await;
+        }
+        assert!(cluster.world.count(Mark::SectorsReadAround) > 3 * 240);
+    });
+}
+
+#[test]
+fn small_files_that_were_made_together_are_fetched_together_in_whatever_order_they_are_read() {
+    play(0..4, caching(), async |cluster, [writer, reader]| {
+        let mut inos = Vec::new();
+        for number in 0..192 {
+            inos.push(writer.create(Ino::ROOT, &number.to_string(), FileType::Regular).await.unwrap());
+            writer.write(inos[number as usize], 0, noise(number, 6000)).await.unwrap();
+        }
+        for ino in &inos {
+            reader.node.stat(*ino).await.unwrap();
+            reader.node.seek(*ino, 0, shoal_node::Whence::Data).await.unwrap();
+        }
+        let whole = |ino: &Ino| Op::Read { ino: *ino, offset: 0, len: 8192 };
+        let together = inos.chunk_by(|a, b| a.0 / 64 == b.0 / 64).max_by_key(|inos| inos.len()).unwrap();
+        for place in [20, 3, 11] {
+            reader.call(whole(&together[place])).await.unwrap();
+        }
+        reads_without_its_store(cluster, &reader, together.iter().rev().map(whole)).await;
+    });
+}
+
+#[test]
+fn reads_in_long_strides_are_fetched_ahead() {
+    play(0..4, caching(), async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "array", FileType::Regular).await.unwrap();
+        for row in 0..24 {
+            writer.write(ino, row * 3 * MIB, noise(row, 20_000)).await.unwrap();
+        }
+        let cell = |row: u64| Op::Read { ino, offset: row * 3 * MIB + 8000, len: 400 };
+        for row in 0..12 {
+            reader.call(cell(row)).await.unwrap();
+        }
+        reads_without_its_store(cluster, &reader, (12..24).map(cell)).await;
+        assert_eq!(cluster.world.count(Mark::SectorsReadAround), 0);
+    });
+}
