@@ -6,13 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::ffi::CString;
-use std::fs::File;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_format::Ino;
 
 use crate::open_files::ENDLESS;
@@ -58,8 +58,8 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
                     || (present.stx_size..ENDLESS).contains(&kept.stx_size)),
         )
     };
-    as_looker(at, |root| {
-        for file in inos.iter().filter_map(|ino| open_by_number(root, *ino)) {
+    as_looker(at, || {
+        for file in inos.iter().filter_map(|ino| open_by_number(*ino)) {
             (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
         }
     });
@@ -70,17 +70,27 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
 pub fn look_between_writes(at: &Path, ino: Ino) {
     let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
     let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
-    as_looker(at, |root| {
-        _ = open_by_number(root, ino).map(|file| utimensat(file, "", &times, AtFlags::EMPTY_PATH))
-    });
+    as_looker(at, || _ = open_by_number(ino).map(|file| utimensat(file, "", &times, AtFlags::EMPTY_PATH)));
 }
 
-fn as_looker(at: &Path, look: impl FnOnce(&File) + Send) {
+/// As [`call`], with the mount for a working directory. Unlike opening it, that takes no request.
+fn call_within<T: Send>(at: &Path, inside: impl FnOnce() -> T + Send) -> Option<T> {
     call(|| {
-        let Ok(root) = File::open(at) else { return };
+        // SAFETY: this gives the thread a working directory of its own, and touches no descriptor.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }.ok()?;
+        std::env::set_current_dir(at).ok()?;
+        let result = inside();
+        // The thread lets go of it only some time after it has been joined, and `umount` would find the mount busy.
+        let _ = std::env::set_current_dir("/");
+        Some(result)
+    })?
+}
+
+fn as_looker(at: &Path, look: impl FnOnce() + Send) {
+    call_within(at, || {
         let thread = nix::unistd::gettid().as_raw() as u32;
         LOOKERS.lock().insert(thread);
-        look(&root);
+        look();
         LOOKERS.lock().remove(&thread);
     });
 }
@@ -92,8 +102,8 @@ pub struct Kept {
 
 /// What the kernel has for a file, which it doesn't ask us for. Only root can find out.
 pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
-    call(|| {
-        let file = open_by_number(&File::open(at).ok()?, ino)?;
+    call_within(at, || {
+        let file = open_by_number(ino)?;
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let kept = statx(file, "", how, StatxFlags::SIZE | StatxFlags::UID | StatxFlags::GID).ok()?;
         Some(Kept { size: kept.stx_size, owner: (kept.stx_uid, kept.stx_gid) })
@@ -103,12 +113,12 @@ pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
 /// Has the kernel take in a file's present mode, and says whether it has. Only root can.
 pub fn look_at_mode(at: &Path, ino: Ino) -> bool {
     let look = || {
-        let file = open_by_number(&File::open(at).ok()?, ino)?;
+        let file = open_by_number(ino)?;
         let mode = |how| Some(statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::MODE).ok()?.stx_mode);
         let is_taken_in = || Some(mode(AtFlags::STATX_FORCE_SYNC)? == mode(AtFlags::STATX_DONT_SYNC)?);
         (0..LOOKS).map(|_| is_taken_in()).find(|found| *found != Some(false))?
     };
-    call(look) == Some(Some(true))
+    call_within(at, look) == Some(Some(true))
 }
 
 /// Whether a request from `thread` is one of our own.
@@ -121,14 +131,15 @@ pub fn is_looking(thread: u32) -> bool {
     LOOKERS.lock().contains(&thread)
 }
 
-fn open_by_number(root: &File, ino: Ino) -> Option<OwnedFd> {
+/// On the mount of the working directory.
+fn open_by_number(ino: Ino) -> Option<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, then the number's halves and its generation.
     let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
     // SAFETY: the handle is as long as it says, and a descriptor that comes back is ours alone.
     unsafe {
         let flags = libc::O_PATH | libc::O_CLOEXEC;
-        let fd = libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle.as_ptr(), flags);
+        let fd = libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_ptr(), flags);
         (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))
     }
 }
