@@ -135,6 +135,7 @@ pub enum Mark {
     DataSentEarly,
     SectorsReadAhead,
     SectorsReadAround,
+    OwnerNoticeSpared,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,

@@ -161,6 +161,8 @@ pub enum ToServer {
     Noted {
         ticket: Ticket,
         is_heeded: bool,
+        /// Those of the file that the kernel has.
+        kept: Neighbours,
     },
 }
 
@@ -237,6 +239,41 @@ pub enum Notice {
     /// With its inode, committed or not, they needn't take the lock to look. That is passed on only at once, from
     /// a node that holds the lock. So it arrives before any later version can, and after all earlier ones.
     Size(Option<Arc<[u8]>>),
+}
+
+/// Some of the 64 files whose numbers differ from a given file's only in their last six bits.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Neighbours(u64);
+
+impl Neighbours {
+    pub const ALL: Self = Self(u64::MAX);
+
+    pub fn first(ino: Ino) -> Ino {
+        Ino(ino.0 & !63)
+    }
+
+    pub fn all(ino: Ino) -> impl Iterator<Item = Ino> {
+        (ino.0 & !63..=ino.0 | 63).map(Ino)
+    }
+
+    /// Those of `ino` that are `wanted`.
+    pub fn of(ino: Ino, wanted: impl Fn(Ino) -> bool) -> Self {
+        Self(Self::all(ino).filter(|ino| wanted(*ino)).map(|ino| 1 << (ino.0 & 63)).sum())
+    }
+
+    pub fn contains(self, ino: Ino) -> bool {
+        self.0 & 1 << (ino.0 & 63) != 0
+    }
+
+    #[must_use]
+    pub fn with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    #[must_use]
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
 }
 
 impl Notice {
@@ -326,7 +363,7 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
-    /// [`Reply::Done`] once the other nodes know, or [`Reply::Unheeded`].
+    /// [`Reply::Done`] once the other nodes know, or [`Reply::Unheeded`]. For an owner, [`Reply::Kept`].
     Announce(Ino, Notice),
     /// Merge all sorted files into one. [`Reply::Done`] once that has begun.
     CompactIndex,
@@ -442,6 +479,8 @@ pub enum Reply {
     Deadlock,
     /// The notice concerned nobody.
     Unheeded,
+    /// All know of the new owner. Other nodes' kernels may have these of the file's neighbours, and have no others.
+    Kept(Neighbours),
     Matched(Matched),
     Directories {
         view: View,

@@ -246,8 +246,8 @@ impl State {
                 self.finish_commit();
             }
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
-            (ToServer::Call { call: Call::Announce(_, Notice::Owner), .. }, _) => {
-                self.signals.progress.raise()
+            (ToServer::Call { call: Call::Announce(ino, Notice::Owner), .. }, _) => {
+                self.owner_announced(ino, &reply)
             }
             (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
                 self.size_announced(ino, &reply)

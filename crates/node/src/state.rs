@@ -20,7 +20,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Growth, Locks, Notices, Promises, Sizes, Tails};
+use crate::locks::{Growth, Locks, Notices, Owners, Promises, Sizes, Tails};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -96,6 +96,7 @@ pub struct State {
     pub sizes: Sizes,
     pub tails: Tails,
     pub growth: Growth,
+    pub owners: Owners,
     pub items: Items,
     pub commits: Commits,
     /// Our own runs that the main tree may not hold yet.
@@ -144,6 +145,7 @@ impl Core {
                 sizes: Sizes::default(),
                 tails: Tails::default(),
                 growth: Growth::default(),
+                owners: Owners::default(),
                 items: Items::default(),
                 commits: Commits::default(),
                 own_runs: VecDeque::new(),
@@ -250,6 +252,7 @@ impl State {
         self.revoke_all();
         self.link.abandon_calls();
         self.locks.forget_all();
+        self.owners = Owners::default();
         self.let_sizes_go(&range::inodes(Ino(0)..Ino(u64::MAX)), false);
         self.items.forget_all();
         self.own_runs.clear();

@@ -6,6 +6,7 @@
 mod counters;
 mod growth;
 mod notices;
+mod owners;
 mod pending;
 mod promises;
 mod recall;
@@ -28,6 +29,7 @@ use smallvec::SmallVec;
 use self::counters::Counters;
 pub use self::growth::Growth;
 pub use self::notices::Notices;
+pub use self::owners::Owners;
 use self::pending::PendingRecalls;
 pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
 pub use self::sizes::Sizes;
@@ -387,6 +389,7 @@ impl State {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys));
             self.let_sizes_go(keys, keep_shared);
+            self.owners.let_go(keys);
             for (start, lock) in self.locks.cut(keys) {
                 if keep_shared && lock.mode != Mode::Joint {
                     self.locks.held.insert(start, Lock { mode: Mode::Shared, is_fresh: false, ..lock });

@@ -13,7 +13,7 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::inode::Inode;
 use shoal_format::lock::Intent;
-use shoal_format::wire::{Call, Notice, Ticket, ToServer};
+use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
 use crate::Attr;
 use crate::fs::File;
@@ -39,20 +39,19 @@ async fn raise_size(core: Weak<Core>, ino: Ino, heard: Option<Attr>) {
 }
 
 impl State {
-    pub fn announce_owner(&mut self, ino: Ino) {
-        drop(self.link.call(Call::Announce(ino, Notice::Owner), self.env.now()));
-    }
-
     pub fn take_notice(&mut self, ticket: Ticket, notice: Notice) {
         let (is_heeded, inode) = match notice {
-            Notice::Owner => (self.promises.has(ticket.ino), None),
+            Notice::Owner => {
+                self.prune_neighbours(ticket.ino);
+                (self.promises.has(ticket.ino), None)
+            }
             Notice::Size(inode) => (self.follows(ticket.ino), inode),
         };
         let inode = inode.filter(|_| is_heeded).and_then(|inode| Inode::decode(&inode).ok());
         inode.as_ref().inspect(|inode| self.tails.may_keep(ticket.ino, inode.size));
         self.sizes.hear(ticket.ino, inode);
         if !is_heeded {
-            return self.link.send(&ToServer::Noted { ticket, is_heeded });
+            return self.note(ticket, false);
         }
         match self.notices.0.entry(ticket.ino) {
             Entry::Occupied(mut waiting) => waiting.get_mut().push(ticket),
@@ -63,13 +62,16 @@ impl State {
         }
     }
 
+    fn note(&mut self, ticket: Ticket, is_heeded: bool) {
+        let kept = Neighbours::of(ticket.ino, |ino| self.promises.has(ino));
+        self.link.send(&ToServer::Noted { ticket, is_heeded, kept });
+    }
+
     fn heed(&mut self, ino: Ino, tickets: Vec<Ticket>) {
         let (looking, core) = (self.look_again(ino), self.core.clone());
         let taking_in = self.taken_in_behind_pages(ino);
         let answer = move |state: &mut State| {
-            tickets
-                .into_iter()
-                .for_each(|ticket| state.link.send(&ToServer::Noted { ticket, is_heeded: true }));
+            tickets.into_iter().for_each(|ticket| state.note(ticket, true));
             match state.notices.0.get_mut(&ino).map(std::mem::take).filter(|next| !next.is_empty()) {
                 Some(next) => state.heed(ino, next),
                 None => _ = state.notices.0.remove(&ino),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_env::Signal;
-use shoal_format::wire::{Notice, Reply, Ticket, ToNode};
+use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode};
 use shoal_format::{Incarnation, Ino};
 
 use super::Members;
@@ -30,12 +30,17 @@ pub struct Notices {
 struct Answers {
     /// Who has answered, and whether they heeded it.
     noted: Mutex<BTreeMap<Incarnation, bool>>,
+    /// The file's neighbours that their kernels have. Each answer is added here first.
+    kept: Mutex<Neighbours>,
     arrived: Signal,
 }
 
 impl Notices {
-    pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool) {
+    pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool, kept: Neighbours) {
         let Some(answers) = self.posted.lock().get(&ticket.number).cloned() else { return };
+        let mut all_kept = answers.kept.lock();
+        *all_kept = all_kept.with(kept);
+        drop(all_kept);
         *answers.noted.lock().entry(who).or_default() |= is_heeded;
         answers.arrived.raise();
     }
@@ -101,6 +106,11 @@ impl Posted {
                 self.awaited.is_empty().then(is_heeded)
             });
             match members.env.timeout(members.settings.heartbeat, all_noted).await {
+                Ok(_) if self.notice == Notice::Owner => {
+                    // Nothing is known of a kernel whose node hasn't answered.
+                    let kept = *self.answers.kept.lock();
+                    return Reply::Kept(if self.lapsed.is_empty() { kept } else { Neighbours::ALL });
+                }
                 Ok(true) => return Reply::Done,
                 Ok(false) => return Reply::Unheeded,
                 Err(_) => members.with_roster(|roster| self.tell(roster)),

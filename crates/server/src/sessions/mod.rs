@@ -243,8 +243,8 @@ impl Session<'_> {
             }
             ToServer::Withdraw { id } => locks.withdraw_file_lock(holder, id)?,
             ToServer::CaughtUp(doubt) => locks.caught_up(holder, doubt)?,
-            ToServer::Noted { ticket, is_heeded } => {
-                self.parts.members.notices.note(ticket, self.who, is_heeded)
+            ToServer::Noted { ticket, is_heeded, kept } => {
+                self.parts.members.notices.note(ticket, self.who, is_heeded, kept)
             }
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),

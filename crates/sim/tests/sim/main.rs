@@ -17,6 +17,7 @@ mod leases;
 mod listings;
 mod locks;
 mod outages;
+mod owners;
 mod pages;
 mod paths;
 mod searches;
