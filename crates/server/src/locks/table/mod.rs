@@ -33,6 +33,7 @@ use shoal_format::lock::{Intent, Mode, Need, Recall, Release};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tracing::trace;
 
+use self::busy::Busy;
 use self::chores::{Chore, Chores, Event};
 pub use self::holds::Holder;
 use self::holds::Holds;
@@ -64,8 +65,8 @@ pub struct Table {
     holds: Holds,
     queue: Queue,
     chores: Chores,
-    /// Directories that nodes have queued for, and until when they count as busy.
-    busy: BTreeMap<Ino, Instant>,
+    /// Directories that nodes have queued for.
+    busy: BTreeMap<Ino, Busy>,
     busy_time: Duration,
     writers: Writers,
     /// Holders that may well be dead.
@@ -171,7 +172,7 @@ impl Table {
             }
             self.holds.give(holder, 0, keys, *mode);
             if *mode == Mode::Joint {
-                self.busy.insert(keys.start.ino, now + self.busy_time);
+                self.busy.insert(keys.start.ino, Busy::until(now + self.busy_time));
             }
         }
         Some(locks)
