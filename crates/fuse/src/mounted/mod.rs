@@ -3,6 +3,7 @@
 mod attrs;
 mod data;
 mod ends;
+mod entries;
 mod names;
 mod opens;
 mod replies;
