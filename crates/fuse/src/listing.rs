@@ -6,8 +6,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use fuser::{INodeNo, ReplyDirectory};
 use shoal_format::Ino;
-use shoal_node::{Error, FileType, Node, Result};
+use shoal_node::{Error, Node, Result};
+
+use crate::convert;
 
 /// `seekdir` is exact this far back. Beyond, it counts on from a milestone, and so is exact only if
 /// the names in between are still the same.
@@ -15,15 +18,8 @@ const RECENT: usize = 64 << 10;
 const MILESTONES: usize = 4096;
 /// `.` and `..` come first.
 const DOTS: u64 = 2;
-
-/// A reply that is being filled.
-pub trait Entries {
-    /// No more than this many will fit.
-    fn room(&self) -> usize;
-
-    /// `next` is the offset of the entry after it. True if it didn't fit.
-    fn add(&mut self, ino: Ino, next: u64, file_type: FileType, name: &[u8]) -> bool;
-}
+/// The least room that an entry takes in a reply.
+const ENTRY_BYTES: usize = 32;
 
 #[derive(Default)]
 pub struct Listing {
@@ -36,29 +32,46 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub async fn read(&mut self, node: &Node, dir: Ino, offset: u64, reply: &mut impl Entries) -> Result<()> {
+    pub async fn read(
+        &mut self,
+        node: &Node,
+        dir: Ino,
+        offset: u64,
+        reply: &mut ReplyDirectory,
+    ) -> Result<()> {
         if offset == 0 {
             // After `rewinddir`, all that has been done by now must show.
             self.pass = shoal_node::Listing::default();
         }
-        if offset == 0 && reply.add(dir, 1, FileType::Directory, b".") {
+        if offset == 0 && reply.add(INodeNo(dir.0), 1, fuser::FileType::Directory, ".") {
             return Ok(());
         }
-        if offset < DOTS && reply.add(node.parent(dir).await?, DOTS, FileType::Directory, b"..") {
+        if offset < DOTS
+            && reply.add(INodeNo(node.parent(dir).await?.0), DOTS, fuser::FileType::Directory, "..")
+        {
             return Ok(());
         }
         let (mut at, mut after) = self.rewind(offset);
         loop {
-            let names =
-                match node.list(&mut self.pass, dir, after.as_deref(), reply.room().clamp(1, 1024)).await {
-                    Err(Error::NotFound) => Vec::new(),
-                    names => names?,
-                };
+            let names = match node
+                .list(
+                    &mut self.pass,
+                    dir,
+                    after.as_deref(),
+                    (reply.remaining_capacity() / ENTRY_BYTES).clamp(1, 1024),
+                )
+                .await
+            {
+                Err(Error::NotFound) => Vec::new(),
+                names => names?,
+            };
             let Some((last, _)) = names.last() else { return Ok(()) };
             after = Some(last.clone());
             for (name, entry) in names {
                 at += 1;
-                if at > offset && reply.add(entry.ino, at, entry.file_type, &name) {
+                let os_name: &std::ffi::OsStr = std::os::unix::ffi::OsStrExt::from_bytes(&name);
+                if at > offset && reply.add(INodeNo(entry.ino.0), at, convert::kind(entry.file_type), os_name)
+                {
                     return Ok(());
                 }
                 self.remember(at, name);

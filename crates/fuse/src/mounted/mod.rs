@@ -3,7 +3,6 @@
 mod attrs;
 mod data;
 mod ends;
-mod entries;
 mod names;
 mod opens;
 mod replies;

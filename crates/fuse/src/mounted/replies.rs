@@ -16,9 +16,9 @@ use super::Mounted;
 use crate::convert;
 
 /// An answer written later than this after its timeouts were worked out may outlive its promise.
-pub(super) const LATE: Duration = Duration::from_millis(50);
+const LATE: Duration = Duration::from_millis(50);
 /// Inode numbers are never reused.
-pub(super) const GENERATION: Generation = Generation(0);
+const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache.
 const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use fuser::{
     CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, Forget, INodeNo,
     IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
-    ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request,
-    RequestId, SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
 use futures::executor::block_on;
 use shoal_env::Lane;
@@ -300,12 +300,6 @@ impl Filesystem for Requests {
         answer!(self, reply,
             |fs| fs.dir(handle)?.lock().await.listing.read(&fs.node, ino(dir), offset, &mut reply).await,
             |()| reply.ok());
-    }
-
-    fn readdirplus(&self, _: &Request, dir: INodeNo, by: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
-        let room = reply.remaining_capacity();
-        answer!(self, reply, |fs| fs.gather(ino(dir), by, offset, room).await,
-            |entries| fs.send_entries(reply, ino(dir), entries));
     }
 
     fn ioctl(

@@ -22,11 +22,6 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
         | InitFlags::FUSE_CACHE_SYMLINKS
         | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
         | InitFlags::FUSE_HAS_SYNCFS;
-    let wanted = if std::env::var_os("SHOAL_TRY_READDIRPLUS").is_none() {
-        wanted
-    } else {
-        wanted | InitFlags::FUSE_DO_READDIRPLUS | InitFlags::FUSE_READDIRPLUS_AUTO
-    };
     let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
     config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
     // Reads in the background could queue in the kernel with their pages locked. A revocation would stick

@@ -3,7 +3,6 @@
 //! Each name is an entry in its directory and a way back from the file: in the inode for the first
 //! name, and in a link item for each other. Searches find paths by those.
 
-use futures::FutureExt;
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
@@ -117,17 +116,6 @@ impl Node {
             Ok(file.attr_at(txn, key))
         });
         looking.await
-    }
-
-    /// [`Node::lookup`] of a regular file or a symbolic link, if it takes no waiting, and so no lock from anybody.
-    /// The name is read again here, under its lock, however the caller came by it.
-    pub fn lookup_at_hand(&self, dir: Ino, name: &[u8]) -> Option<Attr> {
-        let look = |txn: &mut Txn| {
-            let (key, found) = entry(txn, dir, name, Intent::Read).ok()?;
-            let found = found.filter(|it| matches!(it.file_type, FileType::Regular | FileType::Symlink))?;
-            Some(File::load(txn, found.ino, Intent::Pass).ok()?.attr_at(txn, key))
-        };
-        self.core.transact(Effect::Reads, |txn| Ok(look(txn))).now_or_never()?.ok()?
     }
 
     /// A lookup by number, for a file handle.
