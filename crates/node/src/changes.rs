@@ -95,6 +95,12 @@ impl Changes {
         self.sectors.insert(ptr.addr, sector);
     }
 
+    /// If the old contents have been sent, these are sent after them, and writes land in order.
+    pub fn rewrite_sector(&mut self, ptr: Ptr, sector: Bytes) {
+        self.sectors.insert(ptr.addr, sector).expect("only a sector of this set is rewritten");
+        self.sent.remove(ptr.extent());
+    }
+
     /// Gives back the place of a sector that was never committed. That can simply be used again, since
     /// writes land in order.
     pub fn free_sector(&mut self, ptr: Ptr) -> Option<Extent> {

@@ -29,6 +29,8 @@ const FIRST_LEAD: u64 = 512 << 10;
 const ABANDONED: Duration = Duration::from_secs(1);
 /// For a file that is in crumbs. They are searched one by one.
 const MOST_FETCHES: usize = 128;
+/// Reading across a gap of this size costs less than another request does.
+const WIDEST_GAP: u64 = 4 * SECTOR;
 
 pub struct ReadAhead {
     env: Env,
@@ -115,12 +117,12 @@ impl ReadAhead {
     pub fn after_file(&self, file: Extent) {
         let lead = |come: u64| come.min(self.most / 2) / (2 * SECTOR) * (4 * SECTOR);
         let next = self.on_disk.lock().advance(Ino::VOLUME, file.start.0..file.end().0, lead);
-        self.start(Extent { start: DiskAddr(next.start), len: next.end - next.start }, false);
+        self.start(Extent { start: DiskAddr(next.start), len: next.end - next.start }, &[]);
     }
 
     /// For sectors that are expected to be read next.
     pub fn fetch(&self, ptrs: &[Ptr]) {
-        stretches(ptrs).for_each(|stretch| self.start(stretch, false));
+        stretches(ptrs).for_each(|stretch| self.start(stretch, &[]));
     }
 
     /// For sectors that may be read at any time.
@@ -128,7 +130,10 @@ impl ReadAhead {
         ptrs.retain(|ptr| !self.cache.has(*ptr) && !self.is_fetching(ptr));
         ptrs.sort_unstable_by_key(|ptr| ptr.addr);
         self.env.marks().add(Mark::SectorsReadAround, ptrs.len() as u64);
-        stretches(&ptrs).for_each(|stretch| self.start(stretch, true));
+        for near in ptrs.chunk_by(|a, b| b.addr.0 - a.addr.0 <= SECTOR + WIDEST_GAP) {
+            let (start, end) = (near[0].addr, near[near.len() - 1].extent().end());
+            self.start(Extent { start, len: end.0 - start.0 }, near);
+        }
     }
 
     pub fn is_fetching(&self, ptr: &Ptr) -> bool {
@@ -145,8 +150,9 @@ impl ReadAhead {
             .cloned()
     }
 
-    /// Starts reading, as far as there is room.
-    fn start(&self, mut rest: Extent, is_kept: bool) {
+    /// Starts reading, as far as there is room. `kept` go into the cache, and are in the order of their addresses.
+    fn start(&self, mut rest: Extent, kept: &[Ptr]) {
+        let is_kept = !kept.is_empty();
         while rest.len > 0 {
             let (extent, began) = (rest.split_front(MAX_REQUEST.into()), self.env.now());
             let mut fetches = self.fetches.lock();
@@ -162,14 +168,19 @@ impl ReadAhead {
                     return;
                 }
             }
-            let (volume, cache) = (self.volume.clone(), is_kept.then(|| self.cache.clone()));
+            let (volume, cache) = (self.volume.clone(), self.cache.clone());
+            let kept = kept.to_vec();
             // The checksums too are worked out ahead, on another thread than the reader's.
             let sectors = self.env.start(Lane::Bulk, async move {
                 let bytes = volume.read_raw(extent.start, extent.len as usize).await.unwrap_or_default();
                 let sectors = (0..).step_by(SECTOR as usize).zip(bytes.chunks(SECTOR as usize));
                 sectors
                     .map(|(at, it)| (volume.id().point_to(extent.start + at, it), bytes.slice_ref(it)))
-                    .inspect(|(ptr, sector)| cache.iter().for_each(|cache| cache.keep(*ptr, sector)))
+                    .inspect(|(ptr, sector)| {
+                        if kept.binary_search_by_key(&ptr.addr, |kept| kept.addr).is_ok() {
+                            cache.keep(*ptr, sector);
+                        }
+                    })
                     .collect()
             });
             fetches.insert(extent.start, Fetch { extent, began, is_kept, sectors: sectors.shared() });

@@ -85,10 +85,13 @@ impl File {
                     whole[(part.start - start) as usize..][..sector.len()].copy_from_slice(&sector);
                     sector = whole.freeze();
                 }
-                match place.replace(txn.write_sector(sector)) {
-                    Some(old) => txn.free_sector(old),
-                    None => self.sectors += 1,
-                }
+                *place = Some(match *place {
+                    Some(old) => txn.rewrite_sector(old, sector),
+                    None => {
+                        self.sectors += 1;
+                        txn.write_sector(sector)
+                    }
+                });
             }
             self.put_span(txn, index, &span)?;
         }

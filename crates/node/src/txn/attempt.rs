@@ -15,7 +15,7 @@ impl<'a> Txn<'a> {
         if let Some((cause, since)) = op.waiting {
             state.meters.waited[cause as usize] += now - since;
         }
-        let (used, writes, tags, sectors, freed, sequels) = Default::default();
+        let (used, writes, tags, sectors, rewritten, freed, sequels) = Default::default();
         let passes_recall = op.pages_of.filter(|ino| state.promises.may_be_dirty(*ino));
         Self {
             state,
@@ -25,6 +25,7 @@ impl<'a> Txn<'a> {
             writes,
             tags,
             sectors,
+            rewritten,
             freed,
             inodes: 0,
             passes_recall,
@@ -65,7 +66,7 @@ impl<'a> Txn<'a> {
         state.meters.inodes_made += self.inodes.max(0) as u64;
         state.meters.inodes_deleted += (-self.inodes).max(0) as u64;
         state.meters.tag_entries += self.tags.len() as u64;
-        state.meters.data_bytes += self.sectors.len() as u64 * SECTOR;
+        state.meters.data_bytes += (self.sectors.len() + self.rewritten.len()) as u64 * SECTOR;
         let was_empty = state.items.open.is_empty();
         let mut grown: u64 = self.writes.drain(..).map(|(key, value)| state.items.set(key, value)).sum();
         let open = &mut state.items.open;
@@ -74,6 +75,7 @@ impl<'a> Txn<'a> {
         }
         grown += self.tags.drain(..).map(|entry| open.add_tag(entry)).sum::<u64>();
         self.sectors.drain(..).for_each(|(ptr, sector)| open.add_sector(ptr, sector));
+        self.rewritten.drain(..).for_each(|(ptr, sector)| open.rewrite_sector(ptr, sector));
         let pieces = open.freed.len();
         for ptr in self.freed.drain(..) {
             state.purse.data.extend(open.free_sector(ptr));

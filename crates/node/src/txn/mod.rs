@@ -48,6 +48,8 @@ pub struct Txn<'a> {
     tags: SmallVec<[(Tag, Ino, Change); 4]>,
     /// Already out of the purse.
     sectors: Vec<(Ptr, Bytes)>,
+    /// New contents for sectors of the open set.
+    rewritten: Vec<(Ptr, Bytes)>,
     freed: Vec<Ptr>,
     pub inodes: i64,
     /// A file whose pages, or a turn, keep its exclusive lock here, and whose recall doesn't hold this operation back.
@@ -199,6 +201,18 @@ impl Txn<'_> {
         let place = self.state.purse.data.take_front(SECTOR).expect("sectors are reserved first");
         let ptr = self.op.core.volume.id().point_to(place.start, &sector);
         self.sectors.push((ptr, sector));
+        ptr
+    }
+
+    /// For a sector that replaces `old`. If that is in no commit yet, nobody else knows of it, and the new one takes its
+    /// place. Otherwise a file that is written in odd pieces would lie on the disk out of order.
+    pub fn rewrite_sector(&mut self, old: Ptr, sector: Bytes) -> Ptr {
+        if !self.state.items.open.sectors.contains_key(&old.addr) {
+            self.free_sector(old);
+            return self.write_sector(sector);
+        }
+        let ptr = self.op.core.volume.id().point_to(old.addr, &sector);
+        self.rewritten.push((ptr, sector));
         ptr
     }
 
