@@ -136,6 +136,7 @@ pub enum Mark {
     SectorsReadAhead,
     SectorsReadAround,
     OwnerNoticeSpared,
+    AppendsKeptLock,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,

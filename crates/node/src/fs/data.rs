@@ -7,8 +7,8 @@ use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, Kind};
 
-use super::File;
 use super::contents::{WRITE_STEP, end_of};
+use super::{File, streak};
 use crate::locks::{BusyPages, PageUse};
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
@@ -141,13 +141,15 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Result<Option<Written>> {
-        self.change_data(ino, Effect::Adds, |txn, file| {
+        let (began, mut has_earned_turn) = (self.core.env.now(), false);
+        let writing = self.change_data(ino, Effect::Adds, |txn, file| {
             let offset = match place {
                 Place::At(offset) => offset,
                 Place::End => file.size,
                 Place::Guessed(offset) if offset != file.size => return Ok(None),
                 Place::Guessed(offset) => offset,
             };
+            has_earned_turn = offset == file.size && txn.has_waited_for_lock();
             if drop_privileges {
                 file.drop_privileges();
             }
@@ -161,8 +163,12 @@ impl Node {
                 txn.state.overtaken.written(ino, offset..offset + data.len() as u64);
             }
             Ok(Some(Written { offset, is_tail_kept }))
-        })
-        .await
+        });
+        let written = writing.await?;
+        if has_earned_turn {
+            streak::begin(&self.core, ino, self.core.env.now() - began);
+        }
+        Ok(written)
     }
 
     /// Gives a file's size, for a call that will be refused and then made again. Until the result is dropped, and a

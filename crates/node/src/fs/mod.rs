@@ -21,6 +21,7 @@ mod read;
 mod rename;
 mod sectors;
 mod seek;
+mod streak;
 mod strides;
 mod xattrs;
 

@@ -34,6 +34,10 @@ struct Untold {
 }
 
 impl Growth {
+    pub fn is_telling(&self, ino: Ino) -> bool {
+        self.untold.contains_key(&ino)
+    }
+
     /// From now on other nodes may open the files in `keys`.
     pub fn let_go(&mut self, keys: &KeyRange) {
         let inos = keys.start.ino..=keys.end.ino;

@@ -149,3 +149,43 @@ fn reads_in_long_strides_are_fetched_ahead() {
         assert_eq!(cluster.world.count(Mark::SectorsReadAround), 0);
     });
 }
+
+#[test]
+fn a_file_that_is_written_in_odd_pieces_lies_in_order_and_is_read_in_one_request() {
+    play(0..2, streaming(), async |_, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "unpacked", FileType::Regular).await.unwrap();
+        for piece in 0..20 {
+            writer.write(ino, piece * 10_240, noise(piece, 10_240)).await.unwrap();
+        }
+        writer.sync().await.unwrap();
+        // The parts of one request to the disk are slices of one buffer.
+        let parts = reader.node.read_parts(ino, 0, 204_800, false).await.unwrap();
+        assert!(parts.windows(2).all(|two| two[0].as_ptr_range().end == two[1].as_ptr()));
+        reader.call(Op::Read { ino, offset: 0, len: 204_800 }).await.unwrap();
+    });
+}
+
+#[test]
+fn an_appender_and_a_reader_that_never_pause_both_get_on_and_few_appends_cost_a_commit() {
+    play(0..4, small(), async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "log", FileType::Regular).await.unwrap();
+        let (commits, clock) = (cluster.world.count(Mark::Commit), writer.node.env());
+        let appending = async {
+            for _ in 0..2000 {
+                writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
+                clock.sleep(SECOND / 2000).await;
+            }
+        };
+        let following = async {
+            let mut sizes = std::collections::BTreeSet::new();
+            while !sizes.contains(&8000) {
+                sizes.insert(reader.node.stat(ino).await.unwrap().size);
+                clock.sleep(SECOND / 2000).await;
+            }
+            sizes.len()
+        };
+        let ((), sizes_seen) = futures::join!(appending, following);
+        assert!(sizes_seen > 10 && cluster.world.count(Mark::AppendsKeptLock) > 0);
+        assert!(cluster.world.count(Mark::Commit) - commits < 250);
+    });
+}
