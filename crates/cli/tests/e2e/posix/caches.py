@@ -210,6 +210,40 @@ def a_new_owner_has_a_say():
         os.rmdir(f"{A}/tmp/dir")
 
 
+def a_new_owner_of_a_whole_tree_has_a_say_over_the_files_that_another_kernel_holds():
+    """Most of them need no notice. One is held throughout, and one is taken up between two changes."""
+    names = [f"{number:03}" for number in range(200)]
+    for name in names:
+        write(f"{A}/{name}"), os.stat(f"{B}/{name}")
+    held = [os.open(f"{B}/100", os.O_RDONLY)]
+    for owner in (1001, 1002, 1003):
+        for name in names:
+            os.chown(f"{A}/{name}", owner, owner)
+        with user(owner):
+            for file in held:
+                os.fchmod(file, 0o644)
+        held.append(os.open(f"{B}/{owner - 860}", os.O_RDONLY))
+
+
+def a_listing_that_is_slow_to_be_taken_in_brings_no_deleted_file_back():
+    """Its buffer is a page of a paused mount. With `READDIRPLUS` the kernel would start the entries' timeouts afterwards."""
+    os.mkdir(f"{A}/dir"), write(f"{A}/dir/file"), write(f"{M[2]}/buffer", bytes(PAGE))
+    page = mmap.mmap(os.open(f"{M[2]}/buffer", os.O_RDONLY), PAGE, flags=mmap.MAP_PRIVATE)
+    buffer = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(page)))
+    directory, lender, getdents = os.open(f"{B}/dir", os.O_RDONLY), pid_of("node-2"), ctypes.CDLL(None).getdents64
+    os.listdir(f"{B}/dir"), os.open(f"{B}/dir/file", os.O_PATH)
+    pause(lender)
+    listing = threading.Thread(target=lambda: getdents(directory, buffer, ctypes.c_size_t(PAGE)))
+    listing.start()
+    # Until the node has forgotten what it promised, and so revokes nothing.
+    time.sleep(2.5)
+    os.unlink(f"{A}/dir/file")
+    was_held_up = listing.is_alive()
+    os.kill(lender, signal.SIGCONT)
+    listing.join()
+    same((was_held_up, os.path.exists(f"{B}/dir/file")), (True, False))
+
+
 def a_kernel_never_hides_a_change_that_another_node_has_seen():
     """Not even one of its own, whose call has yet to return."""
 
