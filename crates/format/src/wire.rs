@@ -341,9 +341,9 @@ pub struct Ticket {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "few calls are in memory at once")]
 pub enum Call {
-    /// Renews the lease, and names the busy directories stamped since the last, and those used in any way. [`Reply::News`],
+    /// Renews the lease, and names the busy directories stamped since the last. [`Reply::News`],
     /// which may wait for the leader's next regular beat unless it is `urgent`.
-    Heartbeat { stamped: Vec<Ino>, used: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
+    Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
     Commit(Commit, Vec<Progress>, DirectoryChanges),
     /// [`Reply::Space`] or [`Reply::Full`].

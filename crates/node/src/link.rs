@@ -34,8 +34,6 @@ pub struct Link {
     pub last_heard: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,
-    /// And those that we have changed, passed through or looked at.
-    pub used: BTreeSet<Ino>,
 }
 
 struct Pending {
@@ -176,11 +174,9 @@ impl Link {
 
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
-        let [stamped, used] =
-            [&mut self.link.stamped, &mut self.link.used].map(|dirs| Vec::from_iter(std::mem::take(dirs)));
+        let stamped = std::mem::take(&mut self.link.stamped).into_iter().collect();
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
-        self.link
-            .call(Call::Heartbeat { stamped, used, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
+        self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
     }
 
     /// Without a `need`, we hold `keys` already.
@@ -307,14 +303,9 @@ impl State {
 impl Core {
     /// Gets news that is no older than this call, from a server that still leads.
     pub async fn refresh(&self) -> Result<()> {
-        self.call(Call::Heartbeat {
-            stamped: Vec::new(),
-            used: Vec::new(),
-            urgent: true,
-            has_unsafe_sendfile: false,
-        })
-        .await
-        .map(drop)
+        self.call(Call::Heartbeat { stamped: Vec::new(), urgent: true, has_unsafe_sendfile: false })
+            .await
+            .map(drop)
     }
 
     /// A call that means the same whichever incarnation makes it.

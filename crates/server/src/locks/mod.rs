@@ -20,7 +20,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::{Env, Lane, Mark, Signal};
@@ -62,7 +61,6 @@ pub struct Locks {
     state: Mutex<State>,
     /// The busy directories that heartbeats have named since the last tick.
     stamped: Mutex<Vec<(Holder, Ino)>>,
-    used: Mutex<Vec<(Holder, Ino)>>,
     fell_behind: Signal,
 }
 
@@ -110,8 +108,8 @@ impl Locks {
             connections: BTreeMap::new(),
             wakeups: Wakeups::new(),
         });
-        let (stamped, used, fell_behind) = Default::default();
-        Self { env: env.clone(), published, volume, prompt_volume, state, stamped, used, fell_behind }
+        let (stamped, fell_behind) = Default::default();
+        Self { env: env.clone(), published, volume, prompt_volume, state, stamped, fell_behind }
     }
 
     /// Does the work that calls have left over. It never returns.
@@ -170,28 +168,24 @@ impl Locks {
         self.with_holder(holder, |state| state.file_locks.caught_up(holder, doubt))
     }
 
-    /// A node has changed, and used, these directories under joint locks. This doesn't wait for the table.
-    pub fn note_uses(&self, holder: Holder, stamped: Vec<Ino>, used: Vec<Ino>) {
-        self.stamped.lock().extend(stamped.into_iter().map(|dir| (holder, dir)));
-        self.used.lock().extend(used.into_iter().map(|dir| (holder, dir)));
+    /// A node has changed these directories under joint locks. This doesn't wait for the table.
+    pub fn note_stamps(&self, holder: Holder, dirs: Vec<Ino>) {
+        self.stamped.lock().extend(dirs.into_iter().map(|dir| (holder, dir)));
     }
 
     /// For each heartbeat of ours. `silent` are the holders that haven't been heard lately.
     pub async fn tick(&self, silent: BTreeSet<Holder>) {
         /// Each takes a few lookups.
         const STAMPS_AT_ONCE: usize = 1024;
-        let (stamped, used) =
-            (std::mem::take(&mut *self.stamped.lock()), std::mem::take(&mut *self.used.lock()));
-        for (turn, some) in stamped.chunks(STAMPS_AT_ONCE).enumerate() {
-            OptionFuture::from((turn > 0).then(shoal_env::yield_now)).await;
-            self.with(|state| state.table.stamped(some, self.env.now()));
-        }
-        for (turn, some) in used.chunks(STAMPS_AT_ONCE).enumerate() {
-            OptionFuture::from((turn > 0).then(shoal_env::yield_now)).await;
-            self.with(|state| state.table.used(some, self.env.now()));
+        let mut stamped = std::mem::take(&mut *self.stamped.lock());
+        while stamped.len() > STAMPS_AT_ONCE {
+            let some = stamped.split_off(stamped.len() - STAMPS_AT_ONCE);
+            self.with(|state| state.table.stamped(&some, self.env.now()));
+            shoal_env::yield_now().await;
         }
         let now = self.env.now();
         self.with(|state| {
+            state.table.stamped(&stamped, now);
             state.table.work_round(silent, now);
             state.table.tick(now);
         });

@@ -21,7 +21,7 @@ impl Session<'_> {
             Call::Heartbeat { .. } if parts.members.has_evicted(self.who) => {
                 return Err(broken("the node is evicted"));
             }
-            Call::Heartbeat { stamped, used, urgent, has_unsafe_sendfile } => {
+            Call::Heartbeat { stamped, urgent, has_unsafe_sendfile } => {
                 let now = parts.env.now();
                 self.with_roster(|roster| {
                     roster.seats.entry(self.who).and_modify(|seat| {
@@ -29,7 +29,7 @@ impl Session<'_> {
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
                     });
                 })?;
-                parts.locks.note_uses(self.holder, stamped, used);
+                parts.locks.note_stamps(self.holder, stamped);
                 if urgent {
                     parts.heartbeat.confirm().await;
                 } else {

@@ -2,8 +2,6 @@
 //!
 //! A directory becomes busy when nodes queue to change it, or when many take turns (`writers`). They then
 //! hold its body jointly, until none has stamped it for a moment, and few for a while.
-//! A node that is left alone in one gets it back sooner: its kernel can keep nothing of a busy directory, and asks
-//! for its attributes twice for each new file.
 
 use std::collections::BTreeSet;
 
@@ -15,24 +13,6 @@ use shoal_format::{Ino, Key};
 use super::chores::{Chore, Event};
 use super::queue::{Place, Request};
 use super::{Action, Holder, Table};
-
-#[derive(Clone, Copy)]
-pub(super) struct Busy {
-    /// Unless it is stamped again.
-    until: Instant,
-    /// The last node to use it, and when that one will have been alone in it for long enough.
-    last_user: Option<(Holder, Instant)>,
-}
-
-impl Busy {
-    pub fn until(until: Instant) -> Self {
-        Self { until, last_user: None }
-    }
-
-    fn is_over(&self, now: Instant) -> bool {
-        self.until <= now || self.last_user.is_some_and(|(_, alone)| alone <= now)
-    }
-}
 
 impl Table {
     pub(super) fn mode_for(&self, holder: Holder, need: &Need) -> Mode {
@@ -70,7 +50,7 @@ impl Table {
 
     /// True if it wasn't busy before.
     fn keep_busy(&mut self, dir: Ino, now: Instant) -> bool {
-        let is_news = self.busy.insert(dir, Busy::until(now + self.busy_time)).is_none();
+        let is_news = self.busy.insert(dir, now + self.busy_time).is_none();
         if is_news {
             self.chores.push(Chore::Tell(range::body(dir), Event::ModesChanged));
         }
@@ -81,18 +61,7 @@ impl Table {
     pub fn stamped(&mut self, dirs: &[(Holder, Ino)], now: Instant) {
         for (holder, dir) in dirs {
             self.writers.note(*dir, *holder, now);
-            self.busy.entry(*dir).and_modify(|busy| busy.until = now + self.busy_time);
-        }
-    }
-
-    /// These nodes have changed, passed through or looked at these directories under joint locks.
-    pub fn used(&mut self, uses: &[(Holder, Ino)], now: Instant) {
-        for (user, dir) in uses {
-            if let Some(busy) = self.busy.get_mut(dir)
-                && busy.last_user.is_none_or(|(last, _)| last != *user)
-            {
-                busy.last_user = Some((*user, now + self.busy_time));
-            }
+            self.busy.entry(*dir).and_modify(|until| *until = now + self.busy_time);
         }
     }
 
@@ -129,12 +98,12 @@ impl Table {
 
     /// Looks at the first busy directory that is not before `from`.
     pub(super) fn calm(&mut self, from: Ino) {
-        let Some((&dir, &busy)) = self.busy.range(from..).next() else {
+        let Some((&dir, &until)) = self.busy.range(from..).next() else {
             return self.chores.is_calming = false;
         };
         if self.is_held_in_silence(dir, Mode::Joint) {
             self.keep_busy(dir, self.now);
-        } else if busy.is_over(self.now) && !self.writers.are_many(dir, self.now) {
+        } else if until <= self.now && !self.writers.are_many(dir, self.now) {
             self.busy.remove(&dir);
             let body = range::body(dir);
             let recall = Recall { range: body.clone(), wish: body.clone(), keep_shared: false };

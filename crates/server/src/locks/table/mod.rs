@@ -33,7 +33,6 @@ use shoal_format::lock::{Intent, Mode, Need, Recall, Release};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tracing::trace;
 
-use self::busy::Busy;
 use self::chores::{Chore, Chores, Event};
 pub use self::holds::Holder;
 use self::holds::Holds;
@@ -65,8 +64,8 @@ pub struct Table {
     holds: Holds,
     queue: Queue,
     chores: Chores,
-    /// Directories that nodes have queued for.
-    busy: BTreeMap<Ino, Busy>,
+    /// Directories that nodes have queued for, and until when they count as busy.
+    busy: BTreeMap<Ino, Instant>,
     busy_time: Duration,
     writers: Writers,
     /// Holders that may well be dead.
@@ -172,7 +171,7 @@ impl Table {
             }
             self.holds.give(holder, 0, keys, *mode);
             if *mode == Mode::Joint {
-                self.busy.insert(keys.start.ino, Busy::until(now + self.busy_time));
+                self.busy.insert(keys.start.ino, now + self.busy_time);
             }
         }
         Some(locks)

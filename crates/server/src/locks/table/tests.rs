@@ -155,23 +155,6 @@ fn taking_turns_makes_a_directory_busy_only_among_many_nodes_and_only_for_a_whil
 }
 
 #[test]
-fn a_directory_stays_busy_while_two_nodes_use_it_and_not_for_one() {
-    let mut locks = Table::new(BUSY_TIME, false);
-    let all @ [maker, passer] =
-        [(); 2].map(|()| enter(&mut locks, &[(range::body(DIR), Mode::Joint)]).unwrap());
-    let mut beat = |number: u32, users: &[Holder]| {
-        let now = START + BUSY_TIME / 2 * number;
-        locks.stamped(&[(maker, DIR)], now);
-        locks.used(&Vec::from_iter(users.iter().map(|user| (*user, DIR))), now);
-        locks.tick(now);
-        said(&mut locks, &all)
-    };
-    (0..8).for_each(|number| assert_eq!(beat(number, &[passer, maker]), [""; 0]));
-    assert_eq!(beat(8, &[maker]), [""; 0]);
-    assert_eq!(beat(9, &[maker]), ["recall 0", "recall 1"]);
-}
-
-#[test]
 fn nothing_is_granted_until_every_node_has_declared() {
     let mut locks = Table::new(BUSY_TIME, true);
     let a = locks.enter();
