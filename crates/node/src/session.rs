@@ -165,6 +165,8 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
 /// False if we were fenced before we could even open the disks.
 async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool> {
     let Welcome { who, slot, term, lease, max_commit, news } = welcome;
+    // A broken server's lease would overflow the times that are worked out from it. To trust one for less is always safe.
+    let lease = lease.min(std::time::Duration::from_hours(24 * 365));
     let volume = match core.with(|state| state.life.as_ref().map(|life| life.volume.clone())) {
         Some(volume) => volume,
         None => match core.volume.reopen(Access::Node(who), 0).await {
