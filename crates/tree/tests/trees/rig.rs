@@ -34,7 +34,8 @@ impl Rig {
         let store = shoal_store::Store::new(&env, medium.clone()).await.unwrap();
         let observer = store.device().open(Access::Observer).await.unwrap();
         assert!(observer.take_lead(Term(1), "", None).await.unwrap());
-        let disk = Arc::new(Counted(store.device().open(Access::Leader(Term(1))).await.unwrap(), 0.into()));
+        let disk = store.device().open(Access::Leader(Term(1))).await.unwrap();
+        let disk = Arc::new(Counted(disk, 0.into(), 0.into()));
         let pool = Arc::new(Pool(Mutex::new([LABEL.usable()].into_iter().collect())));
         Self { env, volume: Volume::new(vec![(disk.clone(), LABEL)], cache_bytes), pool, medium, disk }
     }
@@ -50,6 +51,16 @@ impl Rig {
     /// The read requests since the last call.
     pub fn reads(&self) -> u64 {
         self.disk.1.swap(0, Ordering::Relaxed)
+    }
+
+    /// The bytes read since the last call.
+    pub fn bytes_read(&self) -> u64 {
+        self.disk.2.swap(0, Ordering::Relaxed)
+    }
+
+    /// The same disk, with a cache of its own.
+    pub fn cold_volume(&self) -> Volume {
+        Volume::new(vec![(self.disk.clone(), LABEL)], 1 << 20)
     }
 
     /// The space that is taken and not freed.
@@ -96,7 +107,8 @@ impl Space for Pool {
     }
 }
 
-struct Counted(Arc<dyn Disk>, AtomicU64);
+/// Counts the requests to read, and their bytes.
+struct Counted(Arc<dyn Disk>, AtomicU64, AtomicU64);
 
 #[async_trait]
 impl Disk for Counted {
@@ -114,6 +126,7 @@ impl Disk for Counted {
     }
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.1.fetch_add(1, Ordering::Relaxed);
+        self.2.fetch_add(len as u64, Ordering::Relaxed);
         self.0.read(offset, len).await
     }
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
