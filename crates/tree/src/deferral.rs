@@ -14,9 +14,13 @@ use shoal_format::settings::Deferral;
 use shoal_format::shard::Middle;
 use shoal_format::work::MergeLimits;
 
-/// Inodes wait only where at least so many changes will gather for a leaf. Every search reads inodes, and would
-/// have to look in the middle level too.
-const LEAST_GATHERED: f64 = 4.0;
+/// Inodes begin to wait only where so many changes will gather for a leaf, since every search must then look in the
+/// shard's middle level too. Once searches pay for that, a smaller gain is worth having.
+const GATHERED_TO_BEGIN: f64 = 4.0;
+const GATHERED_TO_GO_ON: f64 = 2.0;
+/// Among thousands of parents, some get twice their share of changes by chance. So the count that begins the waiting
+/// under one must be enough by this many standard deviations.
+const DEVIATIONS: f64 = 2.0;
 
 /// A leaf that has less than a page of changes.
 #[derive(Default)]
@@ -34,6 +38,7 @@ pub struct Candidate {
 pub struct Policy {
     deferral: Deferral,
     page_bytes: usize,
+    least_gathered: f64,
     /// The chance that a leaf may wait at all, which keeps the level to its size.
     room: f64,
     /// The chance that a leaf whose changes have stopped coming is rewritten in this merge, and not a later one.
@@ -44,7 +49,9 @@ pub struct Policy {
 impl Policy {
     pub fn new(old: Option<Middle>, limits: &MergeLimits) -> Self {
         let share = |most: u64, had: u64| most as f64 / had.max(1) as f64;
+        let inodes_wait = old.is_some_and(|old| !old.has_only_names);
         Self {
+            least_gathered: if inodes_wait { GATHERED_TO_GO_ON } else { GATHERED_TO_BEGIN },
             deferral: limits.deferral,
             page_bytes: limits.page_bytes as usize,
             room: share(limits.middle_bytes, old.map_or(0, |old| old.bytes)),
@@ -68,7 +75,10 @@ impl Policy {
             // One change is no sign of more to come, so it isn't counted.
             let rate = (bytes as f64 - each) / if names { alike().count().max(1) } else { children } as f64;
             let best = (2.0 * self.page_bytes as f64 * rate).sqrt();
-            if names || best >= LEAST_GATHERED * each { best } else { 0.0 }
+            let has_begun = alike().any(|leaf| leaf.bytes > leaf.new_bytes);
+            let sure_share =
+                if has_begun { 1.0 } else { (1.0 - DEVIATIONS / (count as f64).sqrt()).max(0.0) };
+            if names || best * sure_share.sqrt() >= self.least_gathered * each { best } else { 0.0 }
         });
         let waits = |leaf: &&Candidate| {
             let mixed =

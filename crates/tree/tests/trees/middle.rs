@@ -61,6 +61,33 @@ fn it_saves_most_of_the_writing_and_drains_when_the_scatter_ends() {
     });
 }
 
+/// Changes so many inodes, all over the tree, and leaves their size as it is.
+fn retags(rng: &mut SmallRng, count: usize) -> [Batch; 1] {
+    [(0..count).map(|_| (key(rng.random_range(0..INODES)), Some(vec![rng.random(); 9]))).collect()]
+}
+
+/// The tree has about 1,400 leaves under 16 parents. Four changes would gather for a leaf at about 115 in a round.
+#[test]
+fn chance_does_not_begin_one_nor_end_one() {
+    block_on(async {
+        let (rng, (mut subject, _)) = (&mut SmallRng::seed_from_u64(2), subject(ByCost, u64::MAX, 0).await);
+        for _ in 0..30 {
+            subject.merge(&retags(rng, 60)).await;
+            assert!(middle(&subject).is_none(), "readers pay for a level that saves next to nothing");
+        }
+        for _ in 0..3 {
+            subject.merge(&retags(rng, 1200)).await;
+        }
+        for _ in 0..30 {
+            subject.merge(&retags(rng, 120)).await;
+        }
+        let leaves = subject.survey().await.level(0).len() as u64;
+        let spared = middle(&subject).unwrap().leaves;
+        assert!(spared > leaves / 2, "changes wait for only {spared} leaves of {leaves}");
+        subject.audit_by_scan().await;
+    });
+}
+
 #[test]
 fn it_keeps_to_its_size() {
     block_on(async {
