@@ -27,7 +27,10 @@ pub fn into_parts(shard: &Shard, layers: &[Layer], limits: &MergeLimits) -> Vec<
     let touches = layers.iter().flat_map(Layer::touches);
     let work = leaves.clone().count() + touches.clone().count();
     let each = ((limits.shard_bytes / limits.page_bytes) as usize / PARTS).max(LEAST_PART);
-    let parts = (work / each).clamp(1, 2 * PARTS);
+    // One leaf of a run may have random names for hundreds of the shard's. Only the last merge tells that, and a
+    // shard can be split only between parts.
+    let pieces = (shard.work / limits.shard_bytes).min(limits.more_shards + 1);
+    let parts = (work / each).max(pieces as usize).clamp(1, 2 * PARTS);
     // Not every nth, which could be the same one of each run.
     let every = (work / (parts * SAMPLES)).max(1) as u64;
     let is_drawn = |i: usize| ((i as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(every);

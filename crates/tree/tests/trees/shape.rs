@@ -37,6 +37,24 @@ fn only_touched_leaves_and_their_ancestors_are_rewritten() {
 }
 
 #[test]
+fn a_shard_splits_when_small_runs_rewrite_many_leaves() {
+    block_on(async {
+        let mut subject = Subject::new(1024, 128).await;
+        subject.merge(&[puts(0..100_000, b"old")]).await;
+        // So that only the merges below can be the reason.
+        subject.merge(&[puts([0], b"new")]).await;
+        subject.limits.more_shards = 8;
+        for round in 0..2 {
+            // Like random names in one directory: a single range, of a few pages.
+            subject.commit(&puts((round..100_000).step_by(150), b"new"), usize::MAX).await;
+            subject.merge(&[]).await;
+        }
+        assert!(subject.catalog.main.shards.len() > 1);
+        subject.audit_contents().await;
+    });
+}
+
+#[test]
 fn a_tree_that_is_emptied_gets_lower() {
     block_on(async {
         for spared in [0, 7777, 19_999] {
