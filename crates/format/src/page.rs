@@ -218,8 +218,13 @@ impl Reader {
             let middle = if low == here && self.index > 0 { low + 1 } else { low.midpoint(high) };
             *(if self.page.restart_key(middle)? <= key { &mut low } else { &mut high }) = middle;
         }
-        if low > here {
-            (self.index, self.next) = (low * RESTART_EVERY, self.page.restart(low));
+        self.go_to_restart(low)
+    }
+
+    /// Unless it is there, or beyond, already.
+    fn go_to_restart(&mut self, number: usize) -> Result<(), Malformed> {
+        if number > self.index / RESTART_EVERY {
+            (self.index, self.next) = (number * RESTART_EVERY, self.page.restart(number));
             self.load(false)?;
         }
         Ok(())
@@ -278,6 +283,20 @@ pub struct PageWriter {
 }
 
 impl PageWriter {
+    /// Takes over the entries of `page`, so that more can follow them. It must have none itself.
+    pub fn resume(&mut self, page: &Page) -> Result<(), Malformed> {
+        assert_eq!(self.count, 0, "a page is being filled");
+        let mut last = page.clone().read()?;
+        last.go_to_restart((page.count - 1) / RESTART_EVERY)?;
+        while last.key().is_some() {
+            last.advance()?;
+        }
+        self.entries.extend_from_slice(&page.bytes[..page.entries_end]);
+        self.restarts.extend_from_slice(&page.bytes[page.entries_end..page.bytes.len() - TRAILER]);
+        (self.count, self.last_key) = (page.count, last.key);
+        Ok(())
+    }
+
     /// Adds an entry, whose key must be above the last.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -354,6 +373,24 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_page_that_is_resumed_is_the_same_as_one_written_at_once(
+            items in btree_map(vec(0..3u8, 0..12), proptest::option::of(vec(any::<u8>(), 0..22)), 1..100),
+            pause in any::<prop::sample::Index>(),
+        ) {
+            let (mut at_once, mut resumed) = (PageWriter::default(), PageWriter::default());
+            for (nth, (key, value)) in items.iter().enumerate() {
+                at_once.push(key, value.as_deref());
+                resumed.push(key, value.as_deref());
+                if nth == pause.index(items.len()) {
+                    let page = resumed.finish(0);
+                    resumed = PageWriter::default();
+                    resumed.resume(&page).unwrap();
+                }
+            }
+            assert_eq!(resumed.finish(0).bytes(), at_once.finish(0).bytes());
+        }
+
         #[test]
         fn a_page_is_searched_rightly_and_no_change_to_it_breaks_the_order(
             items in btree_map(vec(0..3u8, 0..12), proptest::option::of(vec(any::<u8>(), 0..22)), 1..100),

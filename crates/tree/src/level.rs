@@ -88,7 +88,12 @@ impl Level {
             && (is_tiny || !is_appended_to)
         {
             let half = (held.page.bytes().len() + rest.page.bytes().len()) / 2;
-            for cut in [held, rest] {
+            // A full page that grows a little is the usual case, and its entries needn't be encoded again.
+            if is_tiny {
+                self.set_bound(Some(&held.low));
+                self.open.resume(&held.page)?;
+            }
+            for cut in [held, rest].into_iter().skip(is_tiny.into()) {
                 let mut reader = cut.page.clone().read()?;
                 self.set_bound(Some(&cut.low));
                 while let Some((key, value)) = reader.item() {

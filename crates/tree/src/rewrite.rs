@@ -287,21 +287,29 @@ impl Walk<'_, '_> {
         let mut old = page.read()?;
         old.skip_to(&self.stretch.low)?;
         self.builder.bound((&bounds.low).max(&self.stretch.low));
-        while let Some((key, value)) = old.item().filter(|(key, _)| self.stretch.ends_above(key)) {
-            let (true, Some(value)) = (bounds.holds(key), value) else {
-                return Err(Malformed("tree: it has a tombstone, or a key out of place").into());
-            };
-            let before = self.changes.split_below(&mut changes, Some(key));
-            self.apply(before).await?;
-            if !changes.is_empty() && self.changes.key(changes.start) == key {
-                // The change itself is applied with those before the next item.
-                self.outcome.ledger -= Ledger::of_item(key, value);
-            } else {
-                self.builder.push_aged(key, Some(value), None, Age::Old).await?;
-            }
-            old.advance()?;
+        const MISPLACED: Malformed = Malformed("tree: it has a tombstone, or a key out of place");
+        // The reader checks that keys ascend, so only the first can be too low.
+        if old.key().is_some_and(|key| key < &bounds.low[..]) {
+            return Err(MISPLACED.into());
         }
-        self.apply(changes).await
+        let end = [&bounds.high, &self.stretch.high].into_iter().flatten().min().map(Vec::as_slice);
+        loop {
+            // Most items are carried over, and those take one comparison each.
+            let next = changes.next();
+            let stop = next.map(|index| self.changes.key(index)).or(end);
+            while let Some((key, value)) = old.item().filter(|(key, _)| stop.is_none_or(|stop| *key < stop)) {
+                self.builder.push_aged(key, Some(value.ok_or(MISPLACED)?), None, Age::Old).await?;
+                old.advance()?;
+            }
+            let Some(index) = next else { break };
+            if let Some((key, value)) = old.item().filter(|(key, _)| Some(*key) == stop) {
+                self.outcome.ledger -= Ledger::of_item(key, value.ok_or(MISPLACED)?);
+                old.advance()?;
+            }
+            self.apply(index..index + 1).await?;
+        }
+        // What is left must be another stretch's.
+        if old.key().is_some_and(|key| self.stretch.ends_above(key)) { Err(MISPLACED.into()) } else { Ok(()) }
     }
 
     async fn apply(&mut self, changes: Range<usize>) -> Result<()> {
