@@ -98,6 +98,10 @@ pub trait Host: Send + Sync {
     fn now(&self) -> Instant;
     /// The time of day, which may jump. Only for files' times.
     fn wall_time(&self) -> Timestamp;
+    /// The processor time that this thread has used. Only for counting; in the simulation, computing takes none.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn random(&self) -> u64;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
@@ -153,6 +157,17 @@ impl Env {
     /// Counts one occurrence of something notable.
     pub fn mark(&self, mark: Mark) {
         self.marks.add(mark, 1);
+    }
+
+    /// Adds the nanoseconds of processor time that `future` uses to `mark`, but not those of tasks that it starts.
+    pub fn charge<F: Future>(&self, mark: Mark, future: F) -> impl Future<Output = F::Output> + use<F> {
+        let (env, mut future) = (self.clone(), Box::pin(future));
+        std::future::poll_fn(move |context| {
+            let before = env.thread_time();
+            let polled = future.as_mut().poll(context);
+            env.marks.add(mark, (env.thread_time() - before).as_nanos() as u64);
+            polled
+        })
     }
 
     pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {

@@ -96,6 +96,8 @@ pub enum Mark {
     HelperJobRedone,
     /// Counts the bytes that merges have written.
     BytesMerged,
+    /// Of processor time, in the merges that this process has done itself.
+    MergeNanoseconds,
     CompactionBegun,
     IndexFrozen,
     IndexRebuilt,

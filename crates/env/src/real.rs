@@ -117,11 +117,7 @@ impl RealHost {
 
     /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
     pub fn now() -> Instant {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: `time` is valid for writing.
-        let failed = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-        assert_eq!(failed, 0, "Linux has had CLOCK_BOOTTIME since 2.6.39");
-        Instant::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        Instant::default() + read_clock(libc::CLOCK_BOOTTIME)
     }
 
     /// Puts this thread ahead of all ordinary work on the machine, where that is allowed. Elsewhere it asks for the
@@ -166,6 +162,10 @@ impl Host for RealHost {
 
     fn wall_time(&self) -> Timestamp {
         SystemTime::now().into()
+    }
+
+    fn thread_time(&self) -> Duration {
+        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     fn random(&self) -> u64 {
@@ -233,6 +233,14 @@ impl Host for RealHost {
     fn has_keys(&self) -> bool {
         self.keys.is_some()
     }
+}
+
+fn read_clock(clock: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writing.
+    let failed = unsafe { libc::clock_gettime(clock, &mut time) };
+    assert_eq!(failed, 0, "Linux has had the clocks that we read since 2.6.39");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// The usual soft limit, 1,024 open files, is less than a socket for each node.

@@ -122,7 +122,8 @@ impl Merger {
         let (work, middle) =
             shards.iter().fold((0, 0), |sum, it| (sum.0 + it.work, sum.1 + middle_bytes(it)));
         let (first, shards) = (old[0].keys.start.ino.0, (old.len(), shards.len()));
-        debug!(first, ?shards, %server, runs, work, middle, written, extents, ?took, all = ?(env.now() - started), "merged");
+        let (all, cpu_ns_so_far) = (env.now() - started, env.marks().get(Mark::MergeNanoseconds));
+        debug!(first, ?shards, %server, runs, work, middle, written, extents, cpu_ns_so_far, ?took, ?all, "merged");
         Ok(Ok(()))
     }
 

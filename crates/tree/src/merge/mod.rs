@@ -19,7 +19,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::{Error, Result, Space, Volume};
-use shoal_env::{Env, Lane};
+use shoal_env::{Env, Lane, Mark, Task};
 use shoal_format::key::range;
 use shoal_format::page::Page;
 use shoal_format::shard::{Middle, Place, Shard};
@@ -42,19 +42,7 @@ const LOADS: usize = 256;
 
 /// What it writes is not yet flushed. It may also have written to space that it took and doesn't report as used.
 pub async fn merge(env: &Env, volume: &Volume, space: Arc<dyn Space>, job: &MergeJob) -> Result<Merged> {
-    let mut merge = Merge::new(env, volume, space, job);
-    for key in &job.examine {
-        merge.examine(key).await?;
-    }
-    let mut scrutiny = Scrutiny::Checksum;
-    loop {
-        match merge.attempt(scrutiny).await {
-            Ok(Some(merged)) => return Ok(merged),
-            Ok(None) => {}
-            Err(Error::Malformed(_)) if scrutiny == Scrutiny::Checksum => scrutiny = Scrutiny::EveryEntry,
-            Err(error) => return Err(error),
-        }
-    }
+    env.charge(Mark::MergeNanoseconds, Merge::new(env, volume, space, job).run()).await
 }
 
 struct Merge<'a> {
@@ -84,6 +72,25 @@ impl<'a> Merge<'a> {
             shards,
             old_middles,
         }
+    }
+
+    async fn run(mut self) -> Result<Merged> {
+        for key in &self.job.examine {
+            self.examine(key).await?;
+        }
+        let mut scrutiny = Scrutiny::Checksum;
+        loop {
+            match self.attempt(scrutiny).await {
+                Ok(Some(merged)) => return Ok(merged),
+                Ok(None) => {}
+                Err(Error::Malformed(_)) if scrutiny == Scrutiny::Checksum => scrutiny = Scrutiny::EveryEntry,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn start<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        self.env.start(Lane::Bulk, self.env.charge(Mark::MergeNanoseconds, task))
     }
 
     async fn examine(&mut self, key: &Key) -> Result<()> {
@@ -127,7 +134,7 @@ impl<'a> Merge<'a> {
             let start = |keys| {
                 let stretch = Bounds::of(&keys);
                 let layers = layers.iter().filter_map(|layer| layer.within(&keys, &stretch)).collect();
-                self.env.start(Lane::Bulk, self.output.clone().merge_part(source.clone(), keys, layers))
+                self.start(self.output.clone().merge_part(source.clone(), keys, layers))
             };
             let parts = divide::into_parts(shard, &layers, &self.job.limits);
             tasks.push(join_all(parts.into_iter().map(start).collect::<Vec<_>>()));
@@ -212,7 +219,7 @@ impl<'a> Merge<'a> {
                 async move { load(&volume, root, Bounds::default(), &wanted.unwrap_or_default(), scrutiny).await }
             };
             let reads = stream::iter(runs.iter().map(read).collect::<Vec<_>>()).buffered(LOADS);
-            self.env.start(Lane::Bulk, reads.try_collect::<Vec<_>>())
+            self.start(reads.try_collect::<Vec<_>>())
         };
         let each = self.job.runs.len().div_ceil(LOADING_TASKS).max(LOADS / 4);
         let loaded = join_all(self.job.runs.chunks(each).map(start).collect::<Vec<_>>()).await;
