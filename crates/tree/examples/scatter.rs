@@ -7,8 +7,7 @@
 //!
 //! With `serial` or `random`, the 240 make 400,000 tagged files a second, each node's in one directory. Random names
 //! go into directories that share the old files between them. With a number, they retag so many files a second, all
-//! over the old ones. There are a billion of those, unless the setting `files=COUNT` says otherwise. The setting
-//! `tiers=BYTES` merges in tiers, and lets so much gather for each leaf.
+//! over the old ones. There are a billion of those, unless the setting `files=COUNT` says otherwise.
 //!
 //! Each shard has a job in every round, one after another, and the catalog judges it. The store is in memory, and in
 //! this process. The figures are for the second half of the rounds.
@@ -41,7 +40,7 @@ use shoal_format::shard::{MainTree, Shard};
 use shoal_format::work::{MergeJob, MergeLimits, RunShare};
 use shoal_format::{CommitNo, DiskAddr, Extent, Incarnation, Ino, Key, Ledger, Ptr, Settings, Timestamp};
 use shoal_store::Medium;
-use shoal_tree::{Builder, Tiers};
+use shoal_tree::Builder;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -79,9 +78,6 @@ struct Archive {
     /// How often each file has been retagged.
     versions: Vec<u8>,
     costs: Costs,
-    gather: Option<u64>,
-    /// By the shards' first keys.
-    tiers: BTreeMap<Key, Tiers>,
 }
 
 #[derive(Default)]
@@ -257,21 +253,11 @@ impl Archive {
         let Rig { env, volume, .. } = &self.rig;
         let new_bytes: u64 =
             job.runs.iter().flat_map(|run| run.touches.iter()).map(|touch| touch.bytes).sum();
-        let mut held = new_bytes + job.shards[0].middle.map_or(0, |middle| middle.bytes);
+        let held = new_bytes + job.shards[0].middle.map_or(0, |middle| middle.bytes);
         let (began, _) = (cpu_s(), self.rig.bytes_read());
         let (env, volume, space) = (env.clone(), volume.clone(), self.space.clone());
-        let merged = if let Some(gather) = self.gather {
-            let old = self.tiers.remove(&job.shards[0].keys.start).unwrap_or_default();
-            let done = env.start(Lane::Bulk, shoal_tree::merge_in_tiers(volume, space, job, old, gather));
-            let done = done.await.unwrap();
-            self.tiers
-                .extend(done.merged.shards.iter().map(|shard| shard.keys.start.clone()).zip(done.tiers));
-            held = done.held;
-            done.merged
-        } else {
-            let merge = async move { shoal_tree::merge(&env, &volume, space, &job).await };
-            self.rig.env.start(Lane::Bulk, merge).await.unwrap()
-        };
+        let merge = async move { shoal_tree::merge(&env, &volume, space, &job).await };
+        let merged = self.rig.env.start(Lane::Bulk, merge).await.unwrap();
         let (costs, took) = (&mut self.costs, cpu_s() - began);
         costs.cpu_s += took;
         costs.read += self.rig.bytes_read();
@@ -291,13 +277,10 @@ impl Archive {
             false => (Key::inode(ino), inode.encode()),
         };
         let (shard, volume, _) = (self.catalog.main.shard_of(&key), self.rig.cold_volume(), self.rig.reads());
-        let above = match self.tiers.get(&shard.keys.start) {
-            Some(tiers) => tiers.roots_for(&key).collect(),
-            None => Vec::from_iter(shard.middle_for(&(key.clone()..key.next()))),
-        };
-        // A reader asks all the trees at once, since one round trip after another would be slower.
+        let middle = shard.middle_for(&(key.clone()..key.next()));
+        // A reader asks both trees at once, since one round trip after another would be slower.
         let mut found = None;
-        for root in above.into_iter().chain(shard.root) {
+        for root in middle.into_iter().chain(shard.root) {
             found = found.or(shoal_tree::get(&volume, root, &key.encode(), Caching::Skip).await.unwrap());
             self.costs.trees += 1;
         }
@@ -310,9 +293,7 @@ impl Archive {
     fn report(&self, changes: u64) {
         let Costs { cpu_s, read, written, longest_job_s, most_held, lookups, trees, pages } = self.costs;
         let shards = &self.catalog.main.shards;
-        let levels: BTreeMap<_, _> = self.tiers.values().flat_map(Tiers::bytes).collect();
-        let waiting = shards.iter().flat_map(|shard| shard.middle).map(|middle| middle.bytes);
-        let waiting: u64 = waiting.chain(levels.into_values()).sum();
+        let waiting: u64 = shards.iter().flat_map(|shard| shard.middle).map(|middle| middle.bytes).sum();
         println!(
             "cpu_us,bytes_read,bytes_written,longest_job_s,most_held_mib,waiting_mib,shards,lookup_trees,lookup_pages"
         );
@@ -331,7 +312,7 @@ impl Archive {
 
     /// Takes all that waits into the leaves, where its ledger must balance.
     async fn drain(&mut self) {
-        (self.gather, self.settings.deferral) = (self.gather.map(|_| 0), Deferral::Never);
+        self.settings.deferral = Deferral::Never;
         for shard in self.catalog.main.shards.clone().iter().filter(|shard| shard.middle.is_some()) {
             self.carry_out(self.job(vec![shard.clone()], Vec::new(), shard.through)).await;
             self.rig.medium.flush().unwrap();
@@ -352,11 +333,10 @@ fn main() {
     };
     let (nodes, rounds): (u64, u64) = (nodes.parse().unwrap(), rounds.parse().unwrap());
     let retags = work.parse().ok().map(|rate: u64| rate * ROUND_S / ALL_NODES);
-    let (mut settings, mut gather, mut old_files) = (Settings::default(), None, 1_000_000_000);
+    let (mut settings, mut old_files) = (Settings::default(), 1_000_000_000);
     for change in changes {
         match change.split_once('=') {
             Some(("files", count)) => old_files = count.parse().unwrap(),
-            Some(("tiers", bytes)) => gather = Some(bytes.parse().unwrap()),
             _ => settings.set(change).unwrap(),
         }
     }
@@ -372,8 +352,6 @@ fn main() {
             catalog: Catalog::default(),
             versions: Vec::new(),
             costs: Costs::default(),
-            gather,
-            tiers: BTreeMap::new(),
         };
         if retags.is_some() {
             archive.fill_inodes().await;

@@ -24,7 +24,7 @@ pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach};
 pub use lookup::{Detail, cached_leaves, get, get_many};
-pub use merge::{TieredMerge, Tiers, able_to_catch_up, give_up, may_join, merge, merge_in_tiers};
+pub use merge::{able_to_catch_up, give_up, may_join, merge};
 pub use pages::{fetch_pages, fetch_top};
 pub use rewrite::{Updated, update};
 pub use scan::Scan;

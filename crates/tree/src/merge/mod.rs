@@ -12,7 +12,6 @@ mod divide;
 mod overlay;
 mod part;
 mod points;
-mod tiers;
 
 use std::sync::Arc;
 
@@ -30,7 +29,6 @@ pub use self::divide::may_join;
 use self::overlay::Layer;
 use self::part::{Output, Part, Source};
 pub use self::points::{able_to_catch_up, give_up};
-pub use self::tiers::{TieredMerge, Tiers, merge_in_tiers};
 use crate::deferral::Policy;
 use crate::load::{Loaded, Scrutiny, find_damage, load};
 use crate::rewrite::{Bounds, retire};

@@ -30,10 +30,6 @@ impl Layer {
         Self { commit: None, leaves, touches: None }
     }
 
-    pub fn of_level(through: CommitNo, leaves: Vec<Page>) -> Self {
-        Self { commit: Some(through), leaves, touches: None }
-    }
-
     pub fn of_run(run: &RunShare, leaves: Vec<Page>) -> Self {
         Self { commit: Some(run.commit), leaves, touches: Some((run.touches.clone(), 0..run.touches.len())) }
     }
