@@ -78,5 +78,7 @@ Two tests in `searches.rs` are about a node that reads the index itself. With th
 - A search takes the server about 0.8 ms of processor time. [Standbys](91-standbys-answer-searches.md) take that over when searches are many.
 - The leader's cache of directories takes up to 256 MiB.
 - Step 2 grows with the rate of ingest, and is shared by the searches of that moment. It was about a third of the 81 KB: at 2,000 searches a second, each read 54 KB. At the peak, with only 50 a second, it will be most of the bytes.
-- **Two tags still take more round trips on a large index,** since each leap to another leaf waits for the one before. On separate machines at the peak, before digests, that was 12.
+- **Two tags still take more round trips on a large index.** On separate machines at the peak, before digests, that was 12. One cause: a survey's files come a directory at a time, and reading ahead saw
+  only the present one, so each directory waited for another leaf of the instrument. Now the ends of the survey's next lists, which are in its keys, say which leaves to fetch. In a test with 60 such
+  bursts that took 74 round trips to 21, for twice the bytes. On 10 million files with 4 MiB of cache the mean went only from 7.6 to 6.6, in one run each, and the later run had a quieter volume.
 - A search reads one leaf of each sorted file, and a volume of three billion files has dozens. We have not measured one.

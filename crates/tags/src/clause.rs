@@ -125,6 +125,14 @@ impl Stream {
         inos
     }
 
+    /// Where its next few lists end. That takes no decoding, and so sees much further than [`Stream::upcoming`].
+    pub fn landmarks(&self, most: usize) -> Vec<Ino> {
+        let mut ends: Vec<Ino> = self.bodies.iter().flat_map(|body| body.ends(most)).collect();
+        ends.sort();
+        ends.truncate(most);
+        ends
+    }
+
     /// Caches what asking about these sorted inodes will need. Where they all lie within a list's
     /// reach, the body is being read straight through, and its cursor reads ahead by itself.
     pub async fn warm(&self, inos: &[Ino]) {

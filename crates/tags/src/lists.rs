@@ -98,6 +98,23 @@ impl Lists {
         join_all(reads.collect::<Vec<_>>()).await;
     }
 
+    /// The last inodes of the present list and of those after it, up to `most`, as far as the leaf at hand tells.
+    pub fn ends(&self, most: usize) -> Vec<Ino> {
+        let (mut ends, Some(mut leaf)) = (Vec::new(), self.cursor.as_ref().map(Cursor::peek)) else {
+            return Vec::new();
+        };
+        while let Some(Ok((tag, last))) = leaf.key().map(postings::decode_key)
+            && tag == self.tag
+            && ends.len() < most
+        {
+            ends.push(last);
+            if leaf.advance().is_err() {
+                break;
+            }
+        }
+        ends
+    }
+
     /// How many inode numbers the present list reaches across.
     pub fn span(&self) -> u64 {
         self.list.first().zip(self.list.last()).map_or(0, |(first, last)| last.0.0 - first.0.0)

@@ -3,7 +3,8 @@
 //! The clauses leapfrog. All skip to the least inode that could match next, without
 //! decoding or reading what they pass, and the stretch from there to the nearest horizon is then
 //! settled at once. So a rare tag AND a huge one costs a list of the huge one for each rare file.
-//! Those lists are fetched many at a time, since the rare tag knows where it will land.
+//! Those lists are fetched many at a time, since the rare tag knows where it will land. A tag whose files come in
+//! bursts knows that only for the present burst, but the ends of its next lists are landmarks in the later ones.
 //!
 //! `not` only ever strikes files off. Where nothing else names the candidates, every inode number is one.
 
@@ -18,6 +19,8 @@ use crate::clause::{Clause, Stream};
 
 /// For how many of the leading clause's files the others are read ahead.
 const LOOK_AHEAD: usize = 64;
+/// And for how many of its landmarks: twice as many each time, so that a short answer wastes few reads.
+const LANDMARKS: std::ops::RangeInclusive<usize> = 4..=64;
 /// The steps after which a caller gets control back, with or without matches. They take some 10 ms.
 const TURN: u64 = 2048;
 /// How many inode numbers are settled at once, when all are candidates.
@@ -46,6 +49,8 @@ pub struct Matches {
     ready: VecDeque<Ino>,
     /// Leaves are cached for the leading clause's files up to here.
     warm: Ino,
+    /// Likewise for its landmarks, and how many of those are taken next.
+    scouted: (Ino, usize),
     steps: u64,
     /// Given once all that was found before it has been.
     failure: Option<Error>,
@@ -62,8 +67,17 @@ impl Matches {
             streams.len() - 1
         });
         let (end, from) = ((!filter.is_anchored()).then_some(end), after.0.checked_add(1).map(Ino));
-        let mut matches =
-            Self { filter, streams, end, from, ready: VecDeque::new(), warm: after, steps: 0, failure: None };
+        let mut matches = Self {
+            filter,
+            streams,
+            end,
+            from,
+            ready: VecDeque::new(),
+            warm: after,
+            scouted: (after, *LANDMARKS.start()),
+            steps: 0,
+            failure: None,
+        };
         matches.leap();
         matches
     }
@@ -218,12 +232,29 @@ impl Matches {
         }
     }
 
+    /// Those of the conjunct that reaches furthest with so many lists, once the last ones are passed.
+    fn next_landmarks(&mut self) -> Vec<Ino> {
+        let (passed, count) = self.scouted;
+        let Filter::All(all) = &self.filter else { return Vec::new() };
+        if self.from.is_none_or(|from| from <= passed) {
+            return Vec::new();
+        }
+        let of = |filter: &Filter<usize>| match filter {
+            Filter::Is(stream) => Some(self.streams[*stream].landmarks(count)),
+            _ => None,
+        };
+        let landmarks = all.iter().filter_map(of).max_by_key(|ends| ends.last().copied()).unwrap_or_default();
+        self.scouted = (landmarks.last().copied().unwrap_or(passed), (2 * count).min(*LANDMARKS.end()));
+        landmarks
+    }
+
     async fn read_ahead(&mut self) {
-        let sparsest = self.upcoming(&self.filter);
-        let Some(inos @ [.., last]) = sparsest.as_deref() else { return };
-        self.warm = *last;
+        let Some(mut inos) = self.upcoming(&self.filter) else { return };
+        let Some(&last) = inos.last() else { return };
+        self.warm = last;
+        inos.extend(self.next_landmarks().into_iter().filter(|landmark| *landmark > last));
         let behind = self.streams.iter().filter(|stream| stream.must_read());
-        join_all(behind.map(|stream| stream.warm(inos)).collect::<Vec<_>>()).await;
+        join_all(behind.map(|stream| stream.warm(&inos)).collect::<Vec<_>>()).await;
     }
 }
 

@@ -114,6 +114,11 @@ impl Cursor {
         self.path.leaf_end().map(<[u8]>::to_vec)
     }
 
+    /// The rest of the present leaf, from the present item on.
+    pub fn peek(&self) -> Reader {
+        self.leaf.clone()
+    }
+
     /// Whether skipping to `key` stays within this leaf. Being below [`Cursor::leaf_end`] isn't
     /// enough, since the key may still be past the leaf's last item.
     pub fn is_near(&self, key: &[u8]) -> bool {

@@ -112,6 +112,26 @@ fn a_rare_tag_and_a_huge_one_cost_about_what_the_rare_one_does() {
 }
 
 #[test]
+fn a_tag_that_comes_in_bursts_does_not_wait_for_a_huge_one_at_each() {
+    block_on(async {
+        let settings = Settings { page_bytes: 1024, list_entries: 256, ..Settings::default() };
+        let (mut subject, huge, bursts) = (Subject::new(settings).await, tag("a=huge"), tag("b=bursts"));
+        subject.toggle((1..400_000).map(|ino| (huge.clone(), 5 * ino))).await;
+        subject
+            .toggle((0..60 * 250).map(|file| (bursts.clone(), 1 + file / 250 * 30_000 + file % 250)))
+            .await;
+        subject.compact_all().await;
+        subject.rig.empty_cache(16 << 20);
+        let meter = Default::default();
+        subject.rig.volume = subject.rig.volume.metered(&meter);
+
+        let found = drain(subject.search(&[&huge, &bursts], Ino(0)).await, usize::MAX).await.unwrap();
+        assert_eq!(found.len(), 60 * 50);
+        assert!(meter.total().round_trips < 30, "{:?}", meter.total());
+    });
+}
+
+#[test]
 fn a_slice_of_long_values_is_short() {
     block_on(async {
         let mut subject =
