@@ -322,7 +322,7 @@ impl Accounts {
 
     /// Checks a free against all the free space that is in memory. It is checked against the free
     /// tree while it rests.
-    fn all_in_use(&self, space: &ExtentSet) -> Result<(), Refusal> {
+    pub(crate) fn all_in_use(&self, space: &ExtentSet) -> Result<(), Refusal> {
         all_within(space, &self.extent, "the volume")?;
         let is_free =
             |extent: &Extent| [&self.pool, &self.resting, &self.granted].iter().any(|s| s.overlaps(*extent));

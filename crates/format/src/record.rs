@@ -49,7 +49,7 @@ pub enum Record {
         by: Incarnation,
         commit: Commit,
     },
-    /// Some shards of the main tree change. `space.freed` includes the runs that are no longer needed.
+    /// Some shards of the main tree change. That also frees the runs that are no longer needed, which `space` doesn't list.
     Merged {
         merge: Merge,
         space: Turnover,
@@ -113,7 +113,7 @@ pub enum Record {
 }
 
 impl Record {
-    /// The space that starts to rest with this record.
+    /// The space that this record lists, and that starts to rest with it.
     pub fn freed(&self) -> Option<&ExtentSet> {
         match self {
             Record::Reclaimed { space, .. } | Record::SpaceReturned { space, .. } => Some(space),

@@ -19,11 +19,14 @@ impl State {
         Self { accounts: Accounts::new(extent), catalog: Catalog::default() }
     }
 
-    /// Changes nothing if it refuses.
-    pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
-        let effect = self.catalog.judge(record)?;
+    /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
+    pub fn apply(&mut self, record: &Record) -> Result<ExtentSet, Refusal> {
+        let mut effect = self.catalog.judge(record)?;
+        let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
+        self.accounts.all_in_use(&runs)?;
         self.accounts.apply(record)?;
+        self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
-        Ok(())
+        Ok(runs)
     }
 }

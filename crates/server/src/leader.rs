@@ -12,7 +12,7 @@ use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Task};
 use shoal_format::record::Record;
 use shoal_format::superblock::Superblock;
-use shoal_format::{Settings, Term};
+use shoal_format::{ExtentSet, Settings, Term};
 use tracing::{info, warn};
 
 use crate::backlog::{Backlog, TIERS};
@@ -232,9 +232,11 @@ impl Leader {
         } = &*parts;
         let on_published = {
             let parts = parts.clone();
-            move |records: &[Record]| {
+            move |records: &[Record], runs: &[ExtentSet]| {
                 parts.backlog.observe();
-                parts.allocator.lay_to_rest(records.iter().filter_map(Record::freed), parts.env.now());
+                parts
+                    .allocator
+                    .lay_to_rest(records.iter().filter_map(Record::freed).chain(runs), parts.env.now());
                 parts.members.observe(records);
             }
         };

@@ -133,7 +133,7 @@ fn a_directory_moved_into_its_own_child() {
 fn orphans_that_nobody_keeps() {
     plant(|forge| forge.commit([(Key::orphan(MEMBER, TRIMMED), None)]), &[(Orphan, "inode 903")]);
     let close = |has_orphans| {
-        move |forge: &mut Forge| forge.state.apply(&Record::Closed { who: MEMBER, has_orphans }).unwrap()
+        move |forge: &mut Forge| _ = forge.state.apply(&Record::Closed { who: MEMBER, has_orphans }).unwrap()
     };
     plant(close(true), &[]);
     plant(close(false), &[(Orphan, "inode 902"), (Orphan, "inode 903")]);

@@ -19,7 +19,7 @@ pub struct Effect {
     kept: Vec<(CommitNo, Arc<Run>)>,
     merged_bytes: u64,
     held_back: Ledger,
-    /// The space of the runs that are no longer needed. The merge's record must free it.
+    /// The space of the runs that are no longer needed. No record lists it, since there can be any number of them.
     pub freed: ExtentSet,
 }
 

@@ -121,13 +121,10 @@ impl Catalog {
         match record {
             Record::Merged { merge, space } => {
                 let effect = self.effect_of(merge)?;
-                require!(effect.freed.iter().all(|run| space.freed.contains(run)), "a merge leaks a run");
                 let middles = merge.shards.iter().filter_map(|shard| Some(shard.middle?.root));
                 let mut roots = merge.shards.iter().filter_map(|shard| shard.root).chain(middles);
-                require!(
-                    !roots.any(|root| space.freed.overlaps(root.extent())),
-                    "a merge frees its own root"
-                );
+                let is_freed = |extent| space.freed.overlaps(extent) || effect.freed.overlaps(extent);
+                require!(!roots.any(|root| is_freed(root.extent())), "a merge frees its own root");
                 return Ok(Some(effect));
             }
             Record::Compacted { slice, space } => self.judge_slice(slice, space)?,

@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use shoal_disk::Volume;
 use shoal_env::Signal;
 use shoal_format::accounts::Accounts;
-use shoal_format::catalog::Catalog;
 use shoal_format::codec;
 use shoal_format::journal::{self, BATCH_HEADER, JournalPos};
 use shoal_format::limits::SECTOR;
@@ -102,11 +101,6 @@ impl Journal {
         (look(&queue.ahead.accounts), queue.appended)
     }
 
-    /// Looks at the catalog as it will be.
-    pub fn catalog_ahead<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
-        look(&self.queue.lock().ahead.catalog)
-    }
-
     /// Queues a record, and looks at the accounts just after it. If this future is dropped, the
     /// record was not queued.
     pub async fn enqueue<T>(
@@ -134,7 +128,7 @@ impl Journal {
                 return None;
             }
             let (record, encoded) = waiting.take()?;
-            Some(queue.ahead.apply(&record).map(|()| {
+            Some(queue.ahead.apply(&record).map(|_| {
                 queue.records.push_back((record, encoded, needed));
                 queue.promised += needed;
                 queue.appended.0 += 1;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use shoal_disk::{Result, Volume, Writes};
 use shoal_env::{Env, Mark};
+use shoal_format::ExtentSet;
 use shoal_format::journal::{self, HORIZON_OFFSETS, Horizon, JournalPos};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::Record;
@@ -24,8 +25,8 @@ pub struct Writer {
     pub publisher: Publisher,
 }
 
-/// Calls `on_published` with each batch, before anybody who waits for it goes on.
-pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record])) -> Result<()> {
+/// Calls `on_published` with each batch and the runs that it frees, before anybody who waits for it goes on.
+pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record], &[ExtentSet])) -> Result<()> {
     let Writer { env, term, ref volume, journal, notes, mut publisher } = writer;
     // Our predecessor's may have been torn, or be in one copy only.
     let mut horizon = JournalPos(0);
@@ -51,13 +52,16 @@ pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record])) -> 
         // What the records point to was flushed before they were queued.
         writes.flush().await?;
 
-        publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");
-        on_published(&records);
+        let runs =
+            publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");
+        on_published(&records, &runs);
         {
             let mut queue = journal.queue.lock();
             queue.end = end;
             queue.promised -= promised;
-            queue.extents += records.iter().map(extents_moved).sum::<usize>() as u64;
+            queue.extents +=
+                records.iter().map(extents_moved).chain(runs.iter().map(ExtentSet::len)).sum::<usize>()
+                    as u64;
             queue.durable.0 += records.len() as u64;
         }
         journal.advanced.raise();

@@ -44,8 +44,6 @@ pub struct Tools {
 
 pub struct Merger {
     tools: Tools,
-    /// Held from working out which runs a merge frees until its record is queued.
-    publishing: tokio::sync::Mutex<()>,
     requests: Mutex<Requests>,
     requested: Signal,
     /// As of the scheduler's last turn: each shard, and when its oldest run arrived.
@@ -62,8 +60,8 @@ enum Setback {
 
 impl Merger {
     pub fn new(tools: Tools) -> Self {
-        let (publishing, requests, requested, board) = Default::default();
-        Self { tools, publishing, requests, requested, board }
+        let (requests, requested, board) = Default::default();
+        Self { tools, requests, requested, board }
     }
 
     pub fn shards(&self, now: Instant) -> Vec<ShardStatus> {
@@ -128,13 +126,10 @@ impl Merger {
     }
 
     /// Returns once the merge is durable. It also frees the runs that no shard needs any longer.
-    async fn publish(&self, merge: Merge, mut space: Turnover, loan: &Loan) -> Result<(), Refusal> {
+    async fn publish(&self, merge: Merge, space: Turnover, loan: &Loan) -> Result<(), Refusal> {
         let journal = &self.tools.journal;
-        let alone = self.publishing.lock().await;
-        space.freed.insert_all(&journal.catalog_ahead(|catalog| catalog.effect_of(&merge))?.freed);
         let borrowed = if space.helper.is_none() { space.used.clone() } else { ExtentSet::default() };
         let ticket = loan.pledge(&borrowed, Record::Merged { merge, space }).await?;
-        drop(alone);
         journal.durable(ticket).await;
         Ok(())
     }

@@ -22,7 +22,7 @@ use shoal_format::record::{Record, Refusal};
 use shoal_format::shard::MainTree;
 use shoal_format::state::State;
 use shoal_format::wire::View;
-use shoal_format::{CommitNo, KeyRange};
+use shoal_format::{CommitNo, ExtentSet, KeyRange};
 
 pub use self::feed::{Feed, Subscription};
 use self::run_index::RunIndex;
@@ -135,12 +135,12 @@ impl Published {
         self.arrivals.get(self.arrivals.partition_point(|(last, _)| *last < commit)).map(|(_, at)| *at)
     }
 
-    fn apply(&mut self, record: &Record, now: Instant) -> Result<(), Refusal> {
+    fn apply(&mut self, record: &Record, now: Instant) -> Result<ExtentSet, Refusal> {
         if let Record::Merged { .. } = record {
             while self.earlier_trees.pop_front_if(|(_, replaced)| now - *replaced > VIEWS_LAST).is_some() {}
             self.earlier_trees.push_back((self.state.catalog.main.clone(), now));
         }
-        self.state.apply(record)?;
+        let runs = self.state.apply(record)?;
         self.tally.count(record);
         match record {
             Record::Committed { commit, .. } => {
@@ -151,7 +151,7 @@ impl Published {
             }
             _ => {}
         }
-        Ok(())
+        Ok(runs)
     }
 
     fn note_arrivals(&mut self, now: Instant) {
@@ -177,22 +177,22 @@ impl Publisher {
         Reader(self.0.clone())
     }
 
-    /// Makes a durable batch known. After a refusal the state is of no use.
+    /// Makes a durable batch known, and gives the space of the runs that each record frees. After a refusal the state is of no use.
     pub fn publish(
         &mut self,
         records: &[Record],
         journal_end: JournalPos,
         now: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<ExtentSet>, Refusal> {
         let mut run_index = self.next_run_index(records);
         let mut published = self.0.write();
         // The old one is dropped once the lock is free.
         std::mem::swap(&mut published.run_index, &mut run_index);
-        records.iter().try_for_each(|record| published.apply(record, now))?;
+        let runs = records.iter().map(|record| published.apply(record, now)).collect::<Result<_, _>>()?;
         published.batches.send(|| records.into());
         published.note_arrivals(now);
         published.journal_end = journal_end;
-        Ok(())
+        Ok(runs)
     }
 
     /// Only the journal's writer publishes, so nothing changes between this and the batch.

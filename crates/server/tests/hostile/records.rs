@@ -50,7 +50,7 @@ fn a_bad_merge_is_refused() {
             refuses("out of order", &|merge, _| merge.shards.clear());
             refuses("out of order", &|merge, _| merge.shards.push(merge.shards[0].clone()));
             refuses("only part of one", &|merge, _| first(merge).keys.start = Key::inode(Ino(2)));
-            refuses("leaks a run", &|_, space| space.freed.remove_all(&runs));
+            refuses("frees its own root", &|merge, _| first(merge).root = Some(state.catalog.runs[0].1.root));
             refuses("frees its own root", &|_, space| space.freed.insert(root.extent()));
             refuses("the pool", &|_, space| space.used.insert_all(&runs));
             refuses("free", &|_, space| space.freed.insert_all(&a_free_sector(&state, &space.used)));
@@ -58,6 +58,13 @@ fn a_bad_merge_is_refused() {
 
             let mut after = state.clone();
             after.apply(&record).unwrap();
+            // A list of the runs could outgrow the journal. They are freed without one, and only once.
+            assert!(
+                runs.iter().all(|run| !space.freed.overlaps(run) && after.accounts.resting.contains(run))
+            );
+            let mut freed_before = state.clone();
+            freed_before.accounts.resting.insert_all(&runs);
+            assert_refuses(&freed_before, record.clone(), "free already");
             assert_refuses(&after, record, "shards that have changed");
             tried += 1;
         }
