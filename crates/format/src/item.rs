@@ -26,8 +26,8 @@ impl Entry {
 
 /// What one node did to a directory's inode while it shared the directory with other writers.
 ///
-/// The directory's true times are the latest of its inode's and its stamps', and its link count is
-/// their sum. Whoever next changes it alone folds the stamps in and deletes them.
+/// Whoever next changes the directory alone folds the stamps in and deletes them. So they tell of later changes than
+/// its inode does, whatever times that has, and replace those times. They add to its link count.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub changed: Timestamp,
@@ -36,6 +36,15 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The directory's time, from those of its stamps. It is the latest, which the others move on by less than a tenth
+    /// of a millisecond. Otherwise a node whose clock is behind could change the directory and leave its time as it was.
+    pub fn time_of_all(mut times: Vec<Timestamp>) -> Option<Timestamp> {
+        times.sort_unstable();
+        let latest = times.pop()?;
+        let others = times.iter().fold(0, |sum: i128, time| sum.wrapping_add(time.0));
+        Some(Timestamp(latest.0.saturating_add(others.rem_euclid(99_991))))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         codec::encode_onto(self, Vec::with_capacity(16))
     }

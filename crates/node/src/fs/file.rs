@@ -52,12 +52,15 @@ impl File {
         let mut file = File { is_joint, ..File::new(ino, inode) };
         // Storing an inode deletes its stamps, and nobody can add one until that is committed.
         if file.is_dir() && !is_joint && txn.state.items.changed(&Key::inode(ino)).is_none() {
+            let mut times = Vec::new();
             for (key, value) in txn.scan(&range::kind(ino, Kind::Stamp), usize::MAX)? {
                 let stamp = Stamp::decode(&value)?;
-                file.mtime = file.mtime.max(stamp.changed);
-                file.ctime = file.ctime.max(stamp.changed);
+                times.push(stamp.changed);
                 file.nlink = file.nlink.wrapping_add_signed(stamp.subdirs);
                 file.stamps.push(key);
+            }
+            if let Some(changed) = Stamp::time_of_all(times) {
+                (file.mtime, file.ctime) = (changed, changed);
             }
         }
         Ok(Some(file))

@@ -2,6 +2,8 @@
 
 use futures::future::join_all;
 use shoal_env::Mark;
+use shoal_format::Timestamp;
+use shoal_node::{SetAttr, SetTime};
 use shoal_sim::model::Op;
 
 use super::*;
@@ -80,5 +82,20 @@ fn a_listing_that_loses_its_lock_shows_its_own_nodes_changes() {
         // The lock on the other names falls idle in the first pause. `z` and the directory stay ours, uncommitted.
         list(&lister, 1, 40 * SECOND).await;
         assert_eq!(lister.process.count(Mark::ListedFromView), 1);
+    });
+}
+
+#[test]
+fn a_change_to_a_busy_directory_is_never_hidden_by_a_later_time() {
+    play(0..3, small(), async |_, nodes: [Client; 3]| {
+        join_all(nodes.iter().map(|node| churn(node, 30))).await;
+        let [setter, writer, _] = &nodes;
+        let now = setter.node.stat(Ino::ROOT).await.unwrap().mtime;
+        let future = Timestamp(now.0 + (1000 * SECOND).as_nanos() as i128);
+        let set = SetAttr { mtime: Some(SetTime::To(future)), ..SetAttr::default() };
+        setter.node.set_attr(Ino::ROOT, set).await.unwrap();
+        writer.create(Ino::ROOT, "new", FileType::Regular).await.unwrap();
+        assert_eq!(writer.node.glance(Ino::ROOT).await.unwrap().nlink, 1, "it isn't busy");
+        assert!(setter.node.stat(Ino::ROOT).await.unwrap().mtime < future);
     });
 }
