@@ -32,7 +32,7 @@ const RETRY: Duration = Duration::from_millis(2);
 /// The kernel takes a size in at once, but then waits for the last page, which may be waiting for us.
 const PUSH_TIME: Duration = Duration::from_millis(250);
 /// As an offset to drop pages from.
-const NO_PAGES: i64 = -1;
+pub const NO_PAGES: i64 = -1;
 
 #[derive(Clone)]
 pub struct Revoker {

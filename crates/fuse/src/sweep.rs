@@ -20,7 +20,7 @@ use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 
-use crate::revoker::invalidate;
+use crate::revoker::{NO_PAGES, invalidate};
 
 const PARTS: u64 = 8;
 /// The most drops of parts of files that may be waiting at once, each on a thread.
@@ -103,7 +103,8 @@ impl Sweep {
                 pages
             };
             while let Some((ino, bytes)) = next() {
-                let _ = invalidate(&connection, ino, bytes.start as i64, (bytes.end - bytes.start) as i64);
+                let from = if bytes.is_empty() { NO_PAGES } else { bytes.start as i64 };
+                let _ = invalidate(&connection, ino, from, (bytes.end - bytes.start) as i64);
             }
         });
         let Ok(thread) = thread else {
@@ -132,7 +133,7 @@ fn parts((ino, bytes): Pages, unfilled: &Unfilled) -> Vec<Pages> {
     if let Some(unfilled) = unfilled.get(&ino).filter(|unfilled| unfilled.overlaps(&bytes)) {
         return unfilled.gaps(&bytes).map(|gap| (ino, gap)).collect();
     }
-    let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).next_multiple_of(SECTOR));
+    let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).max(1).next_multiple_of(SECTOR));
     let parts = bytes.clone().step_by(step as usize).map(|at| (ino, at..end.min(at + step)));
     parts.filter(|(_, part)| *part != bytes).collect()
 }

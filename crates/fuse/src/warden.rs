@@ -3,6 +3,7 @@
 //! - **Mapped pages and ACLs** have no timeout in the kernel. The node says which files have any, and
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
+//!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`). A node that comes back has the kernel look at them again.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
@@ -136,6 +137,28 @@ impl Post {
         }
     }
 
+    /// Also has it pass over what the node has taken back, which keeps its work within the node's bound.
+    fn watch(&mut self, node: &Node, ino: Ino, end: u64) {
+        for (ino, has_acls) in node.take_unpromised() {
+            match self.watched.get_mut(&ino) {
+                Some(end) if has_acls => {
+                    *end = 0;
+                    self.send(Order::Watch(ino, 0));
+                }
+                _ => self.forget(ino),
+            }
+        }
+        if self.watched.get(&ino).is_none_or(|watched| *watched < end) {
+            let end = end.next_multiple_of(SECTOR).saturating_mul(2).min(i64::MAX as u64);
+            self.watched.insert(ino, end);
+            self.send(Order::Watch(ino, end));
+        }
+    }
+
+    fn forget(&mut self, ino: Ino) {
+        self.watched.remove(&ino).inspect(|_| self.send(Order::Forget(ino)));
+    }
+
     fn send(&mut self, order: Order) {
         let bytes = codec::encode(&order);
         let framed = [&[bytes.len() as u8], &bytes[..]].concat();
@@ -226,15 +249,14 @@ impl Warden {
 
     /// Reads a file's ACLs, or these bytes of its pages, for the kernel to keep.
     ///
-    /// The warden hears of the file before they are read. They are given only while a lease is open, and once
-    /// it has heard of that lease. So its sweep finds them, or waits for them.
+    /// They are given only while a lease is open, and once the warden has heard of the file and of that lease.
+    /// So its sweep finds them, or waits for them.
     pub async fn guard<T, F: Future<Output = Result<T>>>(
         &self,
         node: &Node,
         (ino, bytes): (Ino, Range<u64>),
         read: impl Fn() -> F,
     ) -> Result<T> {
-        self.watch(ino, bytes.end);
         let serving = async {
             loop {
                 let was_late = self.0.lock().as_ref().is_some_and(|post| post.renewed_late.is_some());
@@ -244,6 +266,7 @@ impl Warden {
                     return read;
                 }
                 let is_late = self.0.lock().as_mut().is_some_and(|post| {
+                    post.watch(node, ino, bytes.end);
                     post.report(lease);
                     post.renewed_late.is_some()
                 });
@@ -272,22 +295,10 @@ impl Warden {
         select(pin!(serving), pin!(warning)).map(|first| first.factor_first().0).await
     }
 
-    fn watch(&self, ino: Ino, end: u64) {
-        if let Some(post) = &mut *self.0.lock()
-            && post.watched.get(&ino).is_none_or(|watched| *watched < end)
-        {
-            let end = end.max(SECTOR).saturating_mul(2).min(i64::MAX as u64);
-            post.watched.insert(ino, end);
-            post.send(Order::Watch(ino, end));
-        }
-    }
-
     /// The kernel no longer has these files.
     pub fn forget(&self, inos: impl Iterator<Item = Ino>) {
         if let Some(post) = &mut *self.0.lock() {
-            for ino in inos {
-                post.watched.remove(&ino).inspect(|_| post.send(Order::Forget(ino)));
-            }
+            inos.for_each(|ino| post.forget(ino));
         }
     }
 

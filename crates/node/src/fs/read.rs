@@ -197,18 +197,26 @@ impl Node {
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
                 if let Some(pages) = &mut pages {
+                    if !txn.state.make_room_for_pages(len as u64) {
+                        return Ok(None);
+                    }
                     pages.end(txn.state);
                     let has_waited = txn.has_waited_for_lock();
-                    turn = txn.state.promise_pages(ino, has_waited);
+                    turn = txn.state.promise_pages(ino, len as u64, has_waited);
                     txn.state.overtaken.pages_read(ino, read.clone());
                     due = Some(txn.state.lease_until.min(core.env.now() + core.settings.lease / 4));
                 }
-                Ok(plan)
+                Ok(Some(plan))
             });
             let mut plan = match (planning.await, std::mem::take(&mut ahead).is_empty()) {
                 // Damage that nobody asked for must not fail the read.
                 (Err(Error::Disk(_)), false) => continue,
-                (plan, _) => plan?,
+                (Err(error), _) => return Err(error),
+                (Ok(Some(plan)), _) => plan,
+                (Ok(None), _) => {
+                    Box::pin(core.wait_for_room_for_pages(ino, &read)).await?;
+                    continue;
+                }
             };
             let sectors = match late.take() {
                 Some((ptrs, sectors)) if ptrs == plan.missing => sectors,

@@ -7,6 +7,7 @@ import ctypes
 import mmap
 import os
 import re
+import resource
 import signal
 import subprocess
 import threading
@@ -204,3 +205,33 @@ def a_write_waits_until_another_nodes_stores_are_committed():
     same((writing.result(), pages.read(9)), (mmap.PAGESIZE, b"m"))
     os.fsync(pages.ours)
     same(os.pread(pages.theirs, 10 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"ddooooooom")
+
+
+def the_kernel_holds_no_more_pages_than_the_warden_has_time_for():
+    """With this lease that is 1,792 MiB, of which each file takes one besides its pages."""
+
+    def mapped(name, size):
+        file = os.open(f"{M[0]}/{name}", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(file, size)
+        view = mmap.mmap(file, 0)
+        os.close(file)
+        return view
+
+    def cached(view):
+        found = ctypes.create_string_buffer(len(view) // mmap.PAGESIZE)
+        checked(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(view)), ctypes.c_size_t(len(view)), found))
+        return sum(byte & 1 for byte in found.raw) * mmap.PAGESIZE
+
+    def held():
+        return sum(MiB + size for size in map(cached, views) if size)
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+    views = [mapped(number, mmap.PAGESIZE) for number in range(2000)]
+    for view in views:
+        view[0] = 1
+    assert 1000 * MiB < held() <= 1792 * MiB, held()
+    views.append(large := mapped("large", 64 * MiB))
+    same(set(large[:: mmap.PAGESIZE]), {0})
+    assert cached(large) == 64 * MiB and held() <= 1792 * MiB, held()
+    same({read(f"{M[1]}/{number}")[0] for number in range(0, 2000, 97)}, {1})
+    same({view[0] for view in views[:300]}, {1})

@@ -4,6 +4,7 @@
 //! lock and never outlasts the lease. To give up the lock sooner we revoke the promise (`revoking`).
 
 mod cache;
+mod load;
 mod pages;
 mod revoking;
 
@@ -16,6 +17,7 @@ use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 pub use self::cache::{Cached, OuterCache};
+use self::load::Load;
 use self::pages::Pages;
 pub use self::pages::{BusyPages, PageUse};
 pub use self::revoking::Revocation;
@@ -64,6 +66,7 @@ pub struct Promises {
     /// When each promise of ACLs was made. They are revoked after a while, or would hold locks for ever.
     acls: VecDeque<(Instant, Ino)>,
     pub pages: Pages,
+    load: Load,
     last_serial: u64,
     awaited: bool,
 }

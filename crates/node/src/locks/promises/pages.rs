@@ -66,7 +66,7 @@ impl Pages {
     }
 }
 
-fn key_of(ino: Ino) -> Key {
+pub(super) fn key_of(ino: Ino) -> Key {
     Key::first(ino, Kind::Span)
 }
 
@@ -150,10 +150,11 @@ impl State {
 
     /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
     /// has had to wait for that, it is owed a turn.
-    pub fn promise_pages(&mut self, ino: Ino, has_waited: bool) -> Option<BusyPages> {
+    pub fn promise_pages(&mut self, ino: Ino, bytes: u64, has_waited: bool) -> Option<BusyPages> {
         let (was_dirty, is_exclusive) = (self.promises.may_be_dirty(ino), self.promises.needs_exclusive(ino));
         let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
-        self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new(None) });
+        let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new(None) });
+        self.promises.load.add(ino, bytes, before.is_none());
         self.promises.pages.silences.remove(&ino);
         if !is_exclusive {
             return None;

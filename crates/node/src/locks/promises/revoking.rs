@@ -58,6 +58,11 @@ impl Revocation {
                         return promise.is_dropped = true;
                     }
                     state.promises.made.remove(&self.key);
+                    match self.key.kind {
+                        Kind::Span => state.signals.progress.raise(),
+                        Kind::Xattr => state.promises.load.note_acls_gone(self.key.ino),
+                        _ => {}
+                    }
                 }
                 _ if self.key.kind == Kind::Entry => {}
                 _ => return,

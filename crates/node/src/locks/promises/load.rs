@@ -1,0 +1,114 @@
+//! Bounds what the warden must drop if this node is paused, cut off or dead.
+//!
+//! It has three eighths of a lease, and takes longer the more pages and files there are. So the node counts what it
+//! gives the kernel, and at the bound revokes the pages of the files that were read longest ago before it gives more.
+//!
+//! Invariants:
+//! - Every file with a promise of pages is counted, with at least as many bytes as the kernel has of it.
+//! - A file stays counted until it is listed for [`Node::take_unpromised`], by which the warden comes to pass over it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use shoal_format::{Ino, Key, Kind};
+
+use super::pages::key_of;
+use super::{PageUse, Promises};
+use crate::state::{Core, State};
+use crate::{Node, Result};
+
+/// For each second of the lease. The warden needs about a third of its time for this much (journal entry 97).
+const BYTES_PER_SECOND: f64 = (512 << 20) as f64;
+/// A file whose drop waits for the node costs the warden a thread, which takes as long as dropping this much.
+const FILE_BYTES: u64 = 1 << 20;
+/// However short the lease, one instruction must have room for all the pages that it touches.
+const LEAST_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+pub struct Load {
+    files: BTreeMap<Ino, Counted>,
+    total: u64,
+    reads: u64,
+    unpromised: BTreeSet<Ino>,
+}
+
+struct Counted {
+    bytes: u64,
+    last_read: u64,
+}
+
+impl Load {
+    /// `is_first` says that the kernel has no other pages of the file.
+    pub(super) fn add(&mut self, ino: Ino, bytes: u64, is_first: bool) {
+        let before = self.files.get(&ino).map(|file| file.bytes);
+        let bytes = bytes + before.filter(|_| !is_first).unwrap_or(FILE_BYTES);
+        (self.total, self.reads) = (self.total - before.unwrap_or(0) + bytes, self.reads + 1);
+        self.files.insert(ino, Counted { bytes, last_read: self.reads });
+    }
+
+    pub(super) fn note_acls_gone(&mut self, ino: Ino) {
+        self.unpromised.insert(ino);
+    }
+}
+
+impl Promises {
+    fn stop_counting_what_has_gone(&mut self) {
+        let Load { files, total, unpromised, .. } = &mut self.load;
+        for (ino, file) in files.extract_if(.., |ino, _| !self.made.contains_key(&key_of(*ino))) {
+            *total -= file.bytes;
+            unpromised.insert(ino);
+        }
+    }
+}
+
+impl State {
+    /// True if the kernel may be given so many more bytes of pages. If not, it has been asked to drop enough.
+    pub fn make_room_for_pages(&mut self, bytes: u64) -> bool {
+        let bound = LEAST_BYTES.max((self.lease().as_secs_f64() * BYTES_PER_SECOND) as u64);
+        let allowed = bound.saturating_sub(FILE_BYTES + bytes);
+        if self.promises.load.total > allowed {
+            self.promises.stop_counting_what_has_gone();
+        }
+        let Load { files, total, .. } = &self.promises.load;
+        if *total <= allowed || !self.promises.is_attached() {
+            return true;
+        }
+        let mut by_age = Vec::from_iter(files.iter().map(|(ino, file)| (file.last_read, *ino, file.bytes)));
+        by_age.sort_unstable();
+        let mut left = *total;
+        for (_, ino, bytes) in by_age {
+            if left > allowed {
+                left -= bytes;
+                self.revoke(&key_of(ino).only());
+            }
+        }
+        false
+    }
+}
+
+impl Core {
+    /// Revocations go round these pages meanwhile, since their own file's may be the one to make room.
+    pub async fn wait_for_room_for_pages(&self, ino: Ino, read: &Range<u64>) -> Result<()> {
+        let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));
+        let nap = self.with(|state| state.heartbeat_interval()) / 16;
+        loop {
+            // A revocation that is done wakes us. One that had to be put off, or a close, doesn't.
+            let making = self.wait(|state| state.make_room_for_pages(read.end - read.start).then_some(()));
+            if let Ok(made) = self.env.timeout(nap, making).await {
+                return made;
+            }
+        }
+    }
+}
+
+impl Node {
+    /// The files that have come to have no pages that a program could reach, each with whether its ACLs are still cached.
+    pub fn take_unpromised(&self) -> Vec<(Ino, bool)> {
+        self.core.with(|state| {
+            let Promises { load, made, .. } = &mut state.promises;
+            let inos = std::mem::take(&mut load.unpromised).into_iter();
+            let without_pages = inos.filter(|ino| !load.files.contains_key(ino));
+            without_pages.map(|ino| (ino, made.contains_key(&Key::first(ino, Kind::Xattr)))).collect()
+        })
+    }
+}
