@@ -11,7 +11,7 @@ itself, libfuse's `passthrough_ll` gives it too, and no daemon could prevent it 
 | Refused | Unseen `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel's own truncation. Stores behind a fence |
 | Errors already | `ESTALE` for nameless files behind a fence, and in racing moves. `EPERM` for a new owner on a paused node. `EDEADLK` for description locks |
 | The platform's | [Eight](../docs/posix.md#limits-of-the-platform), one of them new |
-| **Neither** | [A late warden, three narrow false ends, and busy directories' times](../docs/posix.md#wrong-answers-that-remain) |
+| **Neither, at first** | A late warden, three narrow false ends, and busy directories' times. [97](97-work-with-a-bound.md) and [98](98-no-false-end.md) took those up, and [this is left](../docs/posix.md#wrong-answers-that-remain) |
 
 ## The platform's
 
@@ -38,3 +38,12 @@ A daemon could turn the `getcwd` in `old_parent` into an error, by keeping a loc
 | **Mount one file outside the tree, which claims to be empty but gives a byte when asked** | A mended kernel asks. It takes no race |
 
 A test holds the probe's answer against whether a `sendfile` on the real mount leaves a page in the cache. **We have run it only on a kernel without the fix.** That a mended one asks is from the source of 6.12.124.
+
+## Busy directories, looked at again
+
+We asked whether a program could be misled by the answers of [05](05-busy-directories.md). A link count of 1 is what btrfs always gives, and `find` then doesn't count. A time of "now" makes `make`, a backup or a reader of a maildir
+look once too often. Neither hides anything, and exact answers would cost a commit on every writer for each path through the directory. So they stay.
+
+But the *exact* time could hide a change. It was the latest of the inode's and the stamps'. After `touch -d tomorrow`, or a change by a node whose clock is ahead, changes under joint locks left it as it was.
+Stamps are always newer than the inode, so they now replace its times. Among stamps, the latest is moved on by a few microseconds that depend on the others, so that a slow clock's change shows too, but for one chance in 99,991.
+A counter in each stamp would leave no such chance, but changes the format, and would carry a directory that is busy for hours into the future.

@@ -28,6 +28,7 @@ mod probe;
 mod requests;
 mod retries;
 mod revoker;
+mod setters;
 mod sweep;
 mod warden;
 mod whole_paths;

@@ -3,7 +3,8 @@
 //! `sendfile`, `splice`, `copy_file_range` and asynchronous reads report the end of a file at the size that the
 //! kernel last saw, without asking. Other nodes don't wait for one that is dead or has no lease, so that end may
 //! be false. The warden therefore makes these files *endless*: it gives each a size beyond any real one. Such a
-//! call then has to ask the node, and waits or fails.
+//! call then has to ask the node, and waits or fails. No file is spared. Whatever would go wrong at that size is refused
+//! instead (`mounted/ends.rs`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
 //! word is the warden's, and each of the others is an inode's number or zero.
@@ -21,9 +22,6 @@ use shoal_format::Ino;
 use crate::revoker::raise_size;
 
 pub const ENDLESS: u64 = 1 << 62;
-/// In a word: the file is open for appending too. An append would leave its descriptor's position at
-/// [`ENDLESS`], so the file is spared for as long as its node may come back.
-const IS_APPENDED: u64 = 1 << 63;
 const WORD: usize = size_of::<u64>();
 
 pub struct OpenFiles {
@@ -33,22 +31,16 @@ pub struct OpenFiles {
 
 #[derive(Default)]
 struct Handles {
-    of_files: HashMap<Ino, Counts, foldhash::fast::FixedState>,
+    of_files: HashMap<Ino, Listed, foldhash::fast::FixedState>,
     free_places: Vec<u64>,
     last_place: u64,
 }
 
-#[derive(Default)]
-struct Counts {
+struct Listed {
     readers: u32,
-    appenders: u32,
-    place: Option<u64>,
-}
-
-impl Counts {
-    fn word(&self, ino: Ino) -> u64 {
-        if self.readers == 0 { 0 } else { ino.0 | if self.appenders == 0 { 0 } else { IS_APPENDED } }
-    }
+    place: u64,
+    /// The kernel may take it to be endless, and we can't make it look again.
+    is_stranded: bool,
 }
 
 impl From<File> for OpenFiles {
@@ -70,39 +62,45 @@ impl OpenFiles {
         Ok(list.into())
     }
 
-    /// Counts a handle that is opened, with a `change` of 1, or closed, with -1.
-    pub fn count(&self, ino: Ino, reads: bool, appends: bool, change: i32) {
-        if !reads && !appends {
-            return;
-        }
+    pub fn add_reader(&self, ino: Ino) {
         let Handles { of_files, free_places, last_place } = &mut *self.handles.lock();
-        let counts = of_files.entry(ino).or_default();
-        let before = counts.word(ino);
-        counts.readers = counts.readers.strict_add_signed(change * i32::from(reads));
-        counts.appenders = counts.appenders.strict_add_signed(change * i32::from(appends));
-        if counts.word(ino) != before {
-            let place = *counts.place.get_or_insert_with(|| {
-                free_places.pop().unwrap_or_else(|| {
-                    *last_place += WORD as u64;
-                    *last_place
-                })
+        let list = || {
+            let place = free_places.pop().unwrap_or_else(|| {
+                *last_place += WORD as u64;
+                *last_place
             });
-            self.write(place, counts.word(ino));
-        }
-        if counts.readers + counts.appenders == 0 {
-            free_places.extend(of_files.remove(&ino).and_then(|counts| counts.place));
+            self.write(place, ino.0);
+            Listed { readers: 0, place, is_stranded: false }
+        };
+        of_files.entry(ino).or_insert_with(list).readers += 1;
+    }
+
+    pub fn remove_reader(&self, ino: Ino) {
+        let Handles { of_files, free_places, .. } = &mut *self.handles.lock();
+        let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
+        file.readers -= 1;
+        if file.readers == 0 {
+            self.write(file.place, 0);
+            free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
     }
 
     pub fn inodes(&self) -> Vec<Ino> {
-        self.words().into_iter().map(|word| Ino(word & !IS_APPENDED)).collect()
+        self.words().into_iter().map(Ino).collect()
     }
 
     /// Their pages must have been dropped, or the zeros that fill up a last page would become data.
-    pub fn make_endless(&self, connection: &File, is_for_good: bool) {
-        for word in self.words().into_iter().filter(|word| is_for_good || word & IS_APPENDED == 0) {
-            raise_size(connection, Ino(word & !IS_APPENDED), ENDLESS);
-        }
+    pub fn make_endless(&self, connection: &File) {
+        self.inodes().into_iter().for_each(|ino| _ = raise_size(connection, ino, ENDLESS));
+    }
+
+    /// For a mount that root didn't make, after they may have been made endless. It lasts until each is closed.
+    pub fn strand(&self) {
+        self.handles.lock().of_files.values_mut().for_each(|file| file.is_stranded = true);
+    }
+
+    pub fn is_stranded(&self, ino: Ino) -> bool {
+        self.handles.lock().of_files.get(&ino).is_some_and(|file| file.is_stranded)
     }
 
     /// The warden's word.

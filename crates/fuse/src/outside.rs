@@ -46,8 +46,9 @@ pub fn catch_up(at: &Path) {
     call(|| unsafe { libc::getxattr(at.as_ptr(), c"system.shoal".as_ptr(), std::ptr::null_mut(), 0) });
 }
 
-/// Has the kernel take in these files' present owners and sizes. Only root can.
-pub fn look_at(at: &Path, inos: &[Ino]) {
+/// Has the kernel take in these files' present owners and sizes. Only root can. False if it kept disregarding them.
+pub fn look_at(at: &Path, inos: &[Ino]) -> bool {
+    let mut is_all_in = true;
     let wanted = StatxFlags::UID | StatxFlags::GID | StatxFlags::SIZE;
     let is_taken_in = |file: &OwnedFd| {
         let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted).ok();
@@ -60,9 +61,10 @@ pub fn look_at(at: &Path, inos: &[Ino]) {
     };
     as_looker(at, || {
         for file in inos.iter().filter_map(|ino| open_by_number(*ino)) {
-            (0..LOOKS).find(|_| is_taken_in(&file) != Some(false));
+            is_all_in &= (0..LOOKS).any(|_| is_taken_in(&file) != Some(false));
         }
     });
+    is_all_in
 }
 
 /// The same, at a moment when no write to the file is under way. Setting a time waits for that, and

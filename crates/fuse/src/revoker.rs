@@ -26,6 +26,7 @@ use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
 use crate::outside;
 use crate::requests::Requests;
+use crate::setters::Setters;
 
 /// How soon to look again for an inode that the kernel doesn't have yet.
 const RETRY: Duration = Duration::from_millis(2);
@@ -40,6 +41,7 @@ pub struct Revoker {
     at: Arc<Path>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
+    pub setters: Arc<Setters>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queues: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
@@ -59,6 +61,7 @@ impl Revoker {
             at: at.into(),
             kept_sizes: Arc::default(),
             open_files,
+            setters: Arc::default(),
             connection: Arc::default(),
             notifier: Arc::default(),
             queues: Arc::default(),
@@ -187,9 +190,13 @@ impl OuterCache for Revoker {
         }
     }
 
-    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()> {
-        let (env, at) = (self.env.clone(), self.at.clone());
-        async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
+        let (env, at, setters) = (self.env.clone(), self.at.clone(), self.setters.clone());
+        let look = move || {
+            inos.iter().for_each(|ino| setters.wait_for(*ino));
+            outside::look_at(&at, &inos)
+        };
+        async move { env.blocking(look).await }.boxed()
     }
 
     fn can_refresh(&self) -> bool {
@@ -197,21 +204,29 @@ impl OuterCache for Revoker {
     }
 
     fn raise_size(&self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {
-        let revoker = self.clone();
-        async move { _ = revoker.push_size(ino, size).await }.boxed()
+        let (revoker, setters) = (self.clone(), self.setters.clone());
+        let raising = async move {
+            revoker.env.blocking(move || setters.wait_for(ino)).await;
+            revoker.push_size(ino, size).await;
+        };
+        raising.boxed()
     }
 
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {
         let (env, files, connection) =
             (self.env.clone(), self.open_files.clone(), self.connection.lock().clone());
-        let forget = move || connection.into_iter().for_each(|it| files.make_endless(&it, true));
+        let forget = move || connection.into_iter().for_each(|it| files.make_endless(&it));
         async move { env.blocking(forget).await }.boxed()
     }
 
     fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool> {
-        let (env, at) = (self.env.clone(), self.at.clone());
+        let (env, at, setters) = (self.env.clone(), self.at.clone(), self.setters.clone());
         let is_same = move |kept: outside::Kept| kept.owner == (attr.uid, attr.gid) && kept.size == attr.size;
-        async move { env.blocking(move || outside::kept(&at, attr.ino).is_some_and(is_same)).await }.boxed()
+        let find_out = move || {
+            setters.wait_for(attr.ino);
+            outside::kept(&at, attr.ino).is_some_and(is_same)
+        };
+        async move { env.blocking(find_out).await }.boxed()
     }
 }
 

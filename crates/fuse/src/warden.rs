@@ -217,7 +217,7 @@ impl Warden {
                         .take_if(|it| is_gone || open_files.acknowledged() >= it.word())
                         .is_some()
                     {
-                        Self::restore_sizes(&node, open_files.inodes());
+                        Self::restore_sizes(&node, &open_files);
                     }
                     post.renewed_late.is_some()
                 }
@@ -237,7 +237,11 @@ impl Warden {
         (is_early && post.renewed_late.is_none()).then_some(post.lapses)
     }
 
-    fn restore_sizes(node: &Node, inos: Vec<Ino>) {
+    fn restore_sizes(node: &Node, open_files: &OpenFiles) {
+        if !crate::is_root() {
+            return open_files.strand();
+        }
+        let inos = open_files.inodes();
         inos.iter().for_each(|ino| node.note_kept_size(*ino, ENDLESS));
         let looker = node.clone();
         node.env().detach(Lane::Prompt, async move {
@@ -334,7 +338,7 @@ pub fn run() -> io::Result<()> {
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
     // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
-    // When files are next to be made endless. Only root can make the kernel look at them again afterwards.
+    // When files are next to be made endless.
     let mut lapse = None::<Duration>;
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
@@ -357,7 +361,7 @@ pub fn run() -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
-                    open_files.make_endless(&connection, false);
+                    open_files.make_endless(&connection);
                     lapse = Some(since_boot(RealHost::now()) + AGAIN);
                 }
                 continue;
@@ -368,7 +372,7 @@ pub fn run() -> io::Result<()> {
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
-                lapse = crate::is_root().then_some(renewed.ends);
+                lapse = Some(renewed.ends);
                 open_files.acknowledge(renewed.word());
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
@@ -379,7 +383,7 @@ pub fn run() -> io::Result<()> {
             }
         }
     }
-    open_files.make_endless(&connection, true);
+    open_files.make_endless(&connection);
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
     io::stdout().write_all(b"1\n")
 }

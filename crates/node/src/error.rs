@@ -62,6 +62,8 @@ pub enum Error {
         "another node has moved the file's end, and the kernel doesn't say what this call meant; make it again"
     )]
     EndMoved,
+    #[error("the kernel may be wrong about where the file ends; close it and open it again")]
+    EndUnknown,
     #[error("this node was fenced with changes that weren't synced, and has lost them; mount it afresh")]
     Lost,
     #[error("this node was fenced while its programs held file locks, and has lost them; mount it afresh")]
@@ -97,7 +99,7 @@ impl Error {
         match self {
             Error::NotFound => libc::ENOENT,
             Error::Exists => libc::EEXIST,
-            Error::Stale => libc::ESTALE,
+            Error::Stale | Error::EndUnknown => libc::ESTALE,
             Error::NotDir => libc::ENOTDIR,
             Error::IsDir => libc::EISDIR,
             Error::NotEmpty => libc::ENOTEMPTY,

@@ -142,8 +142,8 @@ impl OuterCache for Kernel {
 
     fn prune(&self, _: Vec<Ino>) {}
 
-    fn refresh(&self, _: Vec<Ino>) -> futures::future::BoxFuture<'static, ()> {
-        self.env.sleep(Duration::from_millis(1))
+    fn refresh(&self, _: Vec<Ino>) -> futures::future::BoxFuture<'static, bool> {
+        self.env.sleep(Duration::from_millis(1)).map(|()| true).boxed()
     }
 
     fn has_taken_in(&self, _: shoal_node::Attr) -> futures::future::BoxFuture<'static, bool> {

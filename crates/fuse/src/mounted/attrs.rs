@@ -31,8 +31,12 @@ impl Mounted {
             && crate::is_root()
             && !outside::is_calling(asker.thread)
         {
-            let at = self.at.clone();
-            if Box::pin(self.node.env().blocking(move || outside::look_at_mode(&at, ino))).await {
+            let (at, setters) = (self.at.clone(), self.revoker.setters.clone());
+            let look = move || {
+                setters.wait_for(ino);
+                outside::look_at_mode(&at, ino)
+            };
+            if Box::pin(self.node.env().blocking(look)).await {
                 self.kept_modes.settle(doubt);
             }
         }
@@ -48,6 +52,7 @@ impl Mounted {
             match self.warden.lapses() {
                 None => self.node.env().sleep(self.node.settings().heartbeat / 16).await,
                 now if now == lapses => return Ok(attr),
+                _ if !crate::is_root() => return Err(Error::EndUnknown),
                 now => {
                     Box::pin(self.node.show_size(ino)).await;
                     lapses = now;
@@ -63,6 +68,7 @@ impl Mounted {
         set: &SetAttr,
         by: Option<FileHandle>,
     ) -> Result<Attr> {
+        self.revoker.setters.begin(ino);
         if outside::is_looking(asker.thread) {
             return self.node.stat(ino).await;
         }

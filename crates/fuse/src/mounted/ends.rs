@@ -17,6 +17,7 @@ use shoal_node::{Attr, Error, Place, Result, Written};
 
 use super::Mounted;
 use crate::kept_sizes::Found;
+use crate::open_files::ENDLESS;
 use crate::owners::Asker;
 use crate::{callers, outside};
 
@@ -34,6 +35,9 @@ impl Mounted {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
+                if self.revoker.open_files.is_stranded(ino) {
+                    return Err(Error::EndUnknown);
+                }
                 self.kept_sizes.offer(ino, offset + found as u64);
             }
             if found == len || node.may_give_tail(ino, offset + found as u64) {
@@ -101,6 +105,15 @@ impl Mounted {
         Ok(Error::EndMoved)
     }
 
+    /// It would leave its descriptor's position at [`ENDLESS`]. Once the kernel has looked, the same call will work,
+    /// and `EINTR` is the error after which programs make it again.
+    async fn refuse_endless_append(&self, ino: Ino) -> Result<Error> {
+        if !crate::is_root() {
+            return Ok(Error::EndUnknown);
+        }
+        self.refuse_write(ino).await.map(|_| Error::Interrupted)
+    }
+
     /// Strikes off the sizes that the kernel no longer has. The file has `size`, or has just had.
     pub(super) async fn recount(&self, ino: Ino, size: u64, is_opening: bool) {
         let Some(recount) = self.kept_sizes.begin_recount(ino, is_opening) else { return };
@@ -149,6 +162,9 @@ impl Mounted {
                     None if appends => return Err(Error::Unsupported),
                     None => Place::Guessed(offset),
                 };
+                if place == Place::End && offset == ENDLESS {
+                    return Err(Box::pin(self.refuse_endless_append(ino)).await?);
+                }
                 write(place).await?
             }
         };

@@ -53,7 +53,9 @@ impl Mounted {
         if reads && writes {
             self.node.add_writable(ino);
         }
-        self.revoker.open_files.count(ino, reads, appends && writes, 1);
+        if reads {
+            self.revoker.open_files.add_reader(ino);
+        }
         (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
 
@@ -79,7 +81,9 @@ impl Mounted {
             self.kept_sizes.remove_writer(ino);
         }
         self.use_handle(ino, handle);
-        self.revoker.open_files.count(ino, reads, appends && writes, -1);
+        if reads {
+            self.revoker.open_files.remove_reader(ino);
+        }
         self.node.close(ino);
     }
 

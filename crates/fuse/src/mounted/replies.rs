@@ -14,6 +14,7 @@ use shoal_node::{Attr, Cached, FileType, Usage};
 
 use super::Mounted;
 use crate::convert;
+use crate::owners::Asker;
 
 /// An answer written later than this after its timeouts were worked out may outlive its promise.
 const LATE: Duration = Duration::from_millis(50);
@@ -47,10 +48,21 @@ impl Mounted {
         self.promise(attr, None, |time, _| reply.attr(time, &convert::attr(attr)));
     }
 
-    /// The kernel takes this one in whatever it has heard meanwhile.
-    pub fn changed_attr(&self, reply: ReplyAttr, attr: &Attr) {
-        self.kept_sizes.set(attr.ino, attr.size);
-        self.attr(reply, attr);
+    /// The kernel takes this one in whatever it has heard meanwhile (`setters`).
+    pub async fn changed_attr(&self, mut reply: ReplyAttr, asker: Asker, mut attr: Attr, is_resized: bool) {
+        let (node, ino) = (&self.node, attr.ino);
+        while let Some(unsent) = self.revoker.setters.answer(ino, asker.thread, reply, |reply| {
+            self.kept_sizes.set(ino, attr.size);
+            self.attr(reply, &attr);
+        }) {
+            let found = if is_resized {
+                Box::pin(node.while_truncating(ino, node.glance_for_truncation(ino))).await
+            } else {
+                Box::pin(node.glance(ino)).await
+            };
+            // The change has been made, so it is too late to fail.
+            (reply, attr) = (unsent, found.unwrap_or(attr));
+        }
     }
 
     pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {

@@ -90,7 +90,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, set) = (Asker::of(request), convert::set_attr(set, drop_privileges));
         answer!(self, reply, asker, |fs| fs.set_attr(asker, ino(file), &set, by).await,
-            |attr| fs.changed_attr(reply, &attr));
+            |attr| fs.changed_attr(reply, asker, attr, set.size.is_some()).await);
     }
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {

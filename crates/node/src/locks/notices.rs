@@ -15,7 +15,6 @@ use shoal_format::inode::Inode;
 use shoal_format::lock::Intent;
 use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
-use crate::Attr;
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
@@ -27,14 +26,19 @@ const FIRST_CHECK: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub struct Notices(BTreeMap<Ino, Vec<Ticket>>);
 
-/// For a kernel that can't be made to look. A size that is too large does far less harm, and can't be lowered so.
-async fn raise_size(core: Weak<Core>, ino: Ino, heard: Option<Attr>) {
-    let Some(core) = core.upgrade() else { return };
-    let size = match heard {
+/// For a kernel that can't be made to look, or disregards what it sees, as during a call that may resize the file.
+/// A size that is too large does far less harm, and can't be lowered so.
+async fn raise_size(core: Weak<Core>, ino: Ino) {
+    let Some(core) = core.upgrade().filter(|core| core.with(|state| state.follows(ino))) else { return };
+    let size = match core.with(|state| state.sizes.heard(ino)) {
         Some(heard) => Ok(heard.size),
         None => core.transact(Effect::Reads, |txn| Ok(File::load(txn, ino, Intent::Pass)?.size)).await,
     };
-    let raising = core.with(|state| Some(state.promises.cache()?.raise_size(ino, size.ok()?)));
+    let Ok(size) = size else { return };
+    let raising = core.with(|state| {
+        state.tails.may_keep(ino, size);
+        Some(state.promises.cache()?.raise_size(ino, size))
+    });
     OptionFuture::from(raising).await;
 }
 
@@ -113,24 +117,21 @@ impl State {
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
         // Long enough to wait out a dead node that holds the file.
         let (env, patience) = (self.env.clone(), 2 * self.lease());
-        let looking = match self.promises.cache() {
-            Some(cache) if !cache.can_refresh() && self.follows(ino) => {
-                Some(raise_size(self.core.clone(), ino, self.sizes.heard(ino)).boxed())
+        let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
+        let (core, looking) = (self.core.clone(), self.promises.refresh(vec![ino]).filter(|_| can_refresh));
+        let setting_right = async move {
+            if OptionFuture::from(looking).await != Some(true) {
+                raise_size(core, ino).await;
             }
-            _ => self.promises.refresh(vec![ino]),
         };
-        async move {
-            if let Some(looking) = looking {
-                let _ = env.timeout(patience, looking).await;
-            }
-        }
+        async move { _ = env.timeout(patience, setting_right.boxed()).await }
     }
 
     /// For a new connection, when notices may have been lost with the last.
     pub fn look_at_all_again(&mut self) {
         self.sizes.forget_heard(Ino(0)..=Ino(u64::MAX));
         if let Some(looking) = self.promises.refresh(self.promises.inodes()) {
-            self.env.detach(Lane::Prompt, looking);
+            self.env.detach(Lane::Prompt, looking.map(drop));
         }
     }
 }

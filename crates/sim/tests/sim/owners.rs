@@ -20,9 +20,9 @@ impl OuterCache for Kernel {
 
     fn prune(&self, _: Vec<Ino>) {}
 
-    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()> {
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
         self.0.lock().unwrap().extend(inos);
-        ready(()).boxed()
+        ready(true).boxed()
     }
 
     fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {

@@ -23,8 +23,8 @@ impl OuterCache for Kernel {
 
     fn prune(&self, _: Vec<Ino>) {}
 
-    fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, ()> {
-        ready(()).boxed()
+    fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, bool> {
+        ready(true).boxed()
     }
 
     fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {

@@ -6,7 +6,8 @@ import os
 import select
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import aio
 from cluster import *
@@ -148,8 +149,9 @@ def a_seek_that_waits_through_a_lapse_finds_the_true_end():
     same(seeking.result(), 11)
 
 
-def a_mount_that_root_did_not_make_gives_no_false_end():
-    """In a namespace whose `/dev/fuse` anybody may open."""
+@contextlib.contextmanager
+def mount_without_root():
+    """At `own/mnt`, in a namespace whose `/dev/fuse` anybody may open. Gives its node, which a failure kills."""
     checked(libc.unshare(0x20000))
     subprocess.run(
         "mount --make-rslave / && mkdir own && mount -t tmpfs none own && mknod -m 666 own/fuse c 10 229"
@@ -162,6 +164,14 @@ def a_mount_that_root_did_not_make_gives_no_false_end():
     mount = "own/shoal mount own/mnt --background --config own/shoal.toml --log-file own/log"
     node = int(subprocess.check_output(mount.split()))
     try:
+        yield node
+    except BaseException:
+        os.kill(node, signal.SIGKILL)
+        raise
+
+
+def a_mount_that_root_did_not_make_gives_no_false_end():
+    with mount_without_root() as node:
         write(f"{A}/log", b"first")
         ways = ways_to_read("own/mnt")
         append(f"{A}/log", b"second")
@@ -172,9 +182,6 @@ def a_mount_that_root_did_not_make_gives_no_false_end():
         append(f"{A}/log", b"third")
         same(insist(file, b"T", 11), 1), insist(file, b"fourth", 0, os.RWF_APPEND)
         same(read(f"{A}/log"), b"firstsecondThirdfourth")
-    except BaseException:
-        os.kill(node, signal.SIGKILL)
-        raise
     finds_no_end_once_dead("own/mnt", node, signal.SIGKILL, A)
 
 
@@ -187,3 +194,62 @@ def a_mount_says_whether_its_sendfile_goes_through_the_cache():
     same({member["has_unsafe_sendfile"] for member in status()["members"]}, {is_unsafe})
     same("can give zeros" in shoal("status", A), is_unsafe)
     same(b"can give zeros" in read("D/log/node-0.log"), is_unsafe)
+
+
+def a_file_that_is_open_for_appending_too_gives_no_false_end_without_a_lease():
+    write(f"{B}/log", b"first")
+    ways, node, log = ways_to_read(A), pid_of("node-0"), os.open(f"{A}/log", os.O_RDWR | os.O_APPEND)
+    pause(node)
+    append(f"{B}/log", b"second")
+    same(ask_then_resume(node, ways, b"fuse|filemap"), dict.fromkeys(ways, b"second"))
+    # An append that begins while the file is endless must not leave its position there.
+    os.fsync(log)
+    pause(node)
+    append(f"{B}/log", b"third")
+    same(ask_then_resume(node, {"append": lambda: os.write(log, b"fourth")}), {"append": 6})
+    same((os.lseek(log, 0, os.SEEK_CUR), read(f"{B}/log")), (22, b"firstsecondthirdfourth"))
+
+
+def a_mount_that_root_did_not_make_gives_no_false_end_without_a_lease():
+    with mount_without_root() as node:
+        write(f"{A}/log", b"first")
+        ways = ways_to_read("own/mnt")
+        pause(node)
+        append(f"{A}/log", b"second")
+        with ThreadPoolExecutor(len(ways)) as pool:
+            asked = {name: pool.submit(outcome, way) for name, way in ways.items()}
+            # Only root can see where a thread waits. A false end comes at once.
+            wait(asked.values(), 0.5), os.kill(node, signal.SIGCONT)
+        found = {name: answer.result() for name, answer in asked.items()}
+        assert found["sendfile"] in (b"second", "failed"), found
+        same((found["aio"], found["copy"], read("own/mnt/log")), (b"second", b"second", b"firstsecond"))
+        os.kill(node, signal.SIGKILL)
+
+
+def an_append_is_seen_whatever_else_is_being_done_to_the_file():
+    """The kernel disregards sizes during `fallocate`, and takes in an answer to `fchmod` whenever its caller next runs."""
+
+    def keep_changing(change):
+        file = os.open(f"{B}/log", os.O_RDWR)
+        os.sched_setaffinity(0, processor), os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while True:
+            change(file)
+
+    def take_the_processor():
+        os.sched_setaffinity(0, processor)
+        while True:
+            time.sleep(0.001), sum(range(200_000))
+
+    write(f"{A}/log", b"x")
+    log, file = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND), os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT)
+    processor, size = [max(os.sched_getaffinity(0))], 1
+    for change in lambda file: fallocate(file, 0, 0, 1), lambda file: os.fchmod(file, 0o644):
+        children = Child(keep_changing, change), Child(take_the_processor)
+        try:
+            until = time.monotonic() + 2
+            while time.monotonic() < until:
+                os.write(log, b"y"), time.sleep(0.01)
+                same(aio.read(file, 9, size), b"y")
+                size += 1
+        finally:
+            [child.kill() for child in reversed(children)]

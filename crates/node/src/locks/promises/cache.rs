@@ -17,7 +17,8 @@ pub trait OuterCache: Send {
     fn prune(&self, inos: Vec<Ino>);
 
     /// Resolves once it has the present attributes of those of these inodes that it has at all.
-    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, ()>;
+    /// False if it won't take them in just now.
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
 
     /// Whether it has this owner and size for the file. It must not ask the node.
     fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool>;

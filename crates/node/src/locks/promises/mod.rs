@@ -91,7 +91,7 @@ impl Promises {
         inos
     }
 
-    pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, ()>> {
+    pub(super) fn refresh(&self, inos: Vec<Ino>) -> Option<BoxFuture<'static, bool>> {
         self.cache.as_ref().map(|cache| cache.refresh(inos))
     }
 
