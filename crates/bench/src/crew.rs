@@ -5,7 +5,8 @@
 
 use std::io::{self, BufReader, Read, Write};
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,10 +15,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::interrupt;
+use crate::site::Via;
 
 /// Workers that send messages of type `M`. Dropping it kills those that are left.
 pub struct Crew<M> {
+    command: Command,
     workers: Vec<Child>,
+    /// Set before a worker is killed on purpose, so that its end is no news.
+    replaced: Vec<Arc<AtomicBool>>,
+    sender: Sender<(usize, Option<M>)>,
     inbox: Receiver<(usize, Option<M>)>,
     dismissed: Arc<OnceLock<usize>>,
 }
@@ -34,23 +40,49 @@ impl Dismissal {
 impl<M: DeserializeOwned + Send + 'static> Crew<M> {
     /// Starts `count` copies of this program as `shoal bench SUBCOMMAND`.
     pub fn start(subcommand: &str, count: usize) -> Result<Self> {
-        let (sender, inbox) = mpsc::channel();
-        let mut crew = Self { workers: Vec::new(), inbox, dismissed: Arc::default() };
-        let mut command = Command::new(std::env::current_exe()?);
+        Self::start_via(Via::Mount, subcommand, count)
+    }
+
+    /// The same, with the preloaded library if `via` asks for it.
+    pub fn start_via(via: Via, subcommand: &str, count: usize) -> Result<Self> {
+        let ((sender, inbox), mut command) = (mpsc::channel(), Command::new(std::env::current_exe()?));
         command.args(["bench", subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        if via == Via::Preload {
+            command.env("LD_PRELOAD", shoal_cluster::preload_list()?);
+        }
+        let (workers, replaced, dismissed) = Default::default();
+        let mut crew = Self { command, workers, replaced, sender, inbox, dismissed };
         for index in 0..count {
-            let mut worker = command.spawn().context("can't start a worker")?;
-            let mut pipe = BufReader::new(worker.stdout.take().expect("it was piped"));
+            let (worker, is_replaced) = crew.spawn(index)?;
             crew.workers.push(worker);
-            let sender = sender.clone();
-            std::thread::spawn(move || {
-                while let Ok(message) = read_message(&mut pipe) {
-                    drop(sender.send((index, Some(message))));
-                }
-                drop(sender.send((index, None)));
-            });
+            crew.replaced.push(is_replaced);
         }
         Ok(crew)
+    }
+
+    fn spawn(&mut self, index: usize) -> Result<(Child, Arc<AtomicBool>)> {
+        let mut worker = self.command.spawn().context("can't start a worker")?;
+        let mut pipe = BufReader::new(worker.stdout.take().expect("it was piped"));
+        let (sender, replaced) = (self.sender.clone(), Arc::<AtomicBool>::default());
+        let is_replaced = replaced.clone();
+        std::thread::spawn(move || {
+            while let Ok(message) = read_message(&mut pipe) {
+                drop(sender.send((index, Some(message))));
+            }
+            if !is_replaced.load(SeqCst) {
+                drop(sender.send((index, None)));
+            }
+        });
+        Ok((worker, replaced))
+    }
+
+    /// Kills a worker, and starts another in its place once it has gone.
+    pub fn replace(&mut self, worker: usize) -> Result<()> {
+        self.replaced[worker].store(true, SeqCst);
+        self.workers[worker].kill()?;
+        self.workers[worker].wait()?;
+        (self.workers[worker], self.replaced[worker]) = self.spawn(worker)?;
+        Ok(())
     }
 
     pub fn pids(&self) -> Vec<u32> {

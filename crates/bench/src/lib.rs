@@ -16,6 +16,7 @@ mod faults;
 mod fill;
 mod ingest;
 mod interrupt;
+mod libc_calls;
 mod memory;
 mod monitor;
 mod search;

@@ -35,7 +35,7 @@ pub struct SiteArgs {
     /// How many nodes write. They take --mounts in turn [default: one for each of those]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub nodes: Option<u32>,
-    /// Write through FUSE mounts, or link a node into each writing process [default: mount; for `fill`, library]
+    /// Write through FUSE mounts, do that as under `shoal run`, or link a node into each writing process [default: mount; for `fill`, library]
     #[arg(long)]
     pub via: Option<Via>,
 
@@ -70,6 +70,7 @@ pub struct ClusterArgs {
 #[serde(rename_all = "lowercase")]
 pub enum Via {
     Mount,
+    Preload,
     Library,
 }
 
@@ -151,7 +152,7 @@ impl Site {
                 config.clone()
             }
             (None, None) => {
-                ensure!(args.via() == Via::Mount, "--mounts can't be used --via library; use --config");
+                ensure!(args.via() != Via::Library, "--mounts can't be used --via library; use --config");
                 for mount in args.mounts.iter().cycle().take(nodes) {
                     ensure!(mount.is_dir(), "{} isn't a directory", mount.display());
                     site.routes.push(Route::Mount(mount.clone()));
@@ -165,7 +166,9 @@ impl Site {
         let (env, devices) = Config::load(&config)?.connect(Threads::NODE)?;
         site.watch = Some(Watch::Stores(env, devices));
         site.routes = match (&site.own, args.via()) {
-            (Some(cluster), Via::Mount) => (0..nodes).map(|node| Route::Mount(cluster.mount(node))).collect(),
+            (Some(cluster), Via::Mount | Via::Preload) => {
+                (0..nodes).map(|node| Route::Mount(cluster.mount(node))).collect()
+            }
             _ => vec![Route::Library(config); nodes],
         };
         Ok(site)
@@ -218,7 +221,7 @@ pub fn signal(pid: u32, signal: Signal) -> Result<()> {
 }
 
 fn bring_up(dir: &Path, args: &SiteArgs, usual: Plan) -> Result<Cluster> {
-    let mounted = args.via() == Via::Mount;
+    let mounted = args.via() != Via::Library;
     let asked = &args.cluster;
     let plan = Plan {
         nodes: if mounted { args.node_count() as usize } else { 0 },

@@ -18,6 +18,7 @@ mod mkfs;
 mod mount;
 mod query;
 mod reach;
+mod run;
 mod search;
 mod server;
 mod status;
@@ -66,6 +67,8 @@ enum Command {
     Restart(local::Restart),
     /// Stop them all and unmount, keeping the data
     Down(local::Down),
+    /// Run a program so that it makes new files faster, and exit as it does
+    Run(run::Run),
     /// Print the files that have the given tags, or match a query
     Search(search::Search),
     /// Set, remove or list the tags of files
@@ -118,6 +121,7 @@ impl Command {
             Command::Ps(ps) => ps.run(),
             Command::Restart(restart) => restart.run(),
             Command::Down(down) => down.run(),
+            Command::Run(run) => run.run(),
             Command::Search(search) => search.run(),
             Command::Tag(tag) => tag.run(),
             Command::Tags(tags) => tags.run(),
@@ -174,7 +178,9 @@ fn main() -> ExitCode {
     keep_freed_memory_a_while();
     let Err(error) = parse().and_then(|command| {
         logging::start(matches!(command, Command::Store(_) | Command::Server(_) | Command::Mount(_)));
-        raise_file_limit();
+        if !matches!(command, Command::Run(_)) {
+            raise_file_limit();
+        }
         command.run()
     }) else {
         return ExitCode::SUCCESS;

@@ -21,6 +21,7 @@ mod manifest;
 mod memory;
 mod mounts;
 mod pid_file;
+mod preload;
 mod prometheus;
 mod start;
 mod up;
@@ -39,6 +40,7 @@ use serde::Serialize;
 use shoal_env::Threads;
 use shoal_format::status::Status;
 
+pub use crate::preload::preload_list;
 pub use bar::{Bar, say};
 pub use check::{check, check_with};
 pub use config::{Config, status};

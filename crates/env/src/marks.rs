@@ -149,6 +149,12 @@ pub enum Mark {
     OrphanReaped,
     OrphansSwept,
     ChoresDropped,
+    /// A program was leased names, has made a call through its ring, or has had a lease ended early.
+    NamesLeased,
+    RingCall,
+    LeaseTakenBack,
+    /// A ring held what its program had no right to ask.
+    RingRefused,
 }
 
 /// What a model must be told in order to know which unsynced operations a fence has taken.

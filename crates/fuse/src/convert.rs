@@ -2,11 +2,8 @@
 
 use fuser::{Errno, FileAttr, INodeNo, Mode, RenameFlags, SetAttr, TimeOrNow, XattrFlags};
 use shoal_format::Ino;
-use shoal_format::limits::SECTOR;
 use shoal_node::{Attr, Error, Existing, FileType, New, Owner, Rename, SetTime, Whence};
-
-/// What `stat` advises programs to read and write at once. Each call is a request to us.
-const BEST_IO_SIZE: u32 = 32 * SECTOR as u32;
+use shoal_ring::BEST_IO_SIZE;
 
 const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
     (FileType::Regular, fuser::FileType::RegularFile),

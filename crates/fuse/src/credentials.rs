@@ -45,7 +45,7 @@ impl Thread {
         self.numbers("Uid:")?.get(3).copied()
     }
 
-    fn is_in_our_namespace(self) -> bool {
+    pub fn is_in_our_namespace(self) -> bool {
         static OURS: LazyLock<Option<PathBuf>> =
             LazyLock::new(|| std::fs::read_link("/proc/self/ns/user").ok());
         match std::fs::read_link(format!("/proc/{}/ns/user", self.0)) {

@@ -28,6 +28,7 @@ mod probe;
 mod requests;
 mod retries;
 mod revoker;
+mod rings;
 mod setters;
 mod sweep;
 mod warden;
@@ -56,6 +57,7 @@ use crate::open_files::OpenFiles;
 use crate::requests::Requests;
 pub use crate::requests::negotiate;
 use crate::revoker::Revoker;
+use crate::rings::Rings;
 use crate::warden::Warden;
 pub use crate::warden::run as run_warden;
 
@@ -122,9 +124,18 @@ impl Mount {
         let open_files = Arc::new(OpenFiles::new()?);
         let (revoker, warden) = (Revoker::new(node.env(), &at, open_files.clone()), Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
+        let rings = Rings::new(node.clone(), revoker.clone(), &at);
         let requests = |on_block_device| {
             let (revoker, warden, linger) = (revoker.clone(), warden.clone(), linger.clone());
-            Requests::new(Mounted::new(node.clone(), revoker, warden, linger, &at, on_block_device))
+            Requests::new(Mounted::new(
+                node.clone(),
+                revoker,
+                warden,
+                linger,
+                rings.clone(),
+                &at,
+                on_block_device,
+            ))
         };
         let session = session(&at, requests)?;
         revoker.start(&session)?;
@@ -146,6 +157,7 @@ impl Mount {
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }
+            rings.stop();
             revoker.stop();
             warden.dismiss();
             node.abandon_cache();

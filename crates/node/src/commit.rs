@@ -16,6 +16,7 @@ use shoal_format::{Extent, KeyRange, Settings, codec};
 
 use crate::changes::Changes;
 use crate::pacing::COMMIT_COST;
+use crate::rings::Shut;
 use crate::state::{Core, Ending, Life, State};
 use crate::{Error, Result, logs};
 
@@ -110,6 +111,7 @@ impl State {
     }
 
     fn freeze(&mut self) -> Frozen {
+        self.end_file_leases();
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;
@@ -146,7 +148,7 @@ impl State {
 
 impl Core {
     pub async fn sync(&self) -> Result<()> {
-        let target = self.with(State::want_commit);
+        let target = Shut::new(self.state.lock()).want_commit();
         self.wait(|state| (state.commits.done >= target).then_some(())).await
     }
 }
@@ -171,7 +173,7 @@ pub async fn run(core: Arc<Core>) {
 
 /// The session may find us fenced at any moment, drop the changes if they are chores, and join again.
 async fn commit_or_drop(core: &Core) -> Result<()> {
-    let freeze = |state: &mut State| (!state.items.open.is_empty()).then(|| state.freeze());
+    let freeze = |state: &mut State| (!state.items.open.is_empty()).then(|| Shut::new(state).freeze());
     let Some(frozen) = core.with(|state| state.check_alive().map(|()| freeze(state)))? else { return Ok(()) };
     let who = frozen.life.who;
     match commit(core, frozen).await {

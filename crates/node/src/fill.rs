@@ -56,6 +56,7 @@ impl State {
     /// or with a few reads.
     pub fn bound_cache(&mut self) {
         if self.items.cache_bytes() > self.settings.item_cache_bytes {
+            self.end_leases(&range::all());
             self.items.forget_older(self.locks.lasting(), self.settings.item_cache_bytes / 4);
             self.unused_inos.iter().for_each(|inos| self.items.know(range::inodes(inos.clone())));
             self.items.sieves.bound(self.settings.item_cache_bytes / 2);

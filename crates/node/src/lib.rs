@@ -22,6 +22,7 @@ mod meters;
 mod operator;
 mod orphans;
 mod pacing;
+mod rings;
 mod search;
 mod session;
 mod sieves;
@@ -46,6 +47,7 @@ pub use crate::fs::{
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
+pub use crate::rings::{Applicant, Offer, Ring};
 pub use crate::search::{Count, Counts, Hit, Query, Search};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};

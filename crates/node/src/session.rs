@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use shoal_disk::{Access, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
+use shoal_format::key::range;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
@@ -213,6 +214,8 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
 
 fn fenced(core: &Core, counter: Option<u64>) -> Result<()> {
     core.with(|state| {
+        // What programs have left in their rings is owed like any other change.
+        state.end_leases(&range::all());
         // The last commit may have got in, and only its reply been lost.
         if counter.is_some() && state.commits.in_flight() == counter {
             state.finish_commit();

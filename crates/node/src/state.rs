@@ -24,6 +24,7 @@ use crate::locks::{Growth, Locks, Notices, Owners, Promises, Sizes, Tails};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
+use crate::rings::{Rings, Shut};
 use crate::space::Purse;
 use crate::{Error, Result, search};
 
@@ -103,6 +104,7 @@ pub struct State {
     pub own_runs: VecDeque<(CommitNo, Arc<Run>)>,
     pub purse: Purse,
     pub pacer: Pacer,
+    pub rings: Rings,
     /// Inode numbers that are ours to use, in order.
     pub unused_inos: VecDeque<Range<Ino>>,
     /// How many handles each open file has here.
@@ -151,6 +153,7 @@ impl Core {
                 own_runs: VecDeque::new(),
                 purse: Purse::default(),
                 pacer: Pacer::default(),
+                rings: Rings::default(),
                 unused_inos: VecDeque::new(),
                 opens: BTreeMap::new(),
                 overtaken: Overtaken::default(),
@@ -237,8 +240,10 @@ impl State {
 
     /// Damaged keys take no changes. With nothing cached those need a read first, which fails.
     fn abandon(&mut self, lost: &KeyRange) {
-        self.items.forget(lost);
-        self.unused_inos.retain(|inos| !range::overlap(lost, &range::inodes(inos.clone())));
+        let state = &mut *Shut::new(self);
+        state.end_leases(lost);
+        state.items.forget(lost);
+        state.unused_inos.retain(|inos| !range::overlap(lost, &range::inodes(inos.clone())));
     }
 
     /// Forgets all that belonged to an incarnation that has been fenced with nothing to lose.
@@ -273,6 +278,7 @@ impl State {
             error!(event = "node_failed", "{error}");
         }
         (self.ending, self.lease_until) = (Some(ending), Instant::default());
+        self.end_leases(&range::all());
         self.revoke_all();
         self.link.abandon_calls();
         self.signals.progress.raise();

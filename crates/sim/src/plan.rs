@@ -35,6 +35,9 @@ pub const HELPER_SEEDS: Range<u64> = 1 << 37..OLD_STORE_SEEDS.start;
 /// In these seeds directories are made and moved more often, and many calls follow whole paths.
 pub const WALK_SEEDS: Range<u64> = 1 << 36..HELPER_SEEDS.start;
 
+/// In these seeds the applications are programs under `shoal run`, and make more new files.
+pub const RING_SEEDS: Range<u64> = 1 << 33..1 << 34;
+
 #[derive(Debug, Clone)]
 pub struct Plan {
     pub shape: Shape,
@@ -51,6 +54,7 @@ pub struct Plan {
     pub cancels: f64,
     pub has_kernels: bool,
     pub has_queries: bool,
+    pub has_rings: bool,
     /// The workload writes more than the volume holds.
     pub fills: bool,
     pub faults: Vec<(Fault, u32)>,
@@ -107,6 +111,9 @@ impl Plan {
             let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
             faults.push((Fault::AmbushHelper, 1 + all * one_of(random, &[1, 1, 8])));
         }
+        if RING_SEEDS.contains(&seed) {
+            deeds.push((Deed::Ingest, 1 + all / 4));
+        }
         if WALK_SEEDS.contains(&seed) {
             deeds.extend([
                 (Deed::Follow, 1 + all),
@@ -124,6 +131,7 @@ impl Plan {
             has_kernels: random.random_ratio(1, 3),
             fault_gap: lease.mul_f64(one_of(random, &[0.05, 0.2, 0.2, 0.7, 2.0])),
             has_queries,
+            has_rings: RING_SEEDS.contains(&seed),
             shape,
             deeds,
             fills,

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_format::limits::{MAX_NAME, MAX_TAG_VALUE, MAX_XATTR_VALUE, SECTOR, SPAN_BYTES};
@@ -16,6 +17,7 @@ use strum::EnumIter;
 use crate::client::Client;
 use crate::model::{Answer, Blob, File, Op, Place};
 use crate::plan::{Plan, one_of};
+use crate::program::Program;
 use crate::queries;
 use crate::world::Random;
 
@@ -76,6 +78,7 @@ pub struct Worker {
     client: Client,
     plan: Arc<Plan>,
     random: Random,
+    program: Option<Program>,
     open: Vec<Ino>,
     serial: u32,
     calls: u32,
@@ -84,7 +87,16 @@ pub struct Worker {
 impl Worker {
     pub fn new(client: &Client, plan: &Arc<Plan>) -> Self {
         let random = client.judge.world.random();
-        Self { client: client.clone(), plan: plan.clone(), random, open: Vec::new(), serial: 0, calls: 0 }
+        let program = plan.has_rings.then(|| Program::new(client));
+        Self {
+            client: client.clone(),
+            plan: plan.clone(),
+            random,
+            program,
+            open: Vec::new(),
+            serial: 0,
+            calls: 0,
+        }
     }
 
     /// Works in bursts until `until`, by the world's time, or until its node is lost.
@@ -104,7 +116,7 @@ impl Worker {
             }
             shoal_env::yield_now().await;
         }
-        self.open.iter().for_each(|ino| self.client.close(*ino));
+        std::mem::take(&mut self.open).into_iter().for_each(|ino| self.close(ino));
         Ok(())
     }
 
@@ -121,7 +133,7 @@ impl Worker {
             }
             Deed::Close => {
                 let chosen = (0..self.open.len()).choose(&mut self.random);
-                chosen.inspect(|at| self.client.close(self.open.swap_remove(*at)));
+                chosen.map(|at| self.open.swap_remove(at)).inspect(|ino| self.close(*ino));
                 return Ok(());
             }
             Deed::Create => self.create(FileType::Regular),
@@ -207,7 +219,14 @@ impl Worker {
     async fn call(&mut self, op: Op) -> Result<Answer> {
         self.calls += 1;
         let client = self.client.clone();
-        let answer = self.or_cancel(client.call(op.clone())).await?;
+        let answer = match self.try_ring(&op) {
+            Some(outcome) => outcome?,
+            None => {
+                let answer = self.or_cancel(client.call(op.clone())).await?;
+                OptionFuture::from(self.program.as_mut().map(|program| program.ask_for_lease(&op))).await;
+                answer
+            }
+        };
         match (op, &answer) {
             (Op::Open(ino), _) => self.open.push(ino),
             (Op::Create { open: true, .. } | Op::CreateUnnamed { .. }, Answer::Facts(new)) => {
@@ -216,6 +235,47 @@ impl Worker {
             _ => {}
         }
         Ok(answer)
+    }
+
+    /// Now and then the same call, or a look at its file, gets in first.
+    fn try_ring(&mut self, op: &Op) -> Option<Result<Answer>> {
+        let (program, random) = (self.program.as_mut()?, &mut self.random);
+        if random.random_ratio(1, 20) {
+            program.ring.serve();
+        }
+        let rival = op.subject().map_or_else(|| op.clone(), Op::Stat);
+        let may_rival = !matches!(rival, Op::Create { open: true, .. }) && random.random_ratio(1, 20);
+        program.try_call(op, may_rival.then_some(&rival))
+    }
+
+    fn close(&mut self, ino: Ino) {
+        if !self.program.as_mut().is_some_and(|program| program.close(ino)) {
+            self.client.close(ino);
+        }
+    }
+
+    /// What archivers go on to do with a new file. They dawdle, so that others get in between.
+    async fn finish(&mut self, ino: Ino, (dir, name): Place) -> Result<()> {
+        let (from, to) = ((dir, name.clone()), (dir, format!("{name}.done")));
+        let (offset, most) = (Some(self.one_of(&[0, 100, 3000, 100_000])), self.one_of(&[10, 1000, 20_000]));
+        let (name, value) = ("user.x0".into(), self.noise(0, MAX_TAG_VALUE));
+        for op in [
+            Op::Write { ino, offset, data: self.noise(1, most) },
+            Op::SetXattr { ino, name, value, existing: Existing::Either },
+            Op::Stat(ino),
+            Op::Lookup(from.clone()),
+            Op::Rename { from, to: to.clone(), how: Rename::Replace },
+            Op::Lookup(to),
+        ] {
+            if self.chance(0.05) {
+                let time = Duration::from_millis(self.one_of(&[1, 20, 500]));
+                self.client.node.env().sleep(time).await;
+            }
+            if self.chance(0.5) {
+                self.call(op).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Now and then gives up on `call` part of the way, with the retry error.
@@ -233,11 +293,15 @@ impl Worker {
         for _ in 0..self.one_of(&[1, 3, 12]) {
             self.serial += 1;
             let at = (dir, format!("{}-{:04}", self.client.process.machine, self.serial));
-            let create = Op::Create { at, kind: FileType::Regular, mode: 0o644, uid: 0, open: false };
+            let open = self.plan.has_rings && self.chance(0.1);
+            let create = Op::Create { at: at.clone(), kind: FileType::Regular, mode: 0o644, uid: 0, open };
             let Answer::Facts(new) = self.call(create).await? else { unreachable!("a create gives facts") };
             let write = Op::Write { ino: new.ino, offset: Some(0), data: self.noise(1, 200) };
             for op in [write, self.tag(new.ino), self.tag(new.ino)] {
                 self.call(op).await?;
+            }
+            if self.plan.has_rings {
+                self.finish(new.ino, at).await?;
             }
         }
         Ok(())

@@ -60,10 +60,10 @@ impl Client for Mounted {
         contents: &[u8],
         xattrs: impl Iterator<Item = (&'a CStr, &'a [u8])>,
     ) -> io::Result<()> {
-        let mut file = open(at, path, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
+        let mut file = crate::libc_calls::open(at, path, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?;
         file.write_all(contents)?;
         for (name, value) in xattrs {
-            fs::fsetxattr(&file, name, value, XattrFlags::empty())?;
+            crate::libc_calls::set_xattr(&file, name, value)?;
         }
         // Some file systems report a failed write only here.
         Ok(nix::unistd::close(file)?)

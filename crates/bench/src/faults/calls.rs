@@ -8,6 +8,7 @@
 //! ```
 
 use std::collections::HashMap;
+use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::os::fd::AsRawFd;
@@ -17,9 +18,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use memmap2::{MmapOptions, MmapRaw};
+use nix::fcntl::renameat;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FlockOperation, Mode, OFlags, XattrFlags};
+use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 use shoal_format::Tag;
 
@@ -27,6 +29,7 @@ use super::item::{Facet, Item, Name, Phase, Stage, Stages};
 use super::record::{Answer, Call, Group, Kind, Life, Register, Sync, Value};
 use super::worker::Job;
 use crate::draw::fill;
+use crate::libc_calls;
 
 /// Shoal reads this much atomically, and nothing here is larger.
 const ONE_READ: usize = 256 << 10;
@@ -107,7 +110,7 @@ impl Place {
     }
 
     fn file(&self, path: &str, flags: OFlags) -> io::Result<File> {
-        Ok(fs::openat(&self.root, path, flags, Mode::from(0o644))?.into())
+        libc_calls::open(&self.root, path.as_bytes(), flags)
     }
 
     fn make_dir(&self, path: &str) -> io::Result<()> {
@@ -143,7 +146,7 @@ impl Place {
 
     fn lock(&self, register: Register) -> io::Result<File> {
         let file = self.file(&path(register), OFlags::RDWR)?;
-        fs::flock(&file, FlockOperation::LockExclusive)?;
+        file.lock()?;
         Ok(file)
     }
 
@@ -217,7 +220,7 @@ impl Place {
             Kind::Name => {
                 let draft = format!("{path}.{value}");
                 self.file(&draft, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?.write_all(&contents())?;
-                Ok(fs::renameat(&self.root, draft, &self.root, path)?)
+                Ok(renameat(&self.root, &*draft, &self.root, &*path)?)
             }
             Kind::Time => {
                 let seconds = u64::from(value.life.node) << 32 | u64::from(value.life.born_ms);
@@ -243,7 +246,7 @@ impl Place {
     fn advance(&self, item: Item, stage: Stage) -> io::Result<()> {
         let name = if stage < Stage::Moved { Name::Created } else { Name::Linked };
         let path = item.path(name);
-        let rename = |from: String, to: String| Ok(fs::renameat(&self.root, from, &self.root, to)?);
+        let rename = |from: String, to: String| Ok(renameat(&self.root, &*from, &self.root, &*to)?);
         let open = |flags| self.file(&path, OFlags::WRONLY | flags);
         let file = || open(OFlags::empty());
         match stage {
@@ -342,18 +345,17 @@ impl Place {
     }
 
     fn set_tag(&self, file: &File, key: &str, value: &str) -> io::Result<()> {
-        Ok(fs::fsetxattr(
-            file,
-            format!("user.tag.{}.{key}", self.run),
-            value.as_bytes(),
-            XattrFlags::empty(),
-        )?)
+        libc_calls::set_xattr(file, &self.xattr(key)?, value.as_bytes())
+    }
+
+    fn xattr(&self, key: &str) -> io::Result<CString> {
+        Ok(CString::new(format!("user.tag.{}.{key}", self.run))?)
     }
 
     fn get_tag(&self, file: &File, key: &str) -> io::Result<Option<String>> {
         let mut value = [0; 128];
-        match fs::fgetxattr(file, format!("user.tag.{}.{key}", self.run), &mut value[..]) {
-            Err(Errno::NODATA) => Ok(None),
+        match libc_calls::get_xattr(file, &self.xattr(key)?, &mut value) {
+            Err(nix::Error::ENODATA) => Ok(None),
             length => Ok(Some(String::from_utf8_lossy(&value[..length?]).into())),
         }
     }
@@ -395,8 +397,9 @@ fn unspell(bytes: &[u8], length: usize) -> io::Result<Value> {
 }
 
 fn read_whole(file: &File) -> io::Result<Vec<u8>> {
-    let mut contents = Vec::with_capacity(ONE_READ);
-    rustix::io::pread(file, rustix::buffer::spare_capacity(&mut contents), 0)?;
+    let mut contents = vec![0; ONE_READ];
+    let len = file.read_at(&mut contents, 0)?;
+    contents.truncate(len);
     Ok(contents)
 }
 

@@ -50,7 +50,12 @@ impl<'a> Client<'a> {
             kind: self.pick(&[Kind::Data, Kind::Time, Kind::Name, Kind::Tag, Kind::Mapped]),
         };
         match self.random.random_range(0..100) {
-            0..10 => self.start_item(),
+            // Only a directory's later files go through a ring.
+            0..10 if self.session.job.is_preloaded => (0..4).for_each(|_| self.start_item(shelf)),
+            0..10 => {
+                let shelf = self.shelf();
+                self.start_item(shelf)
+            }
             10..35 => self.grow_item(),
             35..47 => drop(self.sync()),
             47..57 => drop(self.call(Call::Write { register, value: self.fresh(), after: None })),
@@ -116,8 +121,7 @@ impl<'a> Client<'a> {
         }
     }
 
-    fn start_item(&mut self) {
-        let shelf = self.shelf();
+    fn start_item(&mut self, shelf: u32) {
         let item = Item { group: self.session.job.group_now(shelf), id: self.fresh() };
         let steps = [Stage::Created, Stage::Written, Stage::Grouped, Stage::Tagged];
         if steps.into_iter().all(|stage| self.call(Call::Advance(item, stage)) == Answer::Done) {

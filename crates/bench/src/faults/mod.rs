@@ -51,7 +51,7 @@ const HELPER_SETTINGS: [&str; 4] =
 
 /// Fails, after printing the result, if any promise was broken.
 pub fn run(args: &Args) -> Result<()> {
-    ensure!(args.site.via() == Via::Mount, "faults are injected under mounts; give --dir or --mounts");
+    ensure!(args.site.via() != Via::Library, "faults are injected under mounts; give --dir or --mounts");
     interrupt::catch()?;
     match &args.site.dir {
         Some(dir) => run_here(args, dir)?.deliver(args.json),
@@ -145,7 +145,13 @@ fn torment(
     let tormenting = Bar::of("Dealing faults", args.secs as usize);
     while progress.end.is_none() {
         tormenting.reach((args.secs - end.saturating_sub(job.clock.now()).as_secs()) as usize);
-        nemesis.episode()?;
+        thread::scope(|scope| {
+            let episode = scope.spawn(|| nemesis.episode());
+            while job.is_preloaded && !episode.is_finished() {
+                workers.harass(job, nemesis)?;
+            }
+            episode.join().expect("a panic is a bug")
+        })?;
         interrupt::check()?;
         let (healed, is_last) = (job.now(), job.clock.now() >= end);
         // The other episodes strike while the cluster is still recovering.
@@ -196,7 +202,8 @@ fn job(args: &Args, run: String, clock: Clock, dir: &Path) -> Result<Job> {
     let record = args.record.clone().unwrap_or_else(|| dir.join("record").join(&run));
     fs::create_dir_all(&record).with_context(|| format!("can't make {}", record.display()))?;
     let rate = args.rate.unwrap_or((200 * u64::from(nodes)).min(1500));
-    Ok(Job { run, seed: args.seed, nodes, rate, fill: args.fill, clock, record })
+    let is_preloaded = args.site.via() == Via::Preload;
+    Ok(Job { run, seed: args.seed, nodes, rate, fill: args.fill, is_preloaded, clock, record })
 }
 
 fn say(args: &Args, line: &str) {
@@ -212,15 +219,29 @@ struct Workers {
     synced: Vec<Time>,
     /// Whether each has yet to finish a step.
     busy: Vec<bool>,
+    /// Each one's node and mount.
+    places: Vec<(u32, PathBuf)>,
 }
 
 impl Workers {
     fn start(job: &Job, first_node: u32, mounts: &[PathBuf]) -> Result<Self> {
-        let mut crew = Crew::start("faults-worker", mounts.len())?;
-        for (worker, mount) in mounts.iter().enumerate() {
-            crew.tell(worker, &(job, first_node + worker as u32, mount))?;
+        let via = if job.is_preloaded { Via::Preload } else { Via::Mount };
+        let mut crew = Crew::start_via(via, "faults-worker", mounts.len())?;
+        let places = Vec::from_iter((first_node..).zip(mounts.iter().cloned()));
+        for (worker, (node, mount)) in places.iter().enumerate() {
+            crew.tell(worker, &(job, node, mount))?;
         }
-        Ok(Self { crew, synced: vec![-1; mounts.len()], busy: vec![false; mounts.len()] })
+        Ok(Self { crew, synced: vec![-1; mounts.len()], busy: vec![false; mounts.len()], places })
+    }
+
+    /// Stops one for a while, or kills it and starts another.
+    fn harass(&mut self, job: &Job, nemesis: &Nemesis) -> Result<()> {
+        if let Some(worker) = nemesis.strike_program(&self.crew.pids())? {
+            let (node, mount) = &self.places[worker];
+            self.crew.replace(worker)?;
+            self.crew.tell(worker, &(job, node, mount))?;
+        }
+        Ok(())
     }
 
     fn listen(&mut self) -> Result<()> {

@@ -21,6 +21,7 @@ use super::Args;
 use super::firewall::Firewall;
 use super::keeper::Keeper;
 use crate::clock::Clock;
+use crate::site::signal;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Who {
@@ -137,6 +138,21 @@ impl<'a> Nemesis<'a> {
             let faults: Vec<_> = (0..count).map(start).collect();
             faults.into_iter().try_for_each(|fault| fault.join().expect("a panic is a bug"))
         })
+    }
+
+    /// Pauses one of the clients' processes, or says which to kill.
+    pub fn strike_program(&self, pids: &[u32]) -> Result<Option<usize>> {
+        let (lease, mut random) = (self.keeper.cluster.access().settings.lease, rand::rng());
+        thread::sleep(lease.mul_f64(random.random_range(0.0..0.5)));
+        let (victim, is_killed) = (random.random_range(0..pids.len()), random.random());
+        let kind = if is_killed { "Kill(Program)" } else { "Pause(Program)" };
+        *self.injected.lock().entry(kind.into()).or_default() += 1;
+        if !is_killed {
+            signal(pids[victim], Signal::STOP)?;
+            thread::sleep(lease.mul_f64(random.random_range(0.02..1.5)));
+            signal(pids[victim], Signal::CONT)?;
+        }
+        Ok(is_killed.then_some(victim))
     }
 
     /// As if the whole site lost power.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::calls::Place;
 use super::client::{Client, Session};
-use super::record::{Group, Kind, Life, Recorder, SECOND, Time};
+use super::record::{Answer, Call, Group, Kind, Life, Recorder, SECOND, Sync, Time};
 use crate::clock::Clock;
 use crate::crew::{hear, say, start_own_session};
 
@@ -36,6 +36,8 @@ pub struct Job {
     pub rate: u64,
     /// Whether clients fill the volume.
     pub fill: bool,
+    /// Whether workers have the preloaded library, and are killed and stopped too.
+    pub is_preloaded: bool,
     pub clock: Clock,
     pub record: PathBuf,
 }
@@ -115,6 +117,10 @@ impl<'a> Worker<'a> {
             // Which also gives each life a time of birth of its own.
             thread::sleep(Duration::from_millis(100));
             let Ok(place) = Place::open(&self.mount, self.job, self.node) else { continue };
+            // The judge takes what another life has seen to be saved, and the last one may have had this very mount.
+            if self.job.is_preloaded && place.call(Call::Sync(Sync::Mount), &mut None) != Answer::Done {
+                continue;
+            }
             let life = Life { node: self.node, born_ms: (self.job.now() / 1000) as u32 };
             let recorder = Recorder::create(&self.job.record, life)
                 .unwrap_or_else(|error| fail(&format!("can't start a record: {error}")));

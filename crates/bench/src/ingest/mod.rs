@@ -90,7 +90,7 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
 
     first::welcome(&mut others, &job, &runs)?;
     let board = Arc::new(Board::create(job.writers())?);
-    let crew = Crew::start("ingest-worker", site.routes.len())?;
+    let crew = Crew::start_via(args.site.via(), "ingest-worker", site.routes.len())?;
     let mut team = Team::new(crew, others, job.clone(), board.clone());
     prepare(&mut team, &job, |worker| orders(args, &job, &site, &board, &runs, worker))?;
     let judge = Judge::start(board.clone(), History::new(job.clone()), histories);

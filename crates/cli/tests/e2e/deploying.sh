@@ -39,6 +39,7 @@ check_package() {
           for page in $(dpkg -L shoal | grep "/man/.*gz"); do LC_ALL=C.UTF-8 man --warnings -l $page 2>&1 > /dev/null | (! grep .); done'
     says a 'man shoal add-disk' 'remembers the address'
     says a 'man mount.shoal' nosuid
+    says a 'shoal run -- cat /proc/self/maps' /usr/lib/shoal/libshoal_preload.so
     says a 'man shoal.toml' 'lease = 3500ms'
     says a '. /usr/share/bash-completion/completions/shoal
             COMP_WORDS=(shoal ad) COMP_CWORD=1; _shoal shoal ad shoal; echo $COMPREPLY' add-disk

@@ -36,6 +36,18 @@ fn no_promise_breaks_when_helping_servers_fail_or_return_wrong_results() {
 }
 
 #[test]
+fn no_promise_breaks_when_programs_under_shoal_run_are_killed_and_paused_too() {
+    let flags = "--set lease=1s --set heartbeat=80ms --set leader_timeout=500ms --set rest_time=0s";
+    let report = Scratch::on_disk()
+        .json(&format!("shoal bench faults --dir D --nodes 3 --secs 15 --via preload --json {flags}"));
+    assert!(report["wrong_answers"] == 0 && report["lost_synced"] == 0 && report["check_clean"] == true);
+    assert!(
+        ["Kill(Program)", "Pause(Program)"].iter().all(|harm| report["faults"][harm].is_u64()),
+        "{report}"
+    );
+}
+
+#[test]
 fn a_run_notices_files_that_vanish() {
     let scratch = Scratch::on_disk().with_cluster("--nodes 2");
     scratch.ok("shoal bench faults --mounts D/mnt/0 D/mnt/1 --start $(date +%s) --secs 5 --record R &

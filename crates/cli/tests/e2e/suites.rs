@@ -170,7 +170,7 @@ fn stress_ng() {
     for together in stressors.chunks(8) {
         let flags: String = together.iter().map(|name| format!(" --{name} 1")).collect();
         let stress = format!("stress-ng --temp-path D/mnt/0 --timeout 2 --verify{flags}");
-        let said = cluster.ok(&format!("LD_PRELOAD=$PWD/no-sync.so {stress} 2>&1"));
+        let said = cluster.ok(&format!("LD_PRELOAD=$PWD/no-sync.so:${{LD_PRELOAD-}} {stress} 2>&1"));
         assert!(!said.contains("fail:"), "{said}");
     }
     cluster.down_and_check();

@@ -10,11 +10,15 @@ use shoal_node::{Attr, Error, Existing, Result, SetAttr};
 use super::Mounted;
 use crate::outside;
 use crate::owners::Asker;
+use crate::rings::{Rings, is_ticket};
 
 impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        if is_ticket(ino) {
+            return Ok(Rings::ticket(asker, ino));
+        }
         if outside::is_looking(asker.thread)
             && let Some(attr) = self.node.last_heard(ino)
         {
@@ -83,6 +87,9 @@ impl Mounted {
     }
 
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        if name == shoal_ring::ADDRESS_XATTR.to_bytes() {
+            return self.rings.address().map_err(|_| Error::NoAttribute);
+        }
         let value = if name.starts_with(b"system.posix_acl_") {
             Box::pin(self.warden.guard(&self.node, (ino, 0..0), || self.node.get_xattr(ino, name))).await
         } else {

@@ -27,6 +27,7 @@ use crate::locks::Locks;
 use crate::moves::Moves;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
+use crate::rings::Rings;
 use crate::warden::Warden;
 use crate::whole_paths::WholePaths;
 
@@ -38,6 +39,7 @@ pub struct Mounted {
     warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub linger: Arc<Linger>,
+    rings: Arc<Rings>,
     pub on_block_device: bool,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     at: PathBuf,
@@ -57,6 +59,7 @@ impl Mounted {
         revoker: Revoker,
         warden: Arc<Warden>,
         linger: Arc<Linger>,
+        rings: Arc<Rings>,
         at: &Path,
         on_block_device: bool,
     ) -> Self {
@@ -70,6 +73,7 @@ impl Mounted {
             warden,
             held,
             linger,
+            rings,
             on_block_device,
             dirs,
             at,

@@ -1,7 +1,7 @@
 //! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
 
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, Rename, Result};
+use shoal_node::{Attr, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
 use crate::owners::Asker;
@@ -14,6 +14,9 @@ impl Mounted {
     }
 
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
+        if let Some(ticket) = self.rings.look_up_ticket(asker, dir, name) {
+            return ticket;
+        }
         let is_last = !matches!(name, b"." | b"..")
             && self.whole_paths.may_pay(&self.node, dir, name)
             && !Box::pin(self.whole_paths.lock(&self.node, asker, dir, name)).await;
@@ -42,6 +45,13 @@ impl Mounted {
             }
         }
         Ok(found)
+    }
+
+    /// Makes a file of any type.
+    pub async fn make(&self, asker: Asker, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
+        let attr = self.node.create(dir, name, new).await?;
+        self.rings.grant(asker, dir, name, &new).await;
+        Ok(attr)
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {

@@ -11,6 +11,7 @@ use super::Mounted;
 use crate::control::Conversation;
 use crate::listing::Listing;
 use crate::owners::Asker;
+use crate::rings::is_ticket;
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
@@ -106,8 +107,11 @@ impl Mounted {
         new: New<'_>,
         flags: i32,
     ) -> Result<Attr> {
+        if is_ticket(dir) {
+            return Box::pin(self.rings.redeem(asker, dir)).await;
+        }
         loop {
-            match self.node.create(dir, name, new).await {
+            match self.make(asker, dir, name, new).await {
                 Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
                 created => return created,
             }

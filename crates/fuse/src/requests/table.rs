@@ -36,9 +36,9 @@ fn own(name: &OsStr) -> Name {
 }
 
 impl Requests {
-    fn make(&self, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
-        let (dir, name) = (ino(dir), own(name));
-        answer!(self, reply, |fs| fs.node.create(dir, &name, new).await, |attr| fs
+    fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
+        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
+        answer!(self, reply, |fs| fs.make(asker, dir, &name, new).await, |attr| fs
             .entry(reply, dir, &name, &attr));
     }
 }
@@ -99,17 +99,17 @@ impl Filesystem for Requests {
     }
 
     fn mknod(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32,
-        owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode,
+        rdev: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        self.make(dir, name, New { rdev, ..convert::new(kind, mode, umask, owner) }, reply);
+        self.make(request, dir, name, New { rdev, ..convert::new(kind, mode, umask, owner) }, reply);
     }
 
     fn mkdir(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        self.make(dir, name, convert::new(FileType::Directory, mode, umask, owner), reply);
+        self.make(request, dir, name, convert::new(FileType::Directory, mode, umask, owner), reply);
     }
 
     fn symlink(

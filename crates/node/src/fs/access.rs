@@ -15,7 +15,7 @@ use super::File;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
+pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();
 const OWNER: u16 = 0x01;
@@ -133,7 +133,7 @@ impl Caller {
     pub const ROOT: Caller =
         Caller { uid: 0, groups: Vec::new(), reads_everything: true, covered: Covered::new() };
     pub(crate) const READ: u16 = 4;
-    const WRITE: u16 = 2;
+    pub(crate) const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
 
     pub(crate) fn is_covered(&self, dir: Ino, name: &[u8]) -> bool {

@@ -120,7 +120,24 @@ impl File {
 }
 
 impl State {
-    fn count_open(&mut self, ino: Ino) {
+    pub fn close(&mut self, ino: Ino) {
+        match self.opens.get_mut(&ino) {
+            Some(count @ 2..) => *count -= 1,
+            _ => {
+                self.opens.remove(&ino);
+                // The kernel drops a file's pages when it is next opened.
+                self.promises.withdraw(&Key::first(ino, Kind::Span));
+                self.overtaken.closed(ino);
+                self.sizes.closed(ino);
+                self.tails.closed(ino);
+                self.orphans.closed(ino);
+                self.look_at_orphan(ino);
+                self.answer_recalls_of([&range::whole(ino)]);
+            }
+        }
+    }
+
+    pub fn count_open(&mut self, ino: Ino) {
         *self.opens.entry(ino).or_default() += 1;
     }
 }
@@ -209,26 +226,14 @@ impl Node {
     }
 
     pub fn close(&self, ino: Ino) {
-        self.core.with(|state| match state.opens.get_mut(&ino) {
-            Some(count @ 2..) => *count -= 1,
-            _ => {
-                state.opens.remove(&ino);
-                // The kernel drops a file's pages when it is next opened.
-                state.promises.withdraw(&Key::first(ino, Kind::Span));
-                state.overtaken.closed(ino);
-                state.sizes.closed(ino);
-                state.tails.closed(ino);
-                state.orphans.closed(ino);
-                state.look_at_orphan(ino);
-                state.answer_recalls_of([&range::whole(ino)]);
-            }
-        });
+        self.core.with(|state| state.close(ino));
     }
 
     /// As of the latest commit, and of our own changes since.
     pub async fn usage(&self) -> Result<Usage> {
         self.core.refresh().await?;
         Ok(self.core.with(|state| {
+            state.drain_rings();
             let changes = || state.items.uncommitted();
             let free_bytes =
                 state.news.free_bytes + changes().map(|changes| changes.freed.bytes()).sum::<u64>();

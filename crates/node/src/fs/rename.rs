@@ -72,7 +72,7 @@ impl Node {
     }
 }
 
-fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
+pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
     let mut old_parent = File::load_dir(txn, from.0, Intent::Stamp)?;
     let new_parent = (to.0 != from.0).then(|| File::load_dir(txn, to.0, Intent::Stamp)).transpose()?;
     let (old_key, source) = entry(txn, from.0, from.1, Intent::Write)?;

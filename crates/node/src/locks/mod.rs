@@ -271,6 +271,7 @@ impl State {
     ) {
         let now = self.env.now();
         for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
+            self.end_leases(&keys);
             self.sizes.forget_heard(keys.start.ino..=keys.end.ino);
             if is_vacant {
                 self.items.know(keys.clone());
@@ -387,7 +388,7 @@ impl State {
     /// Nothing in `ranges` is uncommitted, and nothing that the release forbids is pinned or promised.
     fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
         for keys in ranges {
-            debug_assert!(!self.items.has_changes_in(keys));
+            debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
             self.let_sizes_go(keys, keep_shared);
             self.owners.let_go(keys);
             for (start, lock) in self.locks.cut(keys) {

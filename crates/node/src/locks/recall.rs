@@ -17,6 +17,7 @@ use tracing::debug;
 
 use super::Locks;
 use super::pending::{RecallId, forbids};
+use crate::rings::Shut;
 use crate::state::State;
 
 impl Locks {
@@ -36,7 +37,13 @@ impl Locks {
 }
 
 impl State {
-    pub fn recall(&mut self, mut recall: Recall) {
+    pub fn recall(&mut self, recall: Recall) {
+        // The rings stay shut until the recall is noted, or the same keys could be lent again.
+        Shut::new(self).note_recall(recall);
+    }
+
+    fn note_recall(&mut self, mut recall: Recall) {
+        self.end_leases(&recall.range);
         // Where names are asked for one at a time, we would otherwise be asked for each of them.
         let (dir, names) = (recall.range.start.ino, range::kind(recall.range.start.ino, Kind::Entry));
         if self.locks.is_busy(dir) && range::covers(&names, &recall.wish) {
@@ -127,13 +134,14 @@ impl State {
 
     pub(super) fn is_in_use(&self, keys: &KeyRange) -> bool {
         !self.keys_in_use(keys, false).is_empty()
+            || self.rings.have_lent(keys)
             || self.ranges_in_use().any(|used| range::overlap(&used, keys))
     }
 
     /// The widest range around `needed`, within `wish`, that we can do without.
     fn spare(&self, needed: &KeyRange, mut wish: KeyRange, keep_shared: bool) -> KeyRange {
         let sides = [wish.start.clone()..needed.start.clone(), needed.end.clone()..wish.end.clone()];
-        let mut kept: Vec<KeyRange> = self.ranges_in_use().collect();
+        let mut kept: Vec<KeyRange> = self.ranges_in_use().chain(self.rings.lent_near(&wish)).collect();
         for side in sides.iter().filter(|side| !side.is_empty()) {
             let anchored = self.locks.overlapping(side).filter(|(start, lock)| {
                 lock.mode != Mode::Shared && (*start..&lock.end).contains(&&lock.anchor)

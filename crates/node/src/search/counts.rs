@@ -59,6 +59,7 @@ struct Batch {
 impl Node {
     /// The values of `key`, or with none the keys, beneath `top` and as of no earlier than this call.
     pub fn counts(&self, key: Option<&[u8]>, top: Ino, caller: Caller) -> Counts {
+        self.core.with(|state| state.drain_rings());
         let (core, by_value, rest) = (Metered::new(&self.core), key.is_some(), Some(stretch_of_key(key)));
         let (is_synced, terms, snapshots, open) = Default::default();
         Counts { core, caller, top, by_value, rest, is_synced, terms, snapshots, open }

@@ -112,6 +112,7 @@ impl Node {
 
     /// The rest of a search that was cut short, whose last hit was `after`.
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
+        self.core.with(|state| state.drain_rings());
         let plan = self.core.with(|state| Plan::new(state, &query.filter));
         let left = query.limit.unwrap_or(u64::MAX);
         let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);

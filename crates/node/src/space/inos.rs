@@ -39,15 +39,20 @@ impl State {
     }
 
     pub fn use_ino(&mut self, ino: Ino) {
-        let inos = self.unused_inos.front_mut().expect("the number came from here");
-        assert_eq!(inos.start, ino);
-        inos.start = ino.next();
+        self.use_inos(ino..ino.next());
+    }
+
+    pub fn use_inos(&mut self, used: Range<Ino>) {
+        // More are asked for once, as those that are left run down past a mark that even the smallest range has.
+        let mark = (self.purse.inos_granted.min(self.settings.inode_grant) / 4).max(1);
+        let left: u64 = self.unused_inos.iter().map(|inos| inos.end.0 - inos.start.0).sum();
+        let inos = self.unused_inos.front_mut().expect("the numbers came from here");
+        assert!(inos.start == used.start && used.end <= inos.end);
+        inos.start = used.end;
         if inos.is_empty() {
             self.unused_inos.pop_front();
         }
-        // Asked for once, as the last range runs down past a mark that even the smallest one has.
-        let mark = (self.purse.inos_granted.min(self.settings.inode_grant) / 4).max(1);
-        if self.unused_inos.len() == 1 && self.unused_inos[0].end.0 - self.unused_inos[0].start.0 == mark {
+        if left > mark && left - (used.end.0 - used.start.0) <= mark {
             self.ask_for_inos();
         }
     }

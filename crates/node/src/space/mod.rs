@@ -71,6 +71,14 @@ impl State {
         }
     }
 
+    /// The same for what adds to the volume, without preparing to wait.
+    pub fn has_log_space(&mut self, cost: u64, greatest_cost: u64) -> bool {
+        let crumb = self.purse.crumb;
+        let has = self.check_log_space(cost, greatest_cost, Effect::Adds).is_ok();
+        self.purse.crumb = crumb;
+        has
+    }
+
     pub fn check_data_space(&mut self, bytes: u64) -> Step<()> {
         let Some(spare) = self.purse.data.bytes().checked_sub(bytes) else {
             return Miss::Space(Shortfall::Data).stop();

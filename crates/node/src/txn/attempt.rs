@@ -1,12 +1,12 @@
 //! One run of an operation. Its changes join the open set all together, or not at all.
 
-use shoal_format::Extent;
 use shoal_format::limits::SECTOR;
+use shoal_format::{Extent, Ino, Timestamp};
 
 use super::op::Op;
-use super::{Effect, Miss, Step, Txn};
+use super::{Effect, Miss, Step, Stop, Txn};
 use crate::pacing::FREED_COST;
-use crate::state::State;
+use crate::state::{Core, State};
 use crate::{Error, changes};
 
 impl<'a> Txn<'a> {
@@ -31,6 +31,7 @@ impl<'a> Txn<'a> {
             passes_recall,
             reshapes: false,
             sequels,
+            leased: None,
         }
     }
 
@@ -45,7 +46,14 @@ impl<'a> Txn<'a> {
         if effect != Effect::Reads && !self.state.skips_backlog(self.op.pages_of) {
             self.state.admit(self.now)?;
         }
-        let output = body(self)?;
+        let output = body(self);
+        let (used, written) =
+            (self.used.iter().map(|(keys, _)| keys), self.writes.iter().map(|(key, _)| key));
+        self.state.rings.yield_to(used, written);
+        self.finish(effect, output?)
+    }
+
+    fn finish<T>(&mut self, effect: Effect, output: T) -> Step<T> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
             self.apply(effect)?;
@@ -89,6 +97,27 @@ impl<'a> Txn<'a> {
             state.signals.commit_wanted.raise();
         }
         Ok(())
+    }
+}
+
+impl State {
+    /// Runs calls that a program made at `time` under a lease on `ino`, or on its name. They have been admitted
+    /// already, and it is too late to ask whether our own lease is over: the disks will refuse their commit if it is.
+    pub fn transact_leased(
+        &mut self,
+        core: &Core,
+        ino: Ino,
+        time: Timestamp,
+        body: impl FnOnce(&mut Txn) -> Step<()>,
+    ) -> Result<(), String> {
+        let op = Op::new(core, None);
+        let mut txn = Txn::new(self, &op);
+        txn.leased = Some((ino, time));
+        // The volume may have filled since the credit was given, and the space at hand count as the reserve's.
+        body(&mut txn).and_then(|()| txn.finish(Effect::Deletes, ())).map_err(|stop| match stop {
+            Stop::Failed(error) => error.to_string(),
+            Stop::Missed(miss) => format!("it would wait for: {:?}", miss.cause(txn.state)),
+        })
     }
 }
 

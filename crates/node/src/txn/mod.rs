@@ -57,6 +57,8 @@ pub struct Txn<'a> {
     /// See [`crate::changes::Changes::reshapes`].
     pub reshapes: bool,
     sequels: SmallVec<[(Sequel, Ino); 4]>,
+    /// For calls that came through a ring: the inode that was lent, and when they were made.
+    leased: Option<(Ino, Timestamp)>,
 }
 
 impl Txn<'_> {
@@ -66,7 +68,7 @@ impl Txn<'_> {
     }
 
     pub fn wall_time(&self) -> Timestamp {
-        self.state.env.wall_time()
+        self.leased.map_or_else(|| self.state.env.wall_time(), |(_, time)| time)
     }
 
     /// While a recall of this file is put off for a turn, this operation may use the lock too.
@@ -169,6 +171,9 @@ impl Txn<'_> {
 
     /// A number for a new inode, locked.
     pub fn new_ino(&mut self) -> Step<Ino> {
+        if let Some((ino, _)) = self.leased {
+            return self.lock(range::body(ino), Intent::Write).map(|_| ino);
+        }
         let Some(ino) = self.state.unused_inos.front().map(|inos| inos.start) else {
             return Miss::Inodes.stop();
         };

@@ -18,6 +18,7 @@ use crate::fill::Fill;
 use crate::link::Answer;
 use crate::locks::{OpId, Pins};
 use crate::meters::Cause;
+use crate::rings::Shut;
 use crate::space::Shortfall;
 use crate::state::{Core, State};
 use crate::{Error, Result};
@@ -81,20 +82,10 @@ impl Core {
         effect: Effect,
         mut body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> Result<T> {
-        let mut op = Op {
-            core: self,
-            id: None,
-            pages_of,
-            sectors: Vec::new(),
-            damaged: None,
-            looked_at: None,
-            fills: 0,
-            waited: BTreeMap::new(),
-            waiting: None,
-        };
+        let mut op = Op::new(self, pages_of);
         loop {
             let (wait, outbox) = {
-                let state = &mut *self.state.lock();
+                let state = &mut *Shut::new(self.state.lock());
                 let mut txn = Txn::new(state, &op);
                 match txn.run(effect, &mut body) {
                     Ok(output) => return Ok(output),
@@ -122,7 +113,21 @@ fn rank_of(keys: &KeyRange) -> (Ino, bool) {
     (keys.start.ino, keys.start.kind != Kind::Open)
 }
 
-impl Op<'_> {
+impl<'a> Op<'a> {
+    pub(super) fn new(core: &'a Core, pages_of: Option<Ino>) -> Self {
+        Op {
+            core,
+            id: None,
+            pages_of,
+            sectors: Vec::new(),
+            damaged: None,
+            looked_at: None,
+            fills: 0,
+            waited: BTreeMap::new(),
+            waiting: None,
+        }
+    }
+
     pub fn has_waited_for_lock(&self) -> bool {
         !self.waited.is_empty()
     }

@@ -170,6 +170,14 @@ impl Model {
         began
     }
 
+    /// A whole call that went through a ring, so that the node's own kernel knows nothing of it.
+    pub fn call_past_kernel(&mut self, by: NodeId, op: &Op, outcome: Result<&Answer, &Error>) -> Verdict {
+        let (began, kernel) = (self.begin(by, op.clone()), std::mem::take(&mut self.nodes[by.0].kernel));
+        self.end(began, outcome)?;
+        self.nodes[by.0].kernel = kernel;
+        self.check_kernels(None)
+    }
+
     /// A call that is given up must have changed nothing.
     pub fn abandon(&mut self, began: Moment) {
         self.calls.remove(&began);

@@ -20,6 +20,7 @@ mod outages;
 mod owners;
 mod pages;
 mod paths;
+mod rings;
 mod searches;
 mod seeds;
 mod space;

@@ -32,7 +32,7 @@ pub fn take_part(args: &Args, address: &str) -> Result<()> {
     let job = Job::new(run, job.seed, nodes.start, nodes.len() as u32, Some(job.nodes), job.shape)?;
 
     let board = Board::create(job.writers())?;
-    let mut crew = Crew::start("ingest-worker", nodes.len())?;
+    let mut crew = Crew::start_via(args.site.via(), "ingest-worker", nodes.len())?;
     for worker in 0..nodes.len() {
         crew.tell(worker, &orders(args, &job, &site, &board, &earlier, worker))?;
     }

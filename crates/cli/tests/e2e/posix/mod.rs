@@ -9,8 +9,8 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults =
-        ["caches", "ends", "locks", "mappings", "pages", "paused", "sizes", "space"].contains(&module);
+    let has_faults = ["caches", "ends", "locks", "mappings", "pages", "paused", "preload", "sizes", "space"]
+        .contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -19,7 +19,9 @@ fn run(module: &str, function: &str, flags: &str) {
     let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
-    let script = format!("PYTHONPATH='{scripts}' python3 -Buc 'import {module}; {module}.{function}()'");
+    let under = if module == "preload" { "shoal run --" } else { "" };
+    let script =
+        format!("PYTHONPATH='{scripts}' {under} python3 -Buc 'import {module}; {module}.{function}()'");
     print!("{}", cluster.ok(&format!("chmod 755 .; trap 'cat output' EXIT; {script} &> output")));
     cluster.down_and_check();
 }
@@ -120,6 +122,22 @@ scenarios! {
     shuffle {
         many_mounts_act_as_one_local_directory: "--nodes 3",
         eight_nodes_shuffle_a_few_directories: "--nodes 8",
+    }
+    preload {
+        random_calls_give_what_a_local_directory_does: "--nodes 2 --servers 1",
+        every_call_counts_though_the_program_is_killed_or_stopped: "--nodes 2 --servers 1",
+        each_name_has_one_maker_however_programs_are_stopped: "--nodes 2 --servers 1",
+        the_kernel_keeps_nothing_that_a_ring_changes: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
+        a_descriptor_becomes_real_wherever_its_file_has_gone: "--nodes 2 --servers 1",
+        // So that no commit ends a file's lease between two lines.
+        streams_signals_threads_and_bad_pointers: "--nodes 1 --servers 1 --set commit_interval=1h",
+        permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
+        nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
+        what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",
+        a_full_volume_refuses_the_call_that_does_not_fit: "--nodes 2 --servers 1 --size 128MiB",
+        archivers_go_through_the_ring_and_leave_the_same_tree: "--nodes 2 --servers 1",
+        a_mount_that_root_did_not_make_gives_rings_and_real_descriptors: "--nodes 1 --servers 1",
+        a_hostile_ring_harms_only_its_own_files: "--nodes 2 --servers 1",
     }
     locks {
         random_locks_match_a_local_file: "--nodes 3",

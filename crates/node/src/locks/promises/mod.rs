@@ -159,7 +159,11 @@ impl State {
     /// until when, which may be the past.
     pub fn promise(&mut self, key: Key, time: Duration, now: Instant) -> Instant {
         let is_restless = key.kind == Kind::Entry && self.promises.restless.contains_key(&key.ino);
-        if self.promises.cache.is_none() || is_restless || self.locks.is_recalled(&key) {
+        if self.promises.cache.is_none()
+            || is_restless
+            || self.locks.is_recalled(&key)
+            || self.is_leased_from_kernel(&key)
+        {
             return Instant::default();
         }
         let until = now + time.min((self.lease_until - now).saturating_sub(SLACK));

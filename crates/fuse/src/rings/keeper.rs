@@ -1,0 +1,137 @@
+//! The thread that keeps one program's ring: it answers the bell, and notices when the program has gone.
+//!
+//! The program keeps no descriptor for its ring, since it could close that without knowing. It learns of our
+//! death from the kernel, which clears a word in the ring as this thread ends.
+
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::ops::Deref;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use memmap2::MmapRaw;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::thread::{futex, gettid};
+use shoal_env::{Instant, RealHost};
+use shoal_node::{Node, Owner, Ring};
+use shoal_ring::Shared;
+
+use crate::owners::Asker;
+
+/// A call that rings no bell waits this long to be applied, unless somebody looks.
+const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+
+#[derive(Clone)]
+struct Mapping(Arc<MmapRaw>);
+
+impl Deref for Mapping {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        // SAFETY: the file is sealed at this size, and any bytes will do for atomic integers.
+        unsafe { &*self.0.as_ptr().cast() }
+    }
+}
+
+pub struct Program {
+    pub pid: Pid,
+    pub user: Owner,
+    pub ring: Ring,
+    mapping: Mapping,
+    process: OwnedFd,
+    is_dismissed: AtomicBool,
+}
+
+impl Program {
+    /// Also gives the file that holds its ring.
+    pub fn new(node: &Node, pid: Pid, user: Owner) -> io::Result<(Arc<Self>, OwnedFd)> {
+        let process = pidfd_open(pid, PidfdFlags::empty())?;
+        let memory = memfd_create("shoal-ring", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&memory, size_of::<Shared>() as u64)?;
+        fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        let mapping = Mapping(Arc::new(MmapRaw::map_raw(&memory)?));
+        let (ring, is_dismissed) = (node.add_ring(mapping.clone()), AtomicBool::new(false));
+        Ok((Arc::new(Self { pid, user, ring, mapping, process, is_dismissed }), memory))
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.mapping
+    }
+
+    /// Whether a request is from one of its threads.
+    pub fn is(&self, asker: Asker) -> bool {
+        // SAFETY: signal 0 only checks.
+        let is_its =
+            || unsafe { libc::syscall(libc::SYS_tgkill, self.pid.as_raw_nonzero().get(), asker.thread, 0) };
+        asker.uid == self.user.uid && is_its() == 0 && !self.has_exited()
+    }
+
+    fn has_exited(&self) -> bool {
+        poll(&mut [PollFd::new(&self.process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+    }
+
+    pub fn dismiss(&self) {
+        self.is_dismissed.store(true, SeqCst);
+        self.shared().bell.store(1, SeqCst);
+        let _ = futex::wake(&self.shared().bell, futex::Flags::empty(), 1);
+    }
+
+    /// Sends the program its ring, and serves that until either of us has gone.
+    pub fn keep(&self, stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
+        let shared = self.shared();
+        while_alive(&shared.keeper, || {
+            send(stream, memory)?;
+            while !self.is_dismissed.load(SeqCst) {
+                let _ = futex::wait(&shared.bell, futex::Flags::empty(), 0, Some(&TICK));
+                if shared.bell.swap(0, SeqCst) == 0 && self.has_exited() {
+                    break;
+                }
+                self.ring.serve();
+                // A program that is being paced looks again by itself.
+                if shared.is_paced.load(SeqCst) == 0 && shared.waiting.swap(0, SeqCst) != 0 {
+                    let _ = futex::wake(&shared.waiting, futex::Flags::empty(), 1);
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// With the time, so that a program whose clock is set apart from ours can tell.
+fn send(stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
+    let (files, mut space) = ([memory.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&files));
+    let now = ((RealHost::now() - Instant::default()).as_nanos() as u64).to_le_bytes();
+    sendmsg(&stream, &[IoSlice::new(&now)], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)?;
+    Ok(())
+}
+
+/// Keeps this thread's number in `word` until `work` is over or the thread is killed.
+///
+/// It is a robust futex. The C library's own would keep pointers beside the word, where the program could
+/// change them. This list is on our stack, and replaces the library's, for which the thread has no use.
+fn while_alive<T>(word: &AtomicU32, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    // The list's first entry, the distance from an entry to its word, an entry being added; and our one entry.
+    let mut list = [0usize; 4];
+    let (head, entry) = (list.as_ptr().expose_provenance(), (&raw const list[3]).expose_provenance());
+    list = [entry, word.as_ptr().addr().wrapping_sub(entry), 0, head];
+    // SAFETY: the kernel reads the list only as the thread ends, and it is withdrawn before it goes.
+    let set_list =
+        |head: usize| unsafe { libc::syscall(libc::SYS_set_robust_list, head, 3 * size_of::<usize>()) };
+    if set_list(std::hint::black_box(&list).as_ptr().addr()) != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    word.store(gettid().as_raw_nonzero().get() as u32, SeqCst);
+    let outcome = work();
+    word.store(0, SeqCst);
+    set_list(0);
+    std::hint::black_box(&list);
+    outcome
+}

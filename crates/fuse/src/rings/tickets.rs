@@ -1,0 +1,68 @@
+//! Gives a program a real descriptor for a file that it opened through its ring.
+//!
+//! Opening it by name fails once it has been moved, deleted or made read-only. So the program opens `TICKET/x` with
+//! `O_CREAT`, in any directory. We answer the ticket with a directory that doesn't exist, and the making of a file
+//! in that with the old one. The kernel checks no permissions on what it takes to be new, and nobody needs root.
+
+use shoal_format::{Ino, Timestamp};
+use shoal_node::{Attr, Error, FileType, Result};
+use shoal_ring::TICKET_PREFIX;
+
+use super::Rings;
+use crate::owners::Asker;
+
+/// Such a directory's number is its file's with this bit, which no real one has.
+const TICKET: u64 = 1 << 63;
+
+pub fn is_ticket(dir: Ino) -> bool {
+    dir.0 & TICKET != 0
+}
+
+impl Rings {
+    /// `None` for any lookup that has nothing to do with tickets.
+    pub fn look_up_ticket(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Result<Attr>> {
+        if is_ticket(dir) {
+            return Some(Err(Error::NotFound));
+        }
+        let ino = u64::from_str_radix(str::from_utf8(name.strip_prefix(&TICKET_PREFIX)?).ok()?, 16).ok()?;
+        self.has_open(asker, Ino(ino)).then(|| Ok(Self::ticket(asker, Ino(ino | TICKET))))
+    }
+
+    pub fn ticket(asker: Asker, ino: Ino) -> Attr {
+        let (gid, rdev, size, bytes_used, keep_until, keep_name_until) = Default::default();
+        let [atime, mtime, ctime] = [Timestamp(0); 3];
+        let (file_type, mode, uid, nlink) = (FileType::Directory, 0o300, asker.uid, 1);
+        Attr {
+            ino,
+            file_type,
+            mode,
+            uid,
+            gid,
+            nlink,
+            rdev,
+            size,
+            bytes_used,
+            atime,
+            mtime,
+            ctime,
+            keep_until,
+            keep_name_until,
+        }
+    }
+
+    /// Opens the file that a ticket stands for.
+    pub async fn redeem(&self, asker: Asker, ticket: Ino) -> Result<Attr> {
+        let ino = Ino(ticket.0 & !TICKET);
+        if !self.has_open(asker, ino) {
+            return Err(Error::NotFound);
+        }
+        self.node.open(ino).await?;
+        self.node.follow(ino).await;
+        self.node.find(ino).await.inspect_err(|_| self.node.close(ino))
+    }
+
+    fn has_open(&self, asker: Asker, ino: Ino) -> bool {
+        let programs = self.programs.lock().clone();
+        programs.iter().any(|program| program.is(asker) && program.ring.has_open(ino))
+    }
+}

@@ -1,0 +1,143 @@
+//! Leases a program the names around a file that it has just made in the ordinary way.
+//!
+//! That file's making has fetched the locks, and shown that the kernel lets this program make files there. So a
+//! lease never waits for another node, and can't take part in a deadlock.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use shoal_env::Mark;
+use shoal_format::key::range;
+use shoal_format::limits::MAX_NAME;
+use shoal_format::lock::Intent;
+use shoal_format::{Ino, Key, KeyRange, Kind};
+use shoal_ring::{MAX_TAKEN, Maker, Name, Terms, Wish};
+
+use super::{NameLease, Ring};
+use crate::Caller;
+use crate::fs::{ACCESS_ACL, DEFAULT_ACL, File, SET_GID};
+use crate::txn::{Effect, Step, Txn};
+
+/// In a directory that can't be leased whole, the range goes this many names beyond the new one.
+const NAMES_AHEAD: usize = 256;
+
+/// Who is to hold a lease.
+pub struct Applicant {
+    pub maker: Maker,
+    /// The supplementary ones.
+    pub groups: Vec<u32>,
+    pub umask: u16,
+}
+
+/// A lease that its program doesn't know of yet. First the kernel must drop the directory's attributes.
+#[must_use]
+pub struct Offer(Wish);
+
+impl Ring {
+    /// `None` if there is any doubt. The program then goes on using the mount.
+    pub async fn offer(&self, wish: Wish, dir: Ino, name: &[u8], applicant: &Applicant) -> Option<Offer> {
+        let offering = self.node.core.transact(Effect::Reads, |txn| {
+            let Some((lease, taken)) = plan(txn, wish, dir, name, applicant)? else { return Ok(None) };
+            let state = &mut *txn.state;
+            let Some(at) = state.rings.place_of(self.id) else { return Ok(None) };
+            for (other, ring) in state.rings.all.iter_mut().enumerate() {
+                // Two rings are read in no order, and the directory's times could then go back.
+                let clashes = |old: &NameLease| other != at || range::overlap(&old.keys, &lease.keys);
+                ring.end_names(|old| {
+                    old.terms.dir == dir.0 && clashes(old) || other == at && old.slot == lease.slot
+                });
+            }
+            let ring = &mut state.rings.all[at];
+            if !ring.shared.is_kept() {
+                return Ok(None);
+            }
+            let slot = &ring.shared.leases[lease.slot];
+            slot.offer(&lease.terms);
+            // The kernel may believe a name to be missing, or to be some file that has gone.
+            taken.into_iter().chain(state.promises.within(&lease.keys)).for_each(|key| slot.take(&key.rest));
+            ring.names.push(lease);
+            state.env.mark(Mark::NamesLeased);
+            Ok(Some(Offer(wish)))
+        });
+        offering.await.ok().flatten()
+    }
+
+    /// Lets the program use a lease, unless that has ended meanwhile.
+    pub fn confirm(&self, Offer(wish): Offer) {
+        self.with(|state, at| {
+            let ring = &state.rings.all[at];
+            if ring.names.iter().any(|lease| (lease.slot, lease.serial) == (wish.slot(), wish.serial())) {
+                ring.shared.leases[wish.slot()].serial.store(wish.serial(), SeqCst);
+            }
+        });
+    }
+}
+
+/// Takes a lock only if it is held and not recalled. An operation that has waited could otherwise pass a recall.
+fn borrow(txn: &mut Txn, keys: &KeyRange, intent: Intent) -> bool {
+    txn.state.locks.use_now(keys, intent, None, txn.now).is_some() && txn.try_lock(keys.clone(), intent)
+}
+
+/// Reads every item that a call under the lease will, so that all are in memory. Gives the names that are taken too.
+fn plan(
+    txn: &mut Txn,
+    wish: Wish,
+    dir: Ino,
+    name: &[u8],
+    Applicant { maker, groups, umask }: &Applicant,
+) -> Step<Option<(NameLease, Vec<Key>)>> {
+    if !Name::is_valid(name) || !borrow(txn, &range::body(dir), Intent::Stamp) {
+        return Ok(None);
+    }
+    let parent = File::load_dir(txn, dir, Intent::Stamp)?;
+    let has_stamps = if parent.is_joint {
+        txn.get(&Key::stamp(dir, txn.state.life().slot)).map(|_| false)?
+    } else {
+        !txn.scan(&range::kind(dir, Kind::Stamp), 1)?.is_empty()
+    };
+    // The kernel judged the directory as it was a moment ago.
+    let groups = groups.iter().copied().chain([maker.gid]).collect();
+    let caller = Caller { uid: maker.uid, groups, reads_everything: false, ..Caller::ROOT };
+    let acl = parent.xattr(txn, ACCESS_ACL)?;
+    let may = maker.is_root || caller.may(Caller::WRITE | Caller::SEARCH, &parent, acl.as_deref());
+    if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
+        return Ok(None);
+    }
+    let Some((keys, taken)) = widest_range(txn, &parent, name)? else { return Ok(None) };
+
+    let high = if keys.end.kind == Kind::Entry { &keys.end.rest[..] } else { &[] };
+    let gid = if parent.mode & SET_GID != 0 { parent.gid } else { maker.gid };
+    let (low, high) = (Name::new(&keys.start.rest), Name::new(high));
+    let terms = Terms { dir: dir.0, low, high, maker: *maker, gid, umask: umask & 0o777 };
+    let (slot, serial, is_joint) = (wish.slot(), wish.serial(), parent.is_joint);
+    Ok(Some((
+        NameLease { slot, serial, terms, keys, is_joint, began: txn.now, used: txn.now, looks: 0 },
+        taken,
+    )))
+}
+
+/// The whole directory if it is ours and not too large, and otherwise the names that follow `name`.
+fn widest_range(txn: &mut Txn, parent: &File, name: &[u8]) -> Step<Option<(KeyRange, Vec<Key>)>> {
+    let names_in = |txn: &Txn, keys: &KeyRange, most| -> Step<Vec<Key>> {
+        Ok(txn.scan(keys, most)?.into_iter().map(|(key, _)| key).collect())
+    };
+    let all = range::kind(parent.ino, Kind::Entry);
+    if !parent.is_joint && borrow(txn, &all, Intent::Write) {
+        let taken = names_in(txn, &all, MAX_TAKEN)?;
+        if taken.len() < MAX_TAKEN {
+            return Ok(Some((all, taken)));
+        }
+    }
+    let first = Key::entry(parent.ino, name);
+    let Some(end) = txn.state.locks.at(&first).map(|lock| lock.end.clone().min(all.end)) else {
+        return Ok(None);
+    };
+    let mut keys = first..end;
+    if range::is_single(&keys) || keys.end.rest.len() > MAX_NAME || !borrow(txn, &keys, Intent::Write) {
+        return Ok(None);
+    }
+    let mut taken = names_in(txn, &keys, NAMES_AHEAD)?;
+    if taken.len() == NAMES_AHEAD {
+        keys.end = taken.pop().expect("there are many");
+    }
+    Ok(Some((keys, taken)))
+}

@@ -1,0 +1,214 @@
+//! The calls by path that are answered here: making a file, and what archivers do to one that they have just made.
+
+use std::os::fd::IntoRawFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::io::Errno;
+use rustix::rand::{GetRandomFlags, getrandom};
+use shoal_ring::Call;
+
+use crate::by_descriptor;
+use crate::descriptors::{all_real, are_any, are_within_limits, real};
+use crate::entry::{Answer, fail};
+use crate::link::{Link, Machine, connect_to};
+use crate::memory::{self, Path};
+use crate::place::Place;
+use crate::process::{Process, home, is_off};
+
+/// Those that a placeholder can stand for.
+const PLAIN: OFlags = OFlags::RWMODE
+    .union(OFlags::CREATE)
+    .union(OFlags::EXCL)
+    .union(OFlags::TRUNC)
+    .union(OFlags::CLOEXEC)
+    .union(OFlags::NOCTTY)
+    .union(OFlags::NONBLOCK)
+    .union(OFlags::NOFOLLOW)
+    .union(OFlags::LARGEFILE);
+
+/// For a call that we leave to the kernel. It may start from a placeholder, or reach one through `/proc`.
+pub fn pass(from: usize, path: usize) -> Answer {
+    let leads_to_descriptors = |path: &[u8]| {
+        (path.starts_with(b"/proc/") || path.starts_with(b"/dev/"))
+            && path.windows(3).any(|part| part == b"/fd")
+    };
+    if are_any() && memory::string(path).is_some_and(leads_to_descriptors) {
+        all_real();
+    }
+    real(from)
+}
+
+/// Runs `answer` if the path may be under a lease, and otherwise sees that the kernel can have the call.
+fn leased(from: usize, path: usize, answer: impl FnOnce(&mut Process, usize, &Place) -> Answer) -> Answer {
+    pass(from, path).or_else(|| {
+        let home = home().filter(|home| home.has_leases())?;
+        let place =
+            Place::find(from as i32, memory::string(path)?).filter(|it| home.may_have_ring_to(it.device))?;
+        home.with(|process| process.link_to(place.device).and_then(|link| answer(process, link, &place)))
+    })
+}
+
+/// The same, for a call on a file that is leased. A name that is sure to be missing gives `ENOENT`.
+fn on_file(from: usize, path: usize, answer: impl FnOnce(&mut Link, usize) -> Answer) -> Answer {
+    leased(from, path, |process, link, place| {
+        let link = process.link(link);
+        link.find(place)?.map_or_else(|| Some(fail(Errno::NOENT)), |slot| answer(link, slot))
+    })
+}
+
+/// Runs `make` for a file that may be new. If that doesn't make it, the mount will, and may grant a lease with it.
+fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer {
+    // Many programs make one file, and a ring would only cost them time.
+    static HAS_MADE_ONE: AtomicBool = AtomicBool::new(false);
+    let attempt = || {
+        home().filter(|home| home.may_have_ring_to(place.device))?.with(|process| {
+            let link = process.link_to(place.device).filter(|_| !is_off())?;
+            let answer = make(process, link);
+            if answer.is_none() && are_within_limits() {
+                let link = process.link(link);
+                link.writer.wish(link.shared, place.get());
+            }
+            Some(answer)
+        })
+    };
+    attempt()
+        .or_else(|| HAS_MADE_ONE.swap(true, Relaxed).then(|| connect_to(place)).and_then(|()| attempt()))?
+}
+
+impl Link {
+    fn find(&mut self, place: &Place) -> Option<Option<usize>> {
+        self.persist(|writer, shared| writer.find(shared, &Machine, place.get()))
+    }
+
+    fn create(&mut self, place: &Place, mode: usize, is_open: bool) -> Option<usize> {
+        self.persist(|writer, shared| {
+            writer.create(shared, &Machine, place.get(), mode as u16 & 0o7777, is_open)
+        })
+    }
+}
+
+impl Process {
+    fn open(&mut self, link: usize, place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> Answer {
+        let opened = match self.link(link).find(place)? {
+            None if flags.contains(OFlags::CREATE) => {
+                self.add_placeholder((link, place), flags, onto, |link| link.create(place, mode, true))
+            }
+            None => return Some(fail(Errno::NOENT)),
+            Some(slot) => {
+                let file = self.link(link).writer.file(slot);
+                let needs = [0o400, 0o200, 0o600][(flags & OFlags::RWMODE).bits() as usize];
+                // The kernel guards others' files in sticky directories, even from root.
+                let is_guarded = flags.contains(OFlags::CREATE) && file.uid != file.maker.uid;
+                if flags.intersects(OFlags::EXCL | OFlags::TRUNC) || !file.allows(needs) || is_guarded {
+                    return None;
+                }
+                let open =
+                    |link: &mut Link| link.persist(|writer, shared| writer.open(shared, &Machine, slot));
+                self.add_placeholder((link, place), flags, onto, |link| open(link).map(|()| slot))
+            }
+        };
+        opened.map(|fd| fd as isize)
+    }
+}
+
+fn plain(flags: usize) -> Option<OFlags> {
+    Some(OFlags::from_bits_retain(flags as u32))
+        .filter(|it| PLAIN.contains(*it) && !it.contains(OFlags::RWMODE))
+}
+
+/// Where a file is about to be made, if that may be on a mount that gives rings.
+pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
+    if is_off() { None } else { Place::find(from as i32, memory::string(path)?) }
+}
+
+pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
+    match plain(flags).filter(|flags| flags.contains(OFlags::CREATE)) {
+        Some(flags) => pass(from, path).or_else(|| create(&place_for_new(from, path)?, flags, mode, None)),
+        None => open_existing(from, path, flags),
+    }
+}
+
+/// The placeholder goes in place of `onto`, if that is given. It may have been put there even if there is no answer.
+pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> Answer {
+    making(place, |process, link| process.open(link, place, flags, mode, onto))
+}
+
+pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
+    match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
+        Some(flags) => leased(from, path, |process, link, place| process.open(link, place, flags, 0, None)),
+        None => pass(from, path),
+    }
+}
+
+/// `mknod`, with which `tar --xattrs` makes its files.
+pub fn make(from: usize, path: usize, mode: usize) -> Answer {
+    pass(from, path).or_else(|| {
+        let place = [0, libc::S_IFREG]
+            .contains(&(mode as u32 & libc::S_IFMT))
+            .then(|| place_for_new(from, path))??;
+        making(&place, |process, link| process.link(link).create(&place, mode, false).map(|_| 0))
+    })
+}
+
+/// `mkstemp`. The C library's own would open the file without passing us.
+pub fn make_temporary(template: usize, flags: usize) -> Answer {
+    const LETTERS: &[u8] = b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+    let flags = plain(flags)? & !OFlags::RWMODE | OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
+    let (stem, mut random) = (memory::string(template)?.strip_suffix(b"XXXXXX")?, [0; 6]);
+    getrandom(&mut random, GetRandomFlags::NONBLOCK).ok().filter(|_| !is_off())?;
+    let ending = random.map(|byte| LETTERS[usize::from(byte) % LETTERS.len()]);
+    let path = Path::of(&[stem, &ending])?;
+    let fd =
+        create(&Place::find(libc::AT_FDCWD, path.get().to_bytes())?, flags, 0o600, None).or_else(|| {
+            Some(openat(CWD, path.get(), flags, Mode::RUSR | Mode::WUSR).ok()?.into_raw_fd() as isize)
+        })?;
+    // SAFETY: the C library would write there too.
+    unsafe { ((template + stem.len()) as *mut [u8; 6]).write(ending) };
+    Some(fd)
+}
+
+/// Whether a leased file is followed makes no difference, since none is a link.
+fn only_follows(flags: usize) -> bool {
+    flags as i32 & !libc::AT_SYMLINK_NOFOLLOW == 0
+}
+
+pub fn stat(from: usize, path: usize, result: usize, flags: usize) -> Answer {
+    if flags as i32 == libc::AT_EMPTY_PATH && are_any() && memory::string(path) == Some(b"") {
+        by_descriptor::stat(from, result)
+    } else if only_follows(flags) {
+        on_file(from, path, |link, slot| link.stat(slot, result))
+    } else {
+        pass(from, path)
+    }
+}
+
+pub fn list_xattrs(path: usize) -> Answer {
+    on_file(libc::AT_FDCWD as usize, path, |link, slot| link.list_xattrs(slot))
+}
+
+pub fn change<'a>(from: usize, path: usize, flags: usize, call: impl FnOnce() -> Option<Call<'a>>) -> Answer {
+    if !only_follows(flags) {
+        return pass(from, path);
+    }
+    leased(from, path, |process, link, place| {
+        let link = process.link(link);
+        let slot = link.find(place)??;
+        link.change(slot, call()?)
+    })
+}
+
+pub fn rename((from, old): (usize, usize), (to, new): (usize, usize), flags: usize) -> Answer {
+    let is_worthwhile =
+        flags as u32 & !libc::RENAME_NOREPLACE == 0 && home().is_some_and(|home| home.has_leases());
+    pass(to, new).or_else(|| {
+        let target = is_worthwhile.then(|| Place::find(to as i32, memory::string(new)?)).flatten();
+        let Some(target) = target else { return pass(from, old) };
+        leased(from, old, |process, link, place| {
+            let link = process.link(link);
+            let slot = link.find(place).filter(|_| place.dir == target.dir)??;
+            link.persist(|writer, shared| writer.rename(shared, &Machine, slot, target.get())).map(|()| 0)
+        })
+    })
+}

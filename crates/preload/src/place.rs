@@ -1,0 +1,109 @@
+//! A path, as a directory and a name in it.
+//!
+//! The kernel follows the directory's part for every call, mostly from its cache. So links, mounts, renames and
+//! the permissions along the way are as it would have them, and we keep nothing that could go stale.
+
+use std::ffi::CStr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, makedev, openat, statx};
+use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::thread::{SecureComputingMode, secure_computing_mode};
+use shoal_ring::{Directory, Name};
+
+use crate::link::is_stranger;
+use crate::memory::{Path, digits};
+
+/// Since Linux 6.8. With a number that may be reused, a new mount could pass for one whose node is paused.
+const UNIQUE_MOUNT: StatxFlags = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+
+pub struct Place<'a> {
+    pub device: u64,
+    pub dir: Directory,
+    pub name: &'a [u8],
+    from: i32,
+    parent: Path,
+}
+
+pub fn borrow<'a>(fd: i32) -> BorrowedFd<'a> {
+    // SAFETY: it is only handed to the kernel, which checks it. Callers let nothing negative through but `AT_FDCWD`.
+    unsafe { BorrowedFd::borrow_raw(fd) }
+}
+
+/// The device, the mount and the inode, without asking any file system's server.
+pub fn identify(from: BorrowedFd, path: &CStr, how: AtFlags) -> Option<(u64, Directory, FileType)> {
+    let how = how | AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let found = statx(from, path, how, StatxFlags::INO | StatxFlags::TYPE | UNIQUE_MOUNT).ok()?;
+    let (device, kind) = (makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_mode.into());
+    let inode = Directory { mount: found.stx_mnt_id, ino: found.stx_ino };
+    (found.stx_mask & UNIQUE_MOUNT.bits() != 0).then_some((device, inode, FileType::from_raw_mode(kind)))
+}
+
+pub fn path_of(fd: i32) -> Option<Path> {
+    if fd == libc::AT_FDCWD {
+        return Path::of(&[b"/proc/thread-self/cwd"]);
+    }
+    let number = digits::<10>(fd as u64, 10);
+    Path::of(&[b"/proc/thread-self/fd/", &number[number.iter().position(|it| *it != b'0').unwrap_or(9)..]])
+}
+
+/// The part before the last name, with its slash, and that name.
+pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    path.split_at(path.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
+}
+
+impl<'a> Place<'a> {
+    /// `None` if it is known not to be on a mount that gives rings.
+    pub fn find(from: i32, path: &'a [u8]) -> Option<Self> {
+        let (parent, name) = split(path);
+        // To follow a dot the kernel would check the directory's mode, which it may not keep during a lease.
+        let parent = Path::of(&[if parent == b"./" { &[] } else { parent }])?;
+        if !Name::is_valid(name) || from < 0 && from != libc::AT_FDCWD {
+            return None;
+        }
+        let (device, dir, kind) = identify(borrow(from), parent.get(), AtFlags::empty())?;
+        (kind == FileType::Directory && !is_stranger(dir.mount)).then_some(Self {
+            device,
+            dir,
+            name,
+            from,
+            parent,
+        })
+    }
+
+    pub fn get(&self) -> (Directory, &'a [u8]) {
+        (self.dir, self.name)
+    }
+
+    /// An `O_PATH` descriptor of the directory, with the lowest free number.
+    pub fn open_directory(&self, close_on_exec: bool) -> Option<OwnedFd> {
+        let (from, parent) = (borrow(self.from), self.parent.get());
+        let on_exec = if close_on_exec { OFlags::CLOEXEC } else { OFlags::empty() };
+        let open = |path: &CStr| openat(from, path, OFlags::PATH | on_exec, Mode::empty());
+        let opened = if !parent.is_empty() {
+            open(parent)
+        } else if is_filtered() {
+            open(path_of(self.from)?.get())
+        } else {
+            open_tree(
+                from,
+                c"",
+                OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::from_bits_retain(on_exec.bits()),
+            )
+        };
+        let is_same =
+            |dir: &OwnedFd| identify(dir.as_fd(), c"", AtFlags::empty()).is_some_and(|it| it.1 == self.dir);
+        opened.ok().filter(is_same)
+    }
+}
+
+/// Services are often run under a filter that kills them for `open_tree`. A process that adds one turns us off.
+fn is_filtered() -> bool {
+    static IS_FREE: AtomicBool = AtomicBool::new(false);
+    if !IS_FREE.load(Relaxed) {
+        IS_FREE.store(matches!(secure_computing_mode(), Ok(SecureComputingMode::Disabled)), Relaxed);
+    }
+    !IS_FREE.load(Relaxed)
+}

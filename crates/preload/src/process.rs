@@ -1,0 +1,166 @@
+//! What a process knows of its rings and placeholders, under one lock.
+//!
+//! Signals are blocked while the lock is held, so no handler can meet it or jump out of it. It all lies in memory that
+//! the kernel wipes in the child of a `fork`, which so begins afresh. A child of `vfork` shares it, and leaves it alone.
+
+use std::cell::UnsafeCell;
+use std::mem::MaybeUninit;
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64};
+
+use rustix::fs::Mode;
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::process::getpid;
+use rustix::thread::futex;
+use shoal_ring::{FILES, Shared};
+
+use crate::descriptors::Descriptor;
+use crate::entry::Answer;
+use crate::link::Link;
+use crate::memory::signal_mask;
+
+/// The mounts that one process may have rings to.
+pub const LINKS: usize = 4;
+/// No placeholder has a higher number.
+pub const DESCRIPTORS: usize = 4096;
+
+static HOME: AtomicPtr<Home> = AtomicPtr::new(null_mut());
+/// Its children inherit this, as they do what it stands for.
+static IS_OFF: AtomicBool = AtomicBool::new(false);
+
+/// What can be read without the lock, so that a call which is none of our business costs a few loads.
+pub struct Home {
+    /// 0 if free, 1 if held, and 2 if somebody may be waiting.
+    lock: AtomicU32,
+    /// 0 until `process` has been written.
+    pid: AtomicI32,
+    pub is_connecting: AtomicBool,
+    /// Those of `process.links`, and their devices. None is ever unmapped.
+    pub rings: [AtomicPtr<Shared>; LINKS],
+    pub devices: [AtomicU64; LINKS],
+    pub placeholders: AtomicU32,
+    pub is_placeholder: [AtomicBool; DESCRIPTORS],
+    process: UnsafeCell<MaybeUninit<Process>>,
+}
+
+pub struct Process {
+    pub home: &'static Home,
+    pub links: [Option<Link>; LINKS],
+    pub descriptors: [Option<Descriptor>; 2 * FILES],
+}
+
+/// `None` until the process has made files on a Shoal mount.
+pub fn home() -> Option<&'static Home> {
+    // SAFETY: it is never unmapped, and all zeros is a valid one.
+    unsafe { HOME.load(Acquire).as_ref() }
+}
+
+pub fn make_home() -> Option<&'static Home> {
+    if home().is_none() {
+        let (size, access) = (size_of::<Home>(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the mapping is new, and is unmapped only if nobody has seen it.
+        unsafe {
+            let new = mmap_anonymous(null_mut(), size, access, MapFlags::PRIVATE).ok()?;
+            if madvise(new, size, Advice::LinuxWipeOnFork).is_err()
+                || HOME.compare_exchange(null_mut(), new.cast(), SeqCst, SeqCst).is_err()
+            {
+                let _ = munmap(new, size);
+            }
+        }
+    }
+    home()
+}
+
+impl Home {
+    /// Whether any ring may have a lease.
+    pub fn has_leases(&self) -> bool {
+        // SAFETY: none is ever unmapped.
+        let mut rings = self.rings.iter().filter_map(|ring| unsafe { ring.load(Acquire).as_ref() });
+        rings.any(|ring| ring.deadline.load(Relaxed) != 0 && ring.is_kept())
+    }
+
+    /// A call on another file system mustn't queue for the lock, whose holder may be waiting for a node.
+    pub fn may_have_ring_to(&self, device: u64) -> bool {
+        self.devices.iter().any(|ours| ours.load(Relaxed) == device)
+    }
+
+    /// `None` in a child of `vfork`.
+    pub fn with<T>(&'static self, work: impl FnOnce(&mut Process) -> Option<T>) -> Option<T> {
+        let pid = getpid().as_raw_nonzero().get();
+        if ![0, pid].contains(&self.pid.load(Relaxed)) {
+            return None;
+        }
+        let (all, mut before) = (u64::MAX, 0u64);
+        signal_mask(
+            libc::SIG_SETMASK,
+            (&raw const all).expose_provenance(),
+            (&raw mut before).expose_provenance(),
+        );
+        if self.lock.compare_exchange(0, 1, Acquire, Relaxed).is_err() {
+            while self.lock.swap(2, Acquire) != 0 {
+                let _ = futex::wait(&self.lock, futex::Flags::PRIVATE, 2, None);
+            }
+        }
+        if self.pid.load(Relaxed) == 0 {
+            self.begin(pid);
+        }
+        // SAFETY: we hold the lock, and it has been written.
+        let outcome = work(unsafe { (*self.process.get()).assume_init_mut() });
+        if self.lock.swap(0, Release) == 2 {
+            let _ = futex::wake(&self.lock, futex::Flags::PRIVATE, 1);
+        }
+        signal_mask(libc::SIG_SETMASK, (&raw const before).expose_provenance(), 0);
+        outcome
+    }
+
+    /// Kept apart, so that no other call needs the stack for a whole `Process`.
+    #[inline(never)]
+    fn begin(&'static self, pid: i32) {
+        let process = self.process.get().cast::<Process>();
+        // SAFETY: we hold the lock.
+        unsafe {
+            (&raw mut (*process).home).write(self);
+            (&raw mut (*process).descriptors).write([None; _]);
+            (0..LINKS).for_each(|at| (&raw mut (*process).links[at]).write(None));
+        }
+        self.pid.store(pid, Relaxed);
+    }
+}
+
+impl Process {
+    fn forget_leases(&mut self) {
+        self.links.iter_mut().flatten().for_each(|link| link.writer.forget_leases());
+    }
+}
+
+pub fn is_off() -> bool {
+    IS_OFF.load(SeqCst)
+}
+
+/// For a process that changes who it is, or confines itself. One thread may do that alone, and a lease is for all.
+pub fn turn_off() -> Answer {
+    IS_OFF.store(true, SeqCst);
+    give_up_leases()
+}
+
+/// The next file goes through the mount, so that the kernel judges the process anew.
+pub fn give_up_leases() -> Answer {
+    home()?.with(|process| {
+        process.make_all_real();
+        process.forget_leases();
+        None
+    })
+}
+
+/// A lease carries the umask. It is set under the lock, so that no wish can come between.
+pub fn set_umask(mask: usize) -> Answer {
+    home()?.with(|process| {
+        let new = Mode::from_raw_mode(mask as u32 & 0o777);
+        let before = rustix::process::umask(new);
+        if before != new {
+            process.forget_leases();
+        }
+        Some(before.bits() as isize)
+    })
+}
