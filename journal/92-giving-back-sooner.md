@@ -21,6 +21,14 @@ The further requests are the cost, and were for names in shared directories. A p
 
 Releases were then the commonest message, and each took the leader's mutex by itself. Now up to 64 go in one message, and under one hold: 8.5 messages for 1,000 files, where there had been 31.6.
 
+## What must not go back too soon
+
+`a_kernel_never_hides_a_change_that_another_node_has_seen` failed while we tested this, and also with our changes switched off. A listing from a view recalls only the directory's inode, but it was the recall of a *name* that waited
+for the holder's kernel to finish a rename. So one node listed the new name while the other still showed the old. Now a directory's inode doesn't go, recalled or idle, while our kernel may hide a change to its names.
+
+That alone made the test run out of time. The wait needs the kernel's lock on the directory, and the next rename held that lock while it waited behind the recall. But a request to change a name proves that the earlier ones
+are over, so it now ends the wait (`Node::names_shown`). Some waits still last until the name's promise runs out, which for a file is 150 ms. With a starved process renaming all the time, 82 recalls took over 62 ms in 1,500 listings.
+
 ## Not built: a small commit in its message
 
 That was to make forced commits cheap. But only one change in twelve forces a commit, and what it forces is the node's whole open set, which in the main job is far from small. A commit's writes and its flush already

@@ -169,4 +169,14 @@ impl Node {
             forgotten.filter(|(ino, count)| state.forget_lookups(*ino, *count)).map(|(ino, _)| ino).collect()
         })
     }
+
+    /// The kernel has locked `dir` for another change to its names, so it has taken in the earlier ones. A recall that
+    /// waits for those could otherwise never get in, since this call may be about to wait behind it.
+    pub fn names_shown(&self, dir: Ino) {
+        self.core.with(|state| {
+            if state.promises.note_names_shown(dir) {
+                state.answer_recalls_of([&shoal_format::key::range::whole(dir)]);
+            }
+        });
+    }
 }

@@ -37,6 +37,7 @@ fn own(name: &OsStr) -> Name {
 
 impl Requests {
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
+        self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| fs.make(asker, dir, &name, new).await, |attr| fs
             .entry(reply, dir, &name, &attr));
@@ -116,6 +117,7 @@ impl Filesystem for Requests {
         &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        self.mounted.node.names_shown(ino(dir));
         let (dir, name) = (ino(dir), own(name));
         let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
         answer!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
@@ -126,6 +128,7 @@ impl Filesystem for Requests {
         &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
+        self.mounted.node.names_shown(ino(dir));
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let asker = Asker::of(request);
@@ -144,17 +147,20 @@ impl Filesystem for Requests {
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, asker, |fs| fs.node.link(ino(file), dir, &name).await,
             |attr| fs.entry(reply, dir, &name, &attr));
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.mounted.node.names_shown(ino(dir));
         let name = own(name);
         answer!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.mounted.node.names_shown(ino(dir));
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, |fs| fs.rmdir(asker, ino(dir), &name).await, |()| reply.ok());
     }
@@ -163,6 +169,8 @@ impl Filesystem for Requests {
         &self, request: &Request, dir: INodeNo, old: &OsStr, new_dir: INodeNo, new: &OsStr,
         flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
     ) {
+        self.mounted.node.names_shown(ino(dir));
+        self.mounted.node.names_shown(ino(new_dir));
         let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
         answer!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
             |()| reply.ok());

@@ -6,7 +6,7 @@
 //! A view holds only commits, and a listing must show what was done before it began, synced or not. Whoever
 //! changes a name changes the directory's inode, or a stamp, in the same transaction. So by the time that we hold the
 //! directory's *body* for reading, other nodes have committed every earlier change to its names. We need it only for
-//! that moment.
+//! that moment. Nor do their kernels hide such a change any more (`settle_names` in `locks/recall.rs`).
 //!
 //! Invariants: a view is asked for only after such a moment. What is read from it enters no cache.
 

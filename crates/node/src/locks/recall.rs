@@ -81,7 +81,10 @@ impl State {
         self.locks.recalls.set_parked(id, is_open, self.env.now());
         let revoke = if keep_shared { Self::revoke_outdated } else { Self::revoke };
         // The commit and the kernel's part go on side by side.
-        if is_held_up || !self.drain_pages(&keys) || !(self.commit_range(&keys) & revoke(self, &keys)) {
+        if is_held_up
+            || !self.drain_pages(&keys)
+            || !(self.commit_range(&keys) & revoke(self, &keys) & self.settle_names(&keys))
+        {
             return;
         }
         let Some((Recall { wish, .. }, since)) = self.locks.recalls.remove(id) else { return };
@@ -104,6 +107,12 @@ impl State {
         !self.items.has_changes_in(keys)
     }
 
+    /// True once our kernel hides no change of ours to the names of a directory whose body is in `keys`. Whoever gets
+    /// the body may list those names from a view, and never recall them (`fs/listing.rs`).
+    fn settle_names(&mut self, keys: &KeyRange) -> bool {
+        keys.start.kind != Kind::Inode || self.revoke_outdated(&range::kind(keys.start.ino, Kind::Entry))
+    }
+
     /// The keys in `keys` that say that we have a file open.
     fn open_keys<'a>(&'a self, keys: &'a KeyRange) -> impl DoubleEndedIterator<Item = Key> + 'a {
         self.opens
@@ -114,7 +123,7 @@ impl State {
 
     /// The first and the last key, of each of several kinds, that we can't give up unasked.
     fn keys_in_use(&self, keys: &KeyRange, keep_shared: bool) -> Vec<Key> {
-        let mut in_use = Vec::new();
+        let mut in_use = Vec::from_iter(ends(self.promises.outdated_directories(keys)));
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
         }

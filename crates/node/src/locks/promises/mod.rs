@@ -8,12 +8,13 @@ mod load;
 mod pages;
 mod revoking;
 
-use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use futures::future::BoxFuture;
 use shoal_env::Instant;
+use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 pub use self::cache::{Cached, OuterCache};
@@ -60,6 +61,8 @@ impl Promise {
 pub struct Promises {
     cache: Option<Box<dyn OuterCache>>,
     made: BTreeMap<Key, Promise>,
+    /// Includes every name whose promise is outdated.
+    changed_names: BTreeSet<Key>,
     restless: BTreeMap<Ino, Instant>,
     /// How often the kernel has been handed each inode that it still has.
     lookups: HashMap<Ino, u64, FixedState>,
@@ -125,6 +128,7 @@ impl Promises {
         if let Some(cache) = self.cache.as_ref().filter(|_| !useless.is_empty()) {
             cache.prune(useless);
         }
+        self.changed_names.retain(|name| self.made.contains_key(name));
         self.restless.retain(|_, since| now < *since + RESTLESS);
     }
 
@@ -132,7 +136,25 @@ impl Promises {
     pub fn outdate(&mut self, key: &Key) {
         if let Some(promise) = self.made.get_mut(key) {
             promise.outdated = Outdated::Yes;
+            self.changed_names.extend((key.kind == Kind::Entry).then(|| key.clone()));
         }
+    }
+
+    /// The inodes in `keys` of the directories in which a name is outdated.
+    pub fn outdated_directories(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
+        let names = self.changed_names.range(Key::inode(keys.start.ino)..Key::open(keys.end.ino));
+        let is_outdated = |name: &&Key| self.made.get(name).is_some_and(|it| it.outdated != Outdated::No);
+        names.filter(is_outdated).map(|name| Key::inode(name.ino)).filter(|dir| keys.contains(dir))
+    }
+
+    /// The kernel has taken in all our changes to the names in `dir`. True if there were any.
+    pub fn note_names_shown(&mut self, dir: Ino) -> bool {
+        let mut were_any = false;
+        for name in self.changed_names.extract_if(range::kind(dir, Kind::Entry), |_| true) {
+            self.made.entry(name).and_modify(|promise| promise.outdated = Outdated::No);
+            were_any = true;
+        }
+        were_any
     }
 
     pub fn outdated_within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
