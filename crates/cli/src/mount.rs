@@ -81,9 +81,14 @@ impl Mount {
             tracing::info!("{name} is mounted at {at}");
             daemon.set_ready();
 
+            let mut is_unguarded = false;
             let left = futures::select_biased! {
                 error = node.failed().fuse() => Err(error),
                 _ = daemon.unless_stopped(mount.ended()).fuse() => node.leave().await,
+                () = mount.warden_died().fuse() => {
+                    is_unguarded = true;
+                    node.leave().await
+                }
             };
             if let Err(error) = left {
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
@@ -93,6 +98,10 @@ impl Mount {
                 !mount.is_aborted(),
                 "{at} is dead: its connection to the kernel was aborted, by its warden or from outside. \
                  All that had reached the node is saved; mount it again"
+            );
+            ensure!(
+                !is_unguarded,
+                "{at} is dead: its warden has died. All that had reached the node is saved; mount it again"
             );
             mount.unmount().with_context(|| format!("can't unmount {at}"))
         })

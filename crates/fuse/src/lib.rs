@@ -175,6 +175,11 @@ impl Mount {
         let _ = self.ended.clone().await;
     }
 
+    /// Resolves if its warden dies. The node must then leave: if it were paused or killed, mapped pages would go stale.
+    pub async fn warden_died(&self) {
+        self.warden.died().await;
+    }
+
     /// Whether its connection has ended while it is still in the tree, where it fails every call.
     pub fn is_aborted(&self) -> bool {
         // By then, a mount that answers there is somebody else's.

@@ -111,9 +111,9 @@ enum Order {
     Unfilled(Ino, Range<u64>),
 }
 
-/// The node's end.
+/// The node's end. The signal is raised once the warden has died.
 #[derive(Default)]
-pub struct Warden(Mutex<Option<Post>>);
+pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
 
 struct Post {
     process: Child,
@@ -163,7 +163,7 @@ impl Post {
         let bytes = codec::encode(&order);
         let framed = [&[bytes.len() as u8], &bytes[..]].concat();
         if self.process.stdin.as_mut().is_some_and(|orders| orders.write_all(&framed).is_err()) {
-            warn!("the warden is gone; if this node is paused or killed, mapped pages may be read stale");
+            warn!("the warden is gone");
             self.process.stdin = None;
         }
     }
@@ -223,10 +223,22 @@ impl Warden {
                 }
                 None => return,
             };
+            if warden.has_died() {
+                warden.1.raise();
+            }
             drop(warden);
             let interval = node.settings().heartbeat.min(length / 8);
             node.env().sleep(if is_late { interval / 16 } else { interval }).await;
         }
+    }
+
+    fn has_died(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|post| post.process.stdin.is_none())
+    }
+
+    /// We find out with the lease's next renewal.
+    pub async fn died(&self) {
+        self.1.when(|| self.has_died()).await;
     }
 
     /// `None` while it may be making files endless, or is about to. Otherwise, how often it may have done so.

@@ -168,6 +168,7 @@ scenarios! {
         a_dead_nodes_mapped_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
         a_file_with_a_thousand_faults_keeps_no_other_mapped: "--nodes 1 --set lease=10s --set lock_idle_time=1h",
         a_node_that_is_stopped_leaves_no_page_mapped: "--nodes 1 --set lock_idle_time=1h",
+        a_node_whose_warden_is_killed_saves_all_and_leaves_no_page_mapped: "--nodes 2 --set lock_idle_time=1h",
         a_node_that_slept_through_a_chown_learns_of_it: "--nodes 2",
         a_paused_node_does_not_let_a_former_owner_touch_a_file: "--nodes 2",
         a_node_that_is_cut_off_takes_back_mapped_pages: "--nodes 2 --servers 1 --set lock_idle_time=1h",

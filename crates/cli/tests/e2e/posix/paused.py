@@ -174,6 +174,18 @@ def a_node_that_is_stopped_leaves_no_page_mapped():
     assert areas.count(b"0") >= len(paths), f"only {areas.count(b'0')} mappings are empty"
 
 
+def a_node_whose_warden_is_killed_saves_all_and_leaves_no_page_mapped():
+    path, node = f"{M[0]}/mapped", pid_of("node-0")
+    write(path, b"unsynced")
+    mapping = mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    same((mapping[:], is_resident(path)), (b"unsynced", True))
+    ended = os.pidfd_open(node)
+    (warden,) = (int(pid) for pid in os.listdir("/proc") if pid.isdigit() and parent_of(pid) == node)
+    os.kill(warden, signal.SIGKILL)
+    eventually(lambda: select.select([ended], [], [], 0)[0])
+    same((is_resident(path), outcome(lambda: os.listdir(M[0])), read(f"{M[1]}/mapped")), (False, "failed", b"unsynced"))
+
+
 def a_node_that_slept_through_a_chown_learns_of_it():
     def may_chmod(file):
         with user(1002):
