@@ -99,3 +99,21 @@ fn a_change_to_a_busy_directory_is_never_hidden_by_a_later_time() {
         assert!(setter.node.stat(Ino::ROOT).await.unwrap().mtime < future);
     });
 }
+
+#[test]
+fn a_listing_goes_on_past_a_whole_batch_of_names_that_were_removed() {
+    let settings = Settings { merge_delay: 20 * SECOND, ..small().settings };
+    play(0..1, Shape { settings, ..small() }, async |cluster, [lister, other]| {
+        for n in 0..800 {
+            other.create(Ino::ROOT, &format!("{n:03}"), FileType::Regular).await.unwrap();
+        }
+        other.sync().await.unwrap();
+        drained(cluster).await;
+        // The main tree still has these. The lock on the names falls idle in the first pause.
+        for n in 200..700 {
+            other.call(Op::Unlink((Ino::ROOT, format!("{n:03}")))).await.unwrap();
+        }
+        list(&lister, 100, 3 * SECOND).await;
+        assert_eq!(lister.process.count(Mark::ListedFromView), 1);
+    });
+}
