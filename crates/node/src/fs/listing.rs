@@ -4,11 +4,11 @@
 //! lock would be recalled from every writer, and lost again, for each batch. So there the listing reads a view.
 //!
 //! A view holds only commits, and a listing must show what was done before it began, synced or not. Whoever
-//! changes a name changes the directory's inode, or a stamp, in the same transaction. So by the time that we hold the
-//! directory's *body* for reading, other nodes have committed every earlier change to its names. We need it only for
-//! that moment. Nor do their kernels hide such a change any more (`settle_names` in `locks/recall.rs`).
+//! changes a name changes the directory's inode, or a stamp, in the same transaction. So while we hold the directory's
+//! *body* for reading, other nodes have committed every change to its names, and their kernels have taken those in
+//! (`settle_names` in `locks/recall.rs`). We hold it only for as long as it takes to be given a view.
 //!
-//! Invariants: a view is asked for only after such a moment. What is read from it enters no cache.
+//! Invariants: every view is of such a moment. What is read from it enters no cache.
 
 use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
@@ -21,6 +21,7 @@ use shoal_tree::{Layers, Reach};
 
 use super::File;
 use crate::items::Value;
+use crate::locks::{OpId, Pins};
 use crate::state::Core;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -32,8 +33,7 @@ type Names = Vec<(Vec<u8>, Entry)>;
 pub struct Listing {
     /// It has given names that it read under a lock.
     has_had_lock: bool,
-    /// Every change from before it began is committed.
-    may_read_views: bool,
+    reads_views: bool,
     /// Where the items of these keys are.
     view: Option<(KeyRange, Layers)>,
     /// All the items that a view had in these keys.
@@ -89,7 +89,7 @@ impl Node {
         most: usize,
     ) -> Result<Names> {
         let (core, mut keys) = (&*self.core, keys_after(dir, after));
-        if !listing.may_read_views {
+        if !listing.reads_views {
             let trying = core.transact(Effect::Reads, |txn| {
                 let is_contested = File::load_dir(txn, dir, Intent::Pass)?.is_joint || listing.has_had_lock;
                 if is_contested && !txn.try_lock(keys.clone(), Intent::Read) {
@@ -101,8 +101,8 @@ impl Node {
                 listing.has_had_lock = true;
                 return Ok(names);
             }
-            Box::pin(core.have_names_committed(dir)).await?;
-            listing.may_read_views = true;
+            core.env.mark(Mark::ListedFromView);
+            listing.reads_views = true;
         }
         core.with(|state| state.check_alive())?;
         while !keys.is_empty() {
@@ -126,23 +126,38 @@ impl Node {
     }
 }
 
-impl Core {
-    /// Returns once every change that any node had made to the names in `dir` is committed, or lost.
-    async fn have_names_committed(&self, dir: Ino) -> Result<()> {
-        self.env.mark(Mark::ListedFromView);
-        let holding = self.transact(Effect::Reads, |txn| {
-            File::load_dir(txn, dir, Intent::Read)?;
-            // Nobody recalls what we hold exclusively ourselves.
-            Ok(txn.state.items.has_changes_in(&range::kind(dir, Kind::Entry)))
-        });
-        if holding.await? { self.sync().await } else { Ok(()) }
-    }
+/// Keeps a directory's body from being recalled.
+struct Pinned<'a>(&'a Core, OpId);
 
-    /// By the session, and not by the connection for searches. That may still lead to a leader that has been replaced.
+impl Drop for Pinned<'_> {
+    fn drop(&mut self) {
+        self.0.with(|state| state.unpin(self.1));
+    }
+}
+
+impl Core {
+    /// Where the names in `keys` are, as of a moment when no other node was changing any in their directory.
     async fn latest_view(&self, keys: &KeyRange) -> Result<Layers> {
-        match self.call(Call::Locate { ranges: vec![keys.clone()], view: None }).await? {
-            Reply::Located { shards, runs, .. } => Ok(Layers { shards, runs, leaves: Vec::new() }),
-            _ => Err(Error::unexpected()),
+        let dir = keys.start.ino;
+        loop {
+            let pinned = Pinned(self, self.with(|state| state.locks.new_op()));
+            let holding = self.transact(Effect::Reads, |txn| {
+                File::load_dir(txn, dir, Intent::Read)?;
+                txn.state.pin(pinned.1, Pins::from_iter([(range::body(dir), Intent::Read)]));
+                Ok((txn.state.life().who, txn.state.items.has_changes_in(keys)))
+            });
+            // Nobody recalls what we hold exclusively ourselves.
+            let (who, has_own_changes) = holding.await?;
+            if has_own_changes {
+                self.sync().await?;
+            }
+            // By the session. The connection for searches may still lead to a leader that has been replaced.
+            let reply = self.call(Call::Locate { ranges: vec![keys.clone()], view: None }).await?;
+            let Reply::Located { shards, runs, .. } = reply else { return Err(Error::unexpected()) };
+            // A fence takes the lock, pinned or not.
+            if self.with(|state| state.is(who)) {
+                return Ok(Layers { shards, runs, leaves: Vec::new() });
+            }
         }
     }
 }

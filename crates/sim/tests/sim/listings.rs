@@ -49,7 +49,7 @@ fn a_listing_shows_what_was_never_synced_through_a_failover_and_a_fence() {
 }
 
 #[test]
-fn a_slow_listing_recalls_once_from_each_writer_and_outlasts_its_view() {
+fn a_slow_listing_recalls_only_the_directory_and_outlasts_its_view() {
     let settings = Settings { commit_interval: SECOND / 10, lock_idle_time: 2 * SECOND, ..small().settings };
     play(0..3, Shape { settings, ..small() }, async |cluster, [lister, writers @ ..]: [Client; 4]| {
         let make = async |node: &Client, count: u64| {
@@ -66,9 +66,9 @@ fn a_slow_listing_recalls_once_from_each_writer_and_outlasts_its_view() {
             cluster.world.count(Mark::LockRecalled) - before
         };
         let (_, recalls) = futures::join!(join_all(writers.iter().map(|node| make(node, 250))), listing);
-        // The directory goes from each node to the lister, and back.
-        assert!(recalls <= 8, "{recalls}");
-        assert!(lister.process.count(Mark::ListingOvertaken) > 0);
+        // For each view, the directory goes from each node to the lister, and back.
+        let views = 1 + lister.process.count(Mark::ListingOvertaken);
+        assert!(views > 1 && recalls <= 6 * views, "{recalls} for {views}");
     });
 }
 
