@@ -46,7 +46,11 @@ impl State {
         self.end_leases(&recall.range);
         // Where names are asked for one at a time, we would otherwise be asked for each of them.
         let (dir, names) = (recall.range.start.ino, range::kind(recall.range.start.ino, Kind::Entry));
-        if self.locks.is_busy(dir) && range::covers(&names, &recall.wish) {
+        // But whoever wants a name that we made, in a directory that we made, isn't adding to it. If we gave up the
+        // rest, it is we who would ask for each name.
+        let is_visit = self.locks.at(&recall.range.start).is_some_and(|lock| lock.is_fresh)
+            && matches!(self.items.get(&recall.range.start), Ok(Some(_)));
+        if self.locks.is_busy(dir) && range::covers(&names, &recall.wish) && !is_visit {
             recall.wish = names;
             recall.keep_shared &= self.promises.within(&recall.range).next().is_some();
         }

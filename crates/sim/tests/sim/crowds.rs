@@ -1,5 +1,6 @@
 //! Many nodes in one directory, with names that no range can keep apart.
 
+use futures::FutureExt;
 use futures::future::join_all;
 use shoal_env::Mark;
 use shoal_sim::model::{Answer, Op};
@@ -55,7 +56,7 @@ fn no_name_is_made_twice_through_a_failover_and_a_fence() {
 /// Six nodes make a directory each in `dir`, one after another.
 async fn take_turns(cluster: &Cluster, nodes: &[Client], dir: Ino, round: u64) {
     for (me, node) in nodes.iter().enumerate() {
-        let name = format!("{:x}", (round * 8 + me as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let name = hashed(round * 8 + me as u64 + 1);
         node.call(Op::Lookup((Ino::ROOT, "drop".into()))).await.unwrap();
         node.create(dir, &name, FileType::Directory).await.unwrap();
         cluster.world.sleep(SECOND).await;
@@ -87,4 +88,46 @@ fn many_nodes_that_take_turns_recall_nothing_and_their_stamps_add_up() {
             assert_eq!(facts.nlink, 2 + 30);
         });
     }
+}
+
+#[test]
+fn a_new_node_finds_the_stamp_that_its_slot_has_left_in_a_run() {
+    let settings = Settings { merge_delay: 60 * SECOND, item_cache_bytes: 0, ..small().settings };
+    play(0..2, Shape { settings, ..small() }, async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        nodes[5].leave().await.unwrap();
+        let heir = cluster.join(6).await.unwrap();
+        heir.call(Op::Glance(dir)).await.unwrap();
+        // The stamp that came with the grant leaves the cache.
+        for n in 0..8 {
+            let _ = heir.call(Op::Lookup((dir, n.to_string()))).await;
+        }
+        heir.create(dir, "last", FileType::Directory).await.unwrap();
+        heir.call(Op::Stat(dir)).await.unwrap();
+    });
+}
+
+#[test]
+fn what_is_read_for_a_series_ends_where_its_lock_does() {
+    play(0..2, small(), async |cluster, nodes: [Client; 6]| {
+        let dir = nodes[0].create(Ino::ROOT, "drop", FileType::Directory).await.unwrap();
+        take_turns(cluster, &nodes, dir, 0).await;
+        for (node, name) in [(5, "log-7"), (4, "log-1"), (4, "log-2")] {
+            nodes[node].create(dir, name, FileType::Regular).await.unwrap();
+        }
+        assert!(nodes[4].create(dir, "log-3", FileType::Regular).now_or_never().is_some());
+        assert_eq!(nodes[4].create(dir, "log-7", FileType::Regular).await, Err(Error::Exists));
+    });
+}
+
+#[test]
+fn a_node_with_too_many_locks_to_declare_keeps_those_that_it_needs() {
+    let settings = Settings { max_locks: 32, ..small().settings };
+    play(0..3, Shape { settings, ..small() }, async |cluster, nodes: [Client; 4]| {
+        crowd(cluster, &nodes, 0).await;
+        cluster.leader().await.strike(Blow::Kill);
+        crowd(cluster, &nodes, 1).await;
+        assert!(cluster.world.count(Mark::LocksRedeclared) > 0);
+    });
 }

@@ -7,10 +7,6 @@ use shoal_sim::model::{Answer, Op};
 
 use super::*;
 
-fn hashed(number: u64) -> String {
-    format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
-}
-
 /// Gives the call's outcome, and whether it had to wait.
 async fn watch<T>(call: impl Future<Output = T>) -> (T, bool) {
     let mut call = std::pin::pin!(call);

@@ -109,11 +109,15 @@ fn a_listing_goes_on_past_a_whole_batch_of_names_that_were_removed() {
         }
         other.sync().await.unwrap();
         drained(cluster).await;
-        // The main tree still has these. The lock on the names falls idle in the first pause.
+        // The main tree still has these.
         for n in 200..700 {
             other.call(Op::Unlink((Ino::ROOT, format!("{n:03}")))).await.unwrap();
         }
-        list(&lister, 100, 3 * SECOND).await;
+        let recalling = async {
+            cluster.world.sleep(SECOND).await;
+            other.create(Ino::ROOT, "999", FileType::Regular).await.unwrap();
+        };
+        futures::join!(list(&lister, 100, 3 * SECOND), recalling);
         assert_eq!(lister.process.count(Mark::ListedFromView), 1);
     });
 }

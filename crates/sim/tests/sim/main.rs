@@ -100,6 +100,11 @@ fn pass(seeds: Range<u64>, run: fn(u64) -> Outcome) -> Batch {
     batch
 }
 
+/// A name that is like no other.
+fn hashed(number: u64) -> String {
+    format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
 fn tag(text: &str) -> Tag {
     Tag::parse(text.as_bytes()).unwrap()
 }
