@@ -29,7 +29,7 @@ are always exact. What is stored is always exact too: the stamps are summed by w
 
 A directory is busy only when two nodes *queue* for it at once. Nodes that take turns, however fast, never
 make it so, and see exactly what a local file system would show. It stops being busy about a second after the
-last change; heartbeats carry the word, so that costs no message.
+last change; heartbeats carry the word, so that costs no message. [94](94-directories-that-many-nodes-share.md) adds a rule for five nodes or more.
 
 ## What it costs
 

@@ -72,7 +72,7 @@ after this and [17](17-the-end-of-an-open-file.md); the host withheld most time 
 
 One file in twenty costs 15% of the rate: 30.1 against 35.6 by mount, in one run of 50 s each. That is about 800 µs, 0.6 grants and 0.4 recalls for
 each shared file. With no searches or retags it was 16% over 20 s, and 11% in the last quarter. One directory alone costs nothing like that, so we put it
-down to a writer's first visits to each of the hundred, which take two or three round trips. We did not find a way to cut it.
+down to a writer's first visits to each of the hundred, which take two or three round trips. We did not find a way to cut it then; [94](94-directories-that-many-nodes-share.md) did.
 
 We tried asking at once for a stem that had served in another directory (`771fdf8`, removed in the next commit). It saved a tenth of the grants.
 It was 5% faster by mount, and 6% slower with 240 library nodes, in two runs each. Keeping directories busy for 30 s gained 0 to 4%.
