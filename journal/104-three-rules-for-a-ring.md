@@ -53,8 +53,24 @@ can run first, and end the leases that it turned out to touch afterwards. So no 
   Now a change of names only marks them as taken.
 - A thread that waited for a paused node held the library's lock, and a test hung because any path in `/proc` needed that lock. Now only paths to descriptors do, and no call on another file system.
 
+## Planted bugs
+
+Each was switched on alone, in a copy that was never committed. Two were missed at first, and got the scenarios that are marked new.
+
+| The bug | What fails, in `sim/rings.rs` |
+|---|---|
+| A sync doesn't drain the rings; a search doesn't | `a_call_that_nobody_has_read…` |
+| A recall ends no lease; emptying the cache of items ends none | `seeds_with_rings…` |
+| An operation ends no lease, and marks no name as taken | `a_program_that_was_stopped…`, `seeds_with_rings…` |
+| The gate opens with the value that it had before | `a_program_that_was_stopped…` |
+| The program ignores the node's deadline | `a_node_that_is_fenced_with_a_call…` |
+| A fence ends no lease | **New:** `a_node_that_is_fenced_with_nothing…` |
+| The node doesn't check a new name against the lease | **New:** `each_call_that_a_lease_does_not_allow…` |
+
+A minute of `shoal bench faults --via preload` on four nodes was clean: 46 faults, of which 16 killed a program and 8 paused one. No longer run has been made.
+
 ## What it costs
 
-A mount with no rings pays a counter and a few tests of an empty list for each operation, and has no more threads. With rings, each of its operations shuts and opens those that have leases.
+We didn't time this. A mount with no rings pays a counter and a few tests of an empty list for each operation, and has no more threads. With rings, each of its operations shuts and opens those that have leases.
 If a call that was allowed can't be applied after all, that is our bug, and the node ends as one that has lost changes does.
 [What a program can still tell](../docs/run.md#how-a-program-can-tell) is in the guide. The worst is that a raw system call on a placeholder fails.

@@ -24,11 +24,19 @@ Reading is left out. So NetCDF-4, which locks its file and reads from it, gets a
 
 ## The figures
 
-One process and one mount, 10,000 files in ten directories, with three tags each; 95% hold 64 bytes and the rest 4 KiB. Seconds, run alternately, on a machine that was busy with other work.
+One process and one mount, 10,000 files in ten directories, with three tags each; 95% hold 64 bytes and the rest 4 KiB. Seconds, run alternately, on builds without link-time optimisation.
+The machine was busy, with a load of 50 to 90 on 32 cores, so these show only the rough size of the gain. The first of each three is from an earlier build.
 
-| | The mount | `shoal run` | A local disk |
+| | The mount | `shoal run` | Local ext4 |
 |---|---|---|---|
-| `tar --xattrs -x` | 1.85 | 0.32 | 0.36 |
-| `rsync -aX` | 3.51 | 0.78 | 0.44 |
-| `cp -a` | 3.54 | 0.58 | 0.34 |
-| Python | 3.38 | 0.31 | 0.29 |
+| `tar --xattrs -x` | 1.85, 2.90, 1.46 | 0.32, 0.56, 0.28 | 0.36, 0.58, 0.30 |
+| `rsync -aX` | 3.51, 2.72, 3.63 | 0.78, 0.79, 0.82 | 0.44, 0.66, 0.62 |
+| `cp -a` | 3.54, 1.84, 1.38 | 0.58, 0.50, 0.46 | 0.34, 0.33, 0.32 |
+| Python | 3.38, 0.96, 1.04 | 0.31, 0.30, 0.32 | 0.29, 0.33, 0.35 |
+
+`tar` and Python are as fast as on the local disk. The aims of 10, 5 and 5 times the mount for `tar`, `rsync` and Python were not met here: they were 5.2 to 5.8, 3.4 to 4.5, and 3.2 to 11.
+On a debug build, 200 small NetCDF-4 files took 0.68 s by the mount and 0.67 s under `shoal run`; classic ones took 0.13 and 0.07 s. The bytes were the same.
+
+The main job with four nodes, for 8 s on that machine, made 11,600 files a second by mount, 64,500 under `shoal run`, and 168,000 by library. That is 38% of the library, where the aim is 70%.
+In another such run a file in a writer's own directory took 23 µs. The rest of the time went to what still needs the mount and other nodes: 783 µs on average for the 5% of files in shared directories,
+and 3.2 ms for each retag or deletion. Those come to 39 and 32 µs for every file made.

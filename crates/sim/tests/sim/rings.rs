@@ -81,6 +81,50 @@ fn a_node_that_is_fenced_with_a_call_in_a_ring_has_lost_a_change() {
     });
 }
 
+#[test]
+fn a_node_that_is_fenced_with_nothing_in_a_ring_joins_again_without_its_leases() {
+    play(0..5, small(), async |cluster, [node, other]| {
+        let (mut program, dir) = program_in(&node, "dir").await;
+        node.sync().await.unwrap();
+        // It is fenced for its absence, so that no recall is waiting to end the lease.
+        node.process.strike(Blow::Pause(LONG));
+        cluster.world.sleep(40 * SECOND).await;
+        other.call(new_file(dir, "taken")).await.unwrap();
+        node.process.relieve();
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(node.process.count(Mark::Rejoined), 1);
+        assert!(program.shared.leases.iter().all(|lease| lease.serial.load(SeqCst) == 0));
+        assert_eq!(program.call(new_file(dir, "taken")).await, Err(Error::Exists));
+    });
+}
+
+#[test]
+fn each_call_that_a_lease_does_not_allow_closes_its_ring() {
+    let names: [&[u8]; 5] = [b"", b"..", b"a/b", b"first", &[b'a'; 256]];
+    let xattrs: [&[u8]; 4] = [b"user.", b"user.tag.a=", b"trusted.a", b"security.capability"];
+    let mut calls = vec![
+        Call::Create { lease: 1, name: b"a", mode: 0 },
+        Call::Create { lease: 0, name: b"a", mode: 0o4755 },
+        Call::Chmod { mode: 0o2755 },
+        Call::Write { offset: u64::MAX, data: b"a" },
+        Call::Write { offset: MIB, data: b"a" },
+    ];
+    calls.extend(names.map(|name| Call::Create { lease: 0, name, mode: 0 }));
+    calls.extend(names.map(|name| Call::Rename { lease: 0, name }));
+    calls.extend(xattrs.map(|name| Call::SetXattr { name, value: b"a" }));
+    play(0..1, small(), async |_, [node]| {
+        for (refused, call) in (1..).zip(&calls) {
+            let (mut program, dir) = program_in(&node, &format!("dir{refused}")).await;
+            program.try_call(&new_file(dir, "own"), None).unwrap().unwrap();
+            let gate = program.shared.gate();
+            Record { slot: 0, time: 0, call: *call }.write(&program.shared, gate.position());
+            program.shared.gate.store(gate.advanced(call.words()).0, SeqCst);
+            node.sync().await.unwrap();
+            assert_eq!(node.process.count(Mark::RingRefused), refused, "{call:?}");
+        }
+    });
+}
+
 /// The model knows nothing of the files that such a ring makes, so they are deleted before the audit.
 #[test]
 fn a_hostile_ring_changes_nothing_outside_its_lease() {
