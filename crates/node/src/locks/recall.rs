@@ -57,8 +57,30 @@ impl State {
         if self.items.has_changes_in(&recall.range) {
             self.env.mark(Mark::CommitForRecall);
         }
+        self.prune_wished(&recall);
         let id = self.locks.recalls.add(recall, self.env.now());
         self.answer_recall(id);
+    }
+
+    /// A node that wishes for a file's neighbours is walking through them. Each that our kernel has been promised would
+    /// cost it a recall of its own, so the kernel is asked to forget those now, as it soon would be anyway.
+    fn prune_wished(&self, Recall { range: needed, wish, keep_shared }: &Recall) {
+        let Some(cache) =
+            self.promises.cache().filter(|_| range::covers(wish, &range::group(needed.start.ino)))
+        else {
+            return;
+        };
+        let group = range::group(needed.start.ino);
+        let in_the_way = match keep_shared {
+            true => Vec::from_iter(self.promises.outdated_within(&group)),
+            false => Vec::from_iter(self.promises.within(&group)),
+        };
+        let inos = in_the_way.into_iter().filter(|key| key.kind == Kind::Inode).map(|key| key.ino);
+        let inos =
+            Vec::from_iter(inos.filter(|ino| *ino != needed.start.ino && !self.opens.contains_key(ino)));
+        if !inos.is_empty() {
+            cache.prune(inos);
+        }
     }
 
     /// Answers the recalls that nothing holds up any more, and hurries what holds up the others.

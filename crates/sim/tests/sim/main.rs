@@ -20,6 +20,7 @@ mod outages;
 mod owners;
 mod pages;
 mod paths;
+mod pruning;
 mod rings;
 mod searches;
 mod seeds;
