@@ -189,3 +189,32 @@ fn an_appender_and_a_reader_that_never_pause_both_get_on_and_few_appends_cost_a_
         assert!(cluster.world.count(Mark::Commit) - commits < 250);
     });
 }
+
+#[test]
+fn a_sector_that_is_rewritten_in_its_place_after_it_was_sent_is_sent_again() {
+    let mut shape = streaming();
+    shape.settings.commit_data_bytes = 16 * MIB;
+    play(0..2, shape, async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "large", FileType::Regular).await.unwrap();
+        // Enough that space is in hand while the leader is out of reach, and a commit waits for it.
+        for piece in 0..12 {
+            writer.write(ino, piece % 4 * MIB, noise(piece, MIB)).await.unwrap();
+        }
+        cluster.world.sleep(SECOND / 2).await;
+        (0..2).for_each(|server| cluster.world.cut(Machine::Server(server), writer.process.machine, SECOND));
+        let (synced, ()) = futures::join!(writer.node.sync(), async {
+            for round in 1..3 {
+                cluster.world.sleep(SECOND / 4).await;
+                assert_eq!(cluster.world.count(Mark::DataSentEarly) > 0, round == 2);
+                for piece in 0..3 {
+                    writer.write(ino, piece * MIB, noise(100 * round + piece, MIB)).await.unwrap();
+                }
+            }
+        });
+        synced.unwrap();
+        writer.sync().await.unwrap();
+        for piece in 0..4 {
+            reader.call(Op::Read { ino, offset: piece * MIB, len: MIB as _ }).await.unwrap();
+        }
+    });
+}
