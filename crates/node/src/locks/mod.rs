@@ -294,7 +294,8 @@ impl State {
                 if old.mode == Mode::Joint && mode != Mode::Joint {
                     // Other nodes' stamps matter now.
                     self.items.forget(&(start..old.end));
-                } else if old.mode == Mode::Exclusive && mode != Mode::Exclusive {
+                } else if old.mode == Mode::Exclusive && (mode != Mode::Exclusive || old.is_fresh) {
+                    // What we had is stronger, or is still known never to have been anybody else's.
                     if from < start {
                         self.locks.held.insert(from, Lock { end: start.clone(), ..new.clone() });
                     }

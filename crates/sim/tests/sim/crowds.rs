@@ -131,3 +131,26 @@ fn a_node_with_too_many_locks_to_declare_keeps_those_that_it_needs() {
         assert!(cluster.world.count(Mark::LocksRedeclared) > 0);
     });
 }
+
+#[test]
+fn a_node_that_fills_its_own_directory_keeps_its_names_when_others_delete_there() {
+    play(0..2, small(), async |cluster, [maker, visitors @ ..]: [Client; 6]| {
+        let dir = maker.create(Ino::ROOT, "own", FileType::Directory).await.unwrap();
+        let make = async |numbers: Range<u64>| {
+            for n in numbers {
+                maker.create(dir, &hashed(n), FileType::Regular).await.unwrap();
+            }
+        };
+        make(1..20).await;
+        for (n, visitor) in (1..=10).zip(visitors.iter().cycle()) {
+            visitor.call(Op::Lookup((Ino::ROOT, "own".into()))).await.unwrap();
+            visitor.call(Op::Unlink((dir, hashed(n)))).await.unwrap();
+            make(20 + 5 * n..25 + 5 * n).await;
+        }
+        let before = cluster.world.count(Mark::LockRequest);
+        make(120..200).await;
+        assert!(cluster.world.count(Mark::DirectoryBusy) > 0);
+        let requests = cluster.world.count(Mark::LockRequest) - before;
+        assert!(requests < 80 / 10, "{requests}");
+    });
+}
