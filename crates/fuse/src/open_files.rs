@@ -6,6 +6,8 @@
 //! call then has to ask the node, and waits or fails. No file is spared. Whatever would go wrong at that size is refused
 //! instead (`mounted/ends.rs`).
 //!
+//! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused.
+//!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
 //! word is the warden's, and each of the others is an inode's number or zero.
 
@@ -14,6 +16,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::MemfdFlags;
@@ -23,6 +26,8 @@ use crate::revoker::raise_size;
 
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
+/// For each second of the lease or part of one (journal entry 97).
+const FILES_PER_SECOND: usize = 4096;
 
 pub struct OpenFiles {
     list: File,
@@ -60,6 +65,15 @@ impl OpenFiles {
         let list = File::from(rustix::fs::memfd_create("open files", MemfdFlags::CLOEXEC)?);
         list.set_len(WORD as u64)?;
         Ok(list.into())
+    }
+
+    /// Whether this file, or a new one, may be listed. Only the opens that are under way can overstep the bound.
+    pub fn has_room(&self, ino: Option<Ino>, lease: impl FnOnce() -> Duration) -> bool {
+        let others = match &self.handles.lock().of_files {
+            files if ino.is_some_and(|ino| files.contains_key(&ino)) => return true,
+            files => files.len(),
+        };
+        others < FILES_PER_SECOND || others < lease().as_secs_f64().ceil() as usize * FILES_PER_SECOND
     }
 
     pub fn add_reader(&self, ino: Ino) {

@@ -54,6 +54,8 @@ pub enum Error {
     Deadlock,
     #[error("this node holds too many file locks")]
     TooManyLocks,
+    #[error("too many files are open for reading on this mount; close some, or raise the lease")]
+    TooManyOpen,
     #[error("the wait was interrupted")]
     Interrupted,
     #[error("the search was refused or cut short; try again")]
@@ -116,6 +118,7 @@ impl Error {
             Error::NoSpace => libc::ENOSPC,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
+            Error::TooManyOpen => libc::ENFILE,
             Error::Interrupted => libc::EINTR,
             Error::Locked | Error::Retry | Error::EndMoved | Error::NoLeader(_) => libc::EAGAIN,
             Error::Evicted

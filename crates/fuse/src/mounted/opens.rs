@@ -60,7 +60,20 @@ impl Mounted {
         (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
 
+    /// Comes before an `open` has done anything. A file that it will make has no number yet.
+    fn check_room(&self, ino: Option<Ino>, flags: i32) -> Result<()> {
+        let has_room = flags & libc::O_ACCMODE == libc::O_WRONLY
+            || self.revoker.open_files.has_room(ino, || self.node.lease().1);
+        if has_room { Ok(()) } else { Err(Error::TooManyOpen) }
+    }
+
+    pub async fn create_unnamed(&self, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
+        self.check_room(None, flags)?;
+        self.node.create_unnamed(dir, new).await
+    }
+
     pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
+        self.check_room(Some(ino), flags)?;
         self.node.open(ino).await?;
         let (handle, needs_recount) = self.new_handle(ino, flags);
         self.node.follow(ino).await;
@@ -107,6 +120,7 @@ impl Mounted {
         new: New<'_>,
         flags: i32,
     ) -> Result<Attr> {
+        self.check_room(None, flags)?;
         if is_ticket(dir) {
             return Box::pin(self.rings.redeem(asker, dir)).await;
         }

@@ -142,7 +142,7 @@ impl Filesystem for Requests {
     ) {
         let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
-        answer!(self, reply, |fs| fs.node.create_unnamed(ino(dir), new).await,
+        answer!(self, reply, |fs| fs.create_unnamed(ino(dir), new, flags).await,
             |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 

@@ -101,6 +101,9 @@ fn check_name(name: &[u8]) -> Result<()> {
 impl Node {
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         check_name(name)?;
+        if is_acl(name) {
+            Box::pin(self.core.wait_for_room_for_acls()).await?;
+        }
         let found = self.core.transact(Effect::Reads, |txn| {
             if is_acl(name) {
                 txn.afterwards(|state, ino| state.promise_acls(ino), ino);

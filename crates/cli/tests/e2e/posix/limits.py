@@ -30,10 +30,10 @@ def opened(mount, flags=os.O_RDWR):
 
 
 @contextlib.contextmanager
-def suspended(pid):
+def suspended(pid, with_children=True):
     """With its children, of which Shoal's warden is one."""
     pids = [int(pid)]
-    for process in filter(str.isdigit, os.listdir("/proc")):
+    for process in filter(str.isdigit, os.listdir("/proc") * with_children):
         with contextlib.suppress(OSError), open(f"/proc/{process}/stat") as stat:
             pids += [int(process)] * (stat.read().rsplit(")", 1)[1].split()[1] == pid)
     try:
@@ -76,6 +76,26 @@ def suspended_mapping():
     with suspended(PID_A):
         os.pwrite(theirs, b"new", 0)
         return view[:] == b"old"
+
+
+def multiplied_mapping():
+    """Takes 2 GB for page tables. Only the daemon is paused, and it hears of none but the first mapping."""
+    size, populate_read = 64 << 20, 22
+    os.ftruncate(theirs := opened(B), size), os.pwrite(theirs, b"old", size - 3), os.fsync(theirs)
+    view = mmap.mmap(opened(A, os.O_RDONLY), size, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    view.madvise(populate_read)
+    address = next(int(line.split("-")[0], 16) for line in open("/proc/self/maps") if f"{scratch}/file" in line)
+    # With an old size of 0 `mremap` copies only shared mappings, but this flag leaves any in place.
+    libc.mremap.restype, may_move_and_keep = ctypes.c_void_p, 1 | 4
+    length, copies = ctypes.c_size_t(size), []
+    for _ in range(16000):
+        copies.append(libc.mremap(ctypes.c_void_p(address), length, length, may_move_and_keep, None))
+        view.madvise(populate_read)
+    with suspended(PID_A, with_children=False):
+        os.pwrite(theirs, b"new", size - 3)
+        found = []
+        started(lambda: found.append(libc.memcmp(ctypes.c_void_p(copies[-1] + size - 3), b"old", 3))).join(1)
+        return found == [0]
 
 
 def read_into_mapping():
@@ -129,7 +149,7 @@ def unheard_syncfs():
 
 
 CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
-for case in [*CASES, unheard_syncfs, suspended_mapping]:
+for case in [*CASES, unheard_syncfs, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))
         try:

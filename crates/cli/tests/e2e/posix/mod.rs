@@ -158,6 +158,8 @@ scenarios! {
         a_mount_ends_if_its_pages_cannot_go_though_its_node_runs: "--nodes 2 --servers 1",
         stores_that_were_held_and_found_no_room_fail_the_sync: "--nodes 2 --servers 1 --size 128MiB",
         the_kernel_holds_no_more_pages_than_the_warden_has_time_for: "--nodes 2 --servers 1 --set lease=3500ms --set lock_idle_time=1h",
+        no_more_files_are_open_for_reading_than_the_warden_has_time_for: "--nodes 1 --servers 1 --set lease=4s",
+        the_kernel_holds_no_more_acls_than_the_warden_has_time_for: "--nodes 1 --servers 1 --set lease=4s --set lock_idle_time=1h",
         a_write_waits_until_another_nodes_stores_are_committed: "--nodes 2 --servers 1 --set lease=1h --set lock_idle_time=1h",
     }
     paused {

@@ -235,3 +235,43 @@ def the_kernel_holds_no_more_pages_than_the_warden_has_time_for():
     assert cached(large) == 64 * MiB and held() <= 1792 * MiB, held()
     same({read(f"{M[1]}/{number}")[0] for number in range(0, 2000, 97)}, {1})
     same({view[0] for view in views[:300]}, {1})
+
+
+def no_more_files_are_open_for_reading_than_the_warden_has_time_for():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (17000, 17000))
+    write(spare := f"{M[0]}/spare", b"kept")
+    files = [os.open(f"{M[0]}/{number}", os.O_RDWR | os.O_CREAT) for number in range(16384)]
+    for path, flags in (spare, os.O_RDWR | os.O_TRUNC), (f"{M[0]}/new", os.O_CREAT), (M[0], os.O_RDWR | os.O_TMPFILE):
+        with fails("ENFILE"):
+            os.open(path, flags)
+    same((os.path.exists(f"{M[0]}/new"), os.stat(spare).st_size), (False, 4))
+    # Neither of these gives the warden more to do.
+    write(f"{M[0]}/new", b"new"), read(f"{M[0]}/7")
+    os.close(files.pop())
+
+    def reopened():
+        with contextlib.suppress(OSError):
+            return read(spare)
+
+    same(eventually(reopened), b"kept")
+
+
+def the_kernel_holds_no_more_acls_than_the_warden_has_time_for():
+    """With this lease that is 8,192 files'. The lack of an ACL is kept too."""
+
+    def ask(file):
+        with fails("ENODATA"):
+            os.getxattr(file, "system.posix_acl_access")
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (9000, 9000))
+    pid, files = pid_of("node-0"), [os.open(f"{M[0]}/{number}", os.O_WRONLY | os.O_CREAT) for number in range(8200)]
+    for file in files:
+        ask(file)
+    pause(pid)
+    with ThreadPoolExecutor(1) as pool:
+        thread, asking = pool.submit(threading.get_native_id).result(), pool.submit(ask, files[0])
+        eventually(lambda: asking.done() or b"fuse" in read(f"/proc/self/task/{thread}/stack"))
+        was_kept = asking.done()
+        os.kill(pid, signal.SIGCONT)
+    asking.result()
+    assert not was_kept

@@ -2,6 +2,7 @@
 //!
 //! It has three eighths of a lease, and takes longer the more pages and files there are. So the node counts what it
 //! gives the kernel, and at the bound revokes the pages of the files that were read longest ago before it gives more.
+//! Files with ACLs have a bound of their own, which only the reads that are under way can overstep.
 //!
 //! Invariants:
 //! - Every file with a promise of pages is counted, with at least as many bytes as the kernel has of it.
@@ -23,12 +24,15 @@ const BYTES_PER_SECOND: f64 = (512 << 20) as f64;
 const FILE_BYTES: u64 = 1 << 20;
 /// However short the lease, one instruction must have room for all the pages that it touches.
 const LEAST_BYTES: u64 = 32 << 20;
+/// Files whose ACLs the kernel may have, for each second of the lease or part of one.
+const ACLS_PER_SECOND: usize = 2048;
 
 #[derive(Default)]
 pub struct Load {
     files: BTreeMap<Ino, Counted>,
     total: u64,
     reads: u64,
+    with_acls: BTreeSet<Ino>,
     unpromised: BTreeSet<Ino>,
 }
 
@@ -46,7 +50,12 @@ impl Load {
         self.files.insert(ino, Counted { bytes, last_read: self.reads });
     }
 
+    pub(super) fn add_acls(&mut self, ino: Ino) {
+        self.with_acls.insert(ino);
+    }
+
     pub(super) fn note_acls_gone(&mut self, ino: Ino) {
+        self.with_acls.remove(&ino);
         self.unpromised.insert(ino);
     }
 }
@@ -84,9 +93,31 @@ impl State {
         }
         false
     }
+
+    /// True if the kernel may be given one more file's ACLs. The oldest go early enough that it seldom has to wait.
+    fn make_room_for_acls(&mut self) -> bool {
+        let bound = self.lease().as_secs_f64().ceil() as usize * ACLS_PER_SECOND;
+        while self.promises.acls.len() > bound / 8 * 7
+            && let Some((_, ino)) = self.promises.acls.pop_front()
+        {
+            self.revoke(&Key::first(ino, Kind::Xattr).only());
+        }
+        self.promises.load.with_acls.len() < bound.max(1)
+    }
 }
 
 impl Core {
+    pub async fn wait_for_room_for_acls(&self) -> Result<()> {
+        while !self.with(State::make_room_for_acls) {
+            let nap = self.with(|state| state.heartbeat_interval()) / 16;
+            let making = self.wait(|state| state.make_room_for_acls().then_some(()));
+            if let Ok(made) = self.env.timeout(nap, making).await {
+                return made;
+            }
+        }
+        Ok(())
+    }
+
     /// Revocations go round these pages meanwhile, since their own file's may be the one to make room.
     pub async fn wait_for_room_for_pages(&self, ino: Ino, read: &Range<u64>) -> Result<()> {
         let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));

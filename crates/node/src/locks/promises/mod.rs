@@ -221,6 +221,7 @@ impl State {
     pub fn promise_acls(&mut self, ino: Ino) {
         let (now, promises) = (self.env.now(), &mut self.promises);
         if promises.cache.is_some() {
+            promises.load.add_acls(ino);
             let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new(None));
             promises.acls.extend(before.is_none_or(|before| before.revoking.is_some()).then_some((now, ino)));
         }
