@@ -10,7 +10,7 @@ itself, libfuse's `passthrough_ll` gives it too, and no daemon could prevent it 
 | Mended ([67](67-one-rule-for-mapped-pages.md), [68](68-a-size-that-is-out-of-date.md)) | Pages that lagged behind a write-back or a truncation. Stores that undid writes. Atomic instructions, and SQLite's WAL. Dirty pages in a failover. False ends on dead mounts, on nodes without a lease, and on mounts that root didn't make |
 | Refused | Unseen `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel's own truncation. Stores behind a fence |
 | Errors already | `ESTALE` for nameless files behind a fence, and in racing moves. `EPERM` for a new owner on a paused node. `EDEADLK` for description locks |
-| The platform's | [Eight](../docs/posix.md#limits-of-the-platform), one of them new |
+| The platform's | [Nine](../docs/posix.md#limits-of-the-platform), two of them new |
 | **Neither, at first** | A late warden, three narrow false ends, and busy directories' times. [97](97-work-with-a-bound.md) and [98](98-no-false-end.md) took those up, and [this is left](../docs/posix.md#wrong-answers-that-remain) |
 
 ## The platform's
@@ -27,6 +27,30 @@ The last is new, and came from reading `invalidate_inode_pages2`. A direct read 
 [67](67-one-rule-for-mapped-pages.md), another node that merely reads the file does too.
 
 A daemon could turn the `getcwd` in `old_parent` into an error, by keeping a lock on the name of every directory that its kernel has. `..` would stay wrong, so we didn't.
+
+### Pages that are mapped many times
+
+We read the source of Linux 6.1. `dup_mmap` links each of a child's mappings into the file's tree with no request to the daemon, and a fault on a page that is cached makes none either. To drop a page, `unmap_mapping_range_tree`
+goes through that tree one mapping at a time, and those that it hasn't reached can still be read. Ending the connection unmaps nothing. So the work has no bound even for a single page, and a daemon could prevent it only by letting nothing be mapped or run.
+
+`multiplied_mapping` makes its copies with `mremap`, which needs no processes. With 16,000 copies of 64 MiB it was wrong on Shoal, and with two it was right. It was wrong on `passthrough_ll` with `cache=auto` too, which drops no pages for a paused daemon at all.
+A node that has its lease isn't affected, since its recall waits for the drop.
+
+## Two that stay
+
+**A former mode, on a mount that root didn't make** ([78](78-an-independent-check.md)). We built none of these:
+
+| Option | Flaw |
+|---|---|
+| Hold the recall until our answer is in | The kernel notes its version of the attributes before it queues the request (`fuse_do_getattr`). So a revocation that was sent before we could know of the request spoils the answer too, as does a local write |
+| Fail the request while the mode is in doubt | Nothing would ever end the doubt, and `stat` sends the same request |
+| Check again in the daemon | It hears of no `access`, and of no call that the kernel has wrongly refused. To do all checks itself, it would have to give up the kernel's cache of names |
+| Look at the file by a path | It may have none. And the caller may hold a directory's lock that the lookup needs |
+
+A daemon that kept nothing in the kernel could prevent it, so it isn't the platform's, and stays listed as ours.
+
+**Flipped bits in both copies of the last batch** ([damage.md](../docs/damage.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
+Comparing the copies doesn't do: a power loss can tear each in a different place, and refusing that would keep a sound volume from starting.
 
 ## Whether this kernel has the fix for `sendfile`
 

@@ -27,7 +27,26 @@ With the node paused, on a very busy machine, one run each:
 **The price:** a working set beyond 1.75 GiB, or 1,700 mapped files, is faulted in again and again. One file that is larger loses all its pages each time. A pass through 4,000 MiB of holes took 4.4 s, and through 1,780 MiB 2.2 s,
 so a single pass costs no more for each byte. The main job maps nothing.
 
-It doesn't bound how many processes map a page, which a daemon never hears of, nor how many files are open.
+### Open files and ACLs
+
+At first only pages were counted. But the warden also makes one call for each file with cached ACLs, and one for each that is open for reading. For the latter it has only the eighth of a lease
+that the leader waits beyond its end, which is 437 ms. With the node paused, on a very busy machine, one run:
+
+| | |
+|---|---|
+| Making 16,384 open files endless | 89 ms, so 5.4 µs each |
+| Dropping 8,192 files' ACLs | 10 ms of processor time, to the nearest 10 |
+
+| Option | |
+|---|---|
+| One budget for pages, ACLs and open files | Open files can't be taken back, so they would crowd out pages, though their turn comes later. Not built |
+| Drop ACLs by age alone, as before | That bounds them only by how fast the node answers |
+| **A bound for each** | 4,096 open files and 2,048 files' ACLs for each second of the lease. The oldest ACLs are revoked at seven eighths of theirs, and a read waits at the bound. An `open` gets `ENFILE` before it has made or truncated anything |
+
+Both are checked when a call begins, so calls that are under way together can overstep them by one each. At a fifth of the time allowed, there is room for tens of thousands of those.
+**The price:** a program that keeps more than 16,384 different files open for reading on one mount needs a longer lease. The main job keeps a few. Both tests failed before.
+
+How often a page is mapped can't be bounded: see [69](69-where-it-ends.md#pages-that-are-mapped-many-times).
 
 ## The runs that one merge frees
 
