@@ -42,6 +42,10 @@ impl Server {
         if config.settings.server_threads > 0 {
             threads.bulk = config.settings.server_threads.min(1024) as usize;
         }
+        if config.settings.session_threads > 0 {
+            // The first prompt thread is the journal's.
+            threads.prompt = 1 + config.settings.session_threads.min(1024) as usize;
+        }
         config.settings.server_threads = threads.bulk as u64;
         let (env, devices) = config.connect(threads)?;
         block_on(async {

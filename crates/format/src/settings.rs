@@ -124,6 +124,8 @@ settings! {
     server_cache_bytes: u64 = 1024 * MIB,
     /// The server's threads for merging and compacting. 0: three for every four cores, and at most twelve.
     server_threads: u64 = 0,
+    /// The leader's threads for its nodes' connections. 0: four with 8 to 19 cores, fewer below, and up to eight above.
+    session_threads: u64 = 0,
     /// A shard is merged when its oldest run is this old. Waiting lets changes to one leaf add up.
     #[serde(with = "humantime_serde")]
     merge_delay: Duration = ms(3000),

@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use shoal_disk::Volume;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::file_lock::LockCall;
@@ -46,8 +46,8 @@ pub const LANE: Lane = Lane::PromptOn(1);
 const STEPS: u64 = 16 << 10;
 /// The leaves that a grant names: enough for a directory of a few thousand files.
 const LEAVES: usize = 4;
-/// Some tens of microseconds.
-const SPINS: u32 = 2000;
+/// About as long as several others' turns at the mutex.
+const SPINS: u32 = 4000;
 /// Between two steps of a long task, so that others get the mutex and the thread.
 const PAUSE: Duration = Duration::from_micros(200);
 
@@ -227,11 +227,21 @@ impl Locks {
         })
     }
 
+    /// Whoever has the mutex is running, and will be done far sooner than a sleeper could be woken. So we keep
+    /// trying, even when another waiter gets in first.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        for _ in 0..SPINS {
+            if let Some(guard) = self.state.try_lock() {
+                return guard;
+            }
+            std::hint::spin_loop();
+        }
+        self.state.lock()
+    }
+
     /// Changes the state, and sends the grants and recalls that follow.
     fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        // Whoever has it is running, and will be done far sooner than a sleeper could be woken.
-        (0..SPINS).take_while(|_| self.state.is_locked()).for_each(|_| std::hint::spin_loop());
-        let mut guard = self.state.lock();
+        let mut guard = self.lock();
         let state = &mut *guard;
         let was_behind = state.is_behind();
         let result = change(state);
