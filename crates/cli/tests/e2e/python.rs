@@ -31,7 +31,8 @@ fn processes() {
 fn retries() {
     let hasty = "--size 64MiB --set rest_time=0s --set compact_fan_in=2 --set compact_delay=10ms";
     let small = "--set page_bytes=512 --set list_entries=1 --set node_cache_bytes=0 --set backlog_chunks=4";
-    run("retries", &format!("{hasty} {small}"));
+    // Only a node that reads the index for itself can find that its blocks were reused.
+    run("retries", &format!("{hasty} {small} --set search_leader_matches=0"));
 }
 
 #[test]
