@@ -150,7 +150,8 @@ fn so_is_one_that_never_stops_beating_on_the_first() {
             }
         });
         // Twice the leader's timeout, and time for a few bids.
-        let in_time = cluster.outside.env().timeout(4 * SECOND, join_all(searching)).await;
+        let limit = 2 * cluster.shape.settings.leader_timeout + SECOND;
+        let in_time = cluster.outside.env().timeout(limit, join_all(searching)).await;
         assert!(in_time.is_ok());
         cluster.world.heal();
     });

@@ -7,7 +7,7 @@ use shoal_sim::model::Op;
 
 use super::*;
 
-/// These are about a node that reads the index for itself, so the leader finds nothing for it.
+/// The leader finds nothing for a node, which so reads the index for itself from the start.
 fn unaided() -> Shape {
     let mut shape = small();
     shape.settings.search_leader_matches = 0;
@@ -44,7 +44,18 @@ async fn overwrite(cluster: &Cluster, writer: &Client, root: Ptr, sector: &[u8])
 
 #[test]
 fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
-    play(0..3, unaided(), async |cluster, [writer, reader]| {
+    stall_a_search_and_rewrite_its_blocks(unaided());
+}
+
+/// The node begins to read the index only after the stall, so it has nothing to restart.
+#[test]
+fn one_that_stalls_after_the_leaders_first_matches_is_exact_too() {
+    stall_a_search_and_rewrite_its_blocks(small());
+}
+
+fn stall_a_search_and_rewrite_its_blocks(shape: Shape) {
+    let is_unaided = shape.settings.search_leader_matches == 0;
+    play(0..3, shape, async |cluster, [writer, reader]| {
         let mut expected = Vec::new();
         for i in 0..3000 {
             expected.push(tagged_file(&writer, &format!("f{i}")).await);
@@ -59,7 +70,7 @@ fn a_stalled_search_whose_blocks_are_rewritten_restarts_and_is_exact() {
         assert_eq!(reader.process.count(Mark::SearchRestarted), 0);
 
         let hits = search.finish().await.unwrap();
-        assert!(reader.process.count(Mark::SearchRestarted) > 0);
+        assert_eq!(reader.process.count(Mark::SearchRestarted) > 0, is_unaided);
         assert_eq!(hits.iter().map(|hit| hit.ino).collect::<Vec<_>>(), expected);
     });
 }
