@@ -35,7 +35,7 @@ Each run put 89 wrong records of 19 kinds among the true ones, and the judge nam
 
 ## The counts
 
-Twelve runs took 51 minutes in all. The last three were of "Have the kernel take a new mode in before it checks a permission by it". **Later commits have not had this check.**
+Twelve runs took 51 minutes in all. The last three were of "Have the kernel take a new mode in before it checks a permission by it". [Later commits](#the-repeat-after-the-last-fixes) are counted apart.
 
 | | |
 |---|---|
@@ -71,6 +71,41 @@ Only the last was built (`fuse/kept_modes.rs`), and its cost wasn't measured. It
 - A running node or server that meets a rolled-back store exits, and doesn't wait for the true one. That is safe, but no document said so. [promises.md](../docs/promises.md) now does.
 - One rule of the judge was wrong. It took any later sync as proof that a mount had outlived an error, but a sync with nothing to save succeeded in the 10 ms between two failed searches and their node's end.
   An error is now wrong if its mount makes a kept change afterwards, or syncs more than 0.1 s later. The same record was judged again, and nothing was run again.
+
+## The repeat after the last fixes
+
+A second person, who wrote neither Shoal nor the judge, ran it again. Each row is three clusters side by side, unless it says otherwise. The machine was shared, and at times very busy.
+The *last build* is of "Have the node read the index itself in the Python test of searches that are cut short", with debug assertions.
+
+| Build and run | Faults | Calls | Syncs | Searches | Files made in a ring | Verdict |
+|---|---|---|---|---|---|---|
+| "Give back many locks in one message…", 120 s, by the first checker | 52 | 765,314 | 1,943 | 3,934 | | Clean |
+| A release build from just before the last, 150 s, twice | 138 | 1,952,152 | 4,947 | 10,008 | Not counted | Clean |
+| The same under `shoal run`, one cluster, 90 s | 16 | 145,143 | 361 | 733 | 813 | Clean |
+| The last build under `shoal run`, 300 s | 119 | 3,413,710 | 9,937 | 19,944 | 24,159 | **One cluster not clean** |
+| That cluster's seed without `shoal run`, 270 s, to find the cause | 23 | 1,546,267 | 4,380 | 8,735 | | **Not clean, in the same way** |
+| The last build, 240 s | 103 | 1,923,325 | 4,908 | 9,908 | | Clean |
+| The last build under `shoal run`, 120 s | 60 | 838,220 | 2,098 | 4,259 | 5,693 | Clean |
+
+The clean runs don't cancel the other two: they wrote less, and so never met the cause. No run lost a synced change, gave a wrong search or left an unclean volume.
+
+The rules needed no change for the cache of data, the locks of whole paths, listings from a view or searches by standbys, since those promise nothing new. The workload needed one for `shoal run`, which half the busy clients use:
+each soon changed its user, and the library then stood aside for good. They now change it past the library, and record each file that goes through a ring. Renames within a ring aren't tried.
+
+## What the repeat found: no space on a mostly empty volume
+
+After two to four minutes a volume of 256 MiB refused calls with `ENOSPC`, on and off for 15 to 30 s at a time, with 159 to 176 MB of its 234 MB free. The judge allows `ENOSPC`, and noticed only what followed from it:
+
+| In the two runs | |
+|---|---|
+| 470 stores to mappings were lost, and 1,913 reads missed them | All were made within 1.5 s of an `ENOSPC`. That is the known limit of a full volume, and no `msync` had covered them |
+| 92 reads failed with `ENOSPC` | The kernel writes a file's dirty pages back before a read, and seems to pass the error on. The documents said that reading always works |
+
+A commit needs free space in pieces of 260 KiB, and files also take the large pieces first. So once the volume has been written over from end to end, the files that survive are scattered through all of it.
+At one refusal the pool had 179 MB in 1,927 pieces, of which 13 MB were large, and those were the reserve's. A build from before shards did the same within 130 s with no faults, so it is old.
+
+**It is not mended,** because the allocator was not to be changed in the last minutes. Two ways are open, and neither was built: let files take fragments first once large pieces are scarce,
+or let any commit use small pieces, as a deletion on a full volume does. [posix.md](../docs/posix.md#space) states the limit.
 
 ## What it doesn't cover
 
