@@ -31,7 +31,20 @@ The answer to any `SETATTR` is worse. The kernel takes it in whenever its caller
 | **Watch the caller in `/proc`** | The answer wakes it, and it doesn't sleep before it is done. So it is done once it isn't runnable, or has run for a millisecond |
 
 An answer that hasn't been sent when a look begins is read again. The same wait now comes before a look at a new mode, which had the same gap; that has no test of its own.
-A caller that we can't see gets a quarter of a second, and no notice waits for more than two leases. Those are guesses, and [posix.md](../docs/posix.md#wrong-answers-that-remain) says so.
+
+### No limit on that wait
+
+At first this wait was part of the look, and so shared its limit of two leases. A test holds the caller of `fchmod` off its processor with a real-time thread: the append returned, and a read on the other node found nothing new.
+The limit is there because a look can wait for other nodes. This wait is only for the scheduler, so it can be part of no circle. It now comes first, and has no limit. One wait is enough, since any later answer is read
+after the notice came. The price is that a starved thread holds up other nodes' appends and `chown` of that file, and can hold up an `open` on its own node. With no `SETATTR` to wait for, it costs one look in a table.
+
+Three cases are left, all found by reading, and [posix.md](../docs/posix.md#wrong-answers-that-remain) lists them.
+
+| Case | Why it isn't refused |
+|---|---|
+| A caller that we can't see gets a quarter of a second | Taking the inode's lock would be exact, but a write, a seek and a permission check each start a look while they hold that lock. Refusing such callers' `SETATTR` would break `cp -p` and `tar` for them |
+| The node dies or loses its lease while the caller starves | The answer then undoes the warden's 2⁶². Ending the mount doesn't help, since an answer that has been sent is taken in all the same |
+| The look itself takes over two leases | Without that limit, a truncation whose notice was sent again could wait for itself ([67](67-one-rule-for-mapped-pages.md#what-it-costs)) |
 
 ## An append that hasn't returned
 
@@ -43,3 +56,6 @@ That can happen, since the writer gives up its lock while its notice is under wa
    `NOTIFY_STORE` can, since it clears no page. The notice would carry only a size, which is safe to send again.
 
 It would make every reader of a growing file wait for the slowest follower, as the writer does now.
+
+We looked for something smaller, and built neither. Keeping the lock without the second step makes a follower's look wait for a last page that waits for that lock.
+Telling the followers *before* the append fails too: any short read or `fstat` there lowers the size again, unless the writer keeps the lock, which is the first case.

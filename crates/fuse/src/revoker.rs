@@ -190,13 +190,20 @@ impl OuterCache for Revoker {
         }
     }
 
-    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
-        let (env, at, setters) = (self.env.clone(), self.at.clone(), self.setters.clone());
-        let look = move || {
-            inos.iter().for_each(|ino| setters.wait_for(*ino));
-            outside::look_at(&at, &inos)
+    fn settle(&self, mut inos: Vec<Ino>) -> BoxFuture<'static, ()> {
+        let (env, setters) = (self.env.clone(), self.setters.clone());
+        let settling = async move {
+            inos.retain(|ino| setters.has(*ino));
+            if !inos.is_empty() {
+                env.blocking(move || inos.iter().for_each(|ino| setters.wait_for(*ino))).await;
+            }
         };
-        async move { env.blocking(look).await }.boxed()
+        settling.boxed()
+    }
+
+    fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
+        let (env, at) = (self.env.clone(), self.at.clone());
+        async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
     }
 
     fn can_refresh(&self) -> bool {
@@ -204,12 +211,8 @@ impl OuterCache for Revoker {
     }
 
     fn raise_size(&self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {
-        let (revoker, setters) = (self.clone(), self.setters.clone());
-        let raising = async move {
-            revoker.env.blocking(move || setters.wait_for(ino)).await;
-            revoker.push_size(ino, size).await;
-        };
-        raising.boxed()
+        let revoker = self.clone();
+        async move { _ = revoker.push_size(ino, size).await }.boxed()
     }
 
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {

@@ -1,8 +1,8 @@
 //! Keeps the answer to a `SETATTR` from undoing a newer size or owner.
 //!
 //! The kernel disregards any other answer that is out of date. This one it takes in whenever its caller next runs,
-//! which may be after another node has changed the file and our kernel has looked. So a look comes either before the
-//! attributes for that answer are read, or after its caller has run.
+//! which may be after another node has changed the file and our kernel has looked. So a look begins either before the
+//! attributes for that answer are read, or after its caller has run, however long that takes.
 //!
 //! A `SETATTR` holds the inode's lock, so a file has one at a time, and the next shows that the last is over.
 
@@ -48,6 +48,11 @@ impl Setters {
         // Under the mutex, since until this is sent the caller sleeps, and would seem to be done.
         send(reply);
         None
+    }
+
+    /// If not, there is nothing to wait for.
+    pub fn has(&self, ino: Ino) -> bool {
+        self.0.lock().stages.contains_key(&ino)
     }
 
     /// Returns once no answer with attributes from before this call can still be taken in. It blocks.

@@ -118,20 +118,26 @@ impl State {
         // Long enough to wait out a dead node that holds the file.
         let (env, patience) = (self.env.clone(), 2 * self.lease());
         let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
+        let settling = self.promises.cache().map(|cache| cache.settle(vec![ino]));
         let (core, looking) = (self.core.clone(), self.promises.refresh(vec![ino]).filter(|_| can_refresh));
         let setting_right = async move {
             if OptionFuture::from(looking).await != Some(true) {
                 raise_size(core, ino).await;
             }
         };
-        async move { _ = env.timeout(patience, setting_right.boxed()).await }
+        async move {
+            OptionFuture::from(settling).await;
+            let _ = env.timeout(patience, setting_right.boxed()).await;
+        }
     }
 
     /// For a new connection, when notices may have been lost with the last.
     pub fn look_at_all_again(&mut self) {
         self.sizes.forget_heard(Ino(0)..=Ino(u64::MAX));
-        if let Some(looking) = self.promises.refresh(self.promises.inodes()) {
-            self.env.detach(Lane::Prompt, looking.map(drop));
+        if let Some(cache) = self.promises.cache() {
+            let inos = self.promises.inodes();
+            let (settling, looking) = (cache.settle(inos.clone()), cache.refresh(inos));
+            self.env.detach(Lane::Prompt, settling.then(|()| looking).map(drop));
         }
     }
 }

@@ -253,3 +253,46 @@ def an_append_is_seen_whatever_else_is_being_done_to_the_file():
                 size += 1
         finally:
             [child.kill() for child in reversed(children)]
+
+
+def an_append_waits_for_a_caller_that_is_starved_of_its_answer():
+    """The answer to its `fchmod` has the old size. It gets no processor for over two leases, from a thread that outranks it."""
+
+    def outrank(priority):
+        os.sched_setaffinity(0, processor), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+    def set_mode():
+        own = os.open(f"{B}/log", os.O_RDONLY)
+        flags[is_open] = 1
+        eventually(lambda: flags[may_set])
+        outrank(1), os.fchmod(own, 0o600)
+
+    def take_the_processor():
+        eventually(lambda: flags[may_take])
+        outrank(2)
+        until, flags[is_taken] = time.monotonic() + 30, 1
+        while not flags[is_over] and time.monotonic() < until:
+            pass
+
+    write(f"{A}/log", b"first")
+    log, file = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND), os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT)
+    processor, flags = [min(os.sched_getaffinity(0))], mmap.mmap(-1, 5)
+    is_open, may_set, may_take, is_taken, is_over = range(5)
+    setter, hog = Child(set_mode), Child(take_the_processor)
+    eventually(lambda: flags[is_open])
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            with paused(pid_of("node-1")):
+                flags[may_set] = 1
+                eventually(lambda: b"fuse_do_setattr" in read(f"/proc/{setter.pid}/stack"))
+                flags[may_take] = 1
+                eventually(lambda: flags[is_taken])
+            eventually(lambda: os.fstat(log).st_mode & 0o777 == 0o600)
+            eventually(lambda: b"State:\tR" in read(f"/proc/{setter.pid}/status"))
+            appending = pool.submit(os.write, log, b"second")
+            if wait([appending], 9).done:
+                same(aio.read(file, 100, 5), b"second")
+        finally:
+            flags[is_over] = 1
+    hog.result(), setter.result()
+    same((appending.result(), aio.read(file, 100, 5)), (6, b"second"))

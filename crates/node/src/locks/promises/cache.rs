@@ -16,6 +16,12 @@ pub trait OuterCache: Send {
     /// These inodes' promises have run out, so there is no point in keeping them.
     fn prune(&self, inos: Vec<Ino>);
 
+    /// Resolves once no answer from before this call can still undo what it is told next about these inodes.
+    /// That waits for programs to get a processor, and never for a node, so it needs no time limit.
+    fn settle(&self, _: Vec<Ino>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Resolves once it has the present attributes of those of these inodes that it has at all.
     /// False if it won't take them in just now.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
