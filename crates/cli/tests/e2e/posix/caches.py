@@ -389,6 +389,10 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
     eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
     os.kill(victim, signal.SIGKILL), os.kill(slow, signal.SIGCONT)
     eventually(lambda: not os.path.exists(tasks) or len(os.listdir(tasks)) == 1)
+    # The warden may not have ended the connection yet, and a call that waits for that gets another error.
     with fails("ENOTCONN"):
+        with contextlib.suppress(ConnectionAbortedError):
+            os.statvfs(A)
+            raise AssertionError("a dead mount answered")
         os.statvfs(A)
     follower.kill(), holder.kill(), truncator.result(), writer.result()
