@@ -66,3 +66,27 @@ The rest of the stall comes after the new leader is up: every node makes a new T
 
 Filling a volume with empty files, five servers took 3.3 million a second for the first three minutes, and about 2 million after that, where one leader had taken 1.4 million. Merge lag stayed near 3 s.
 Writers were slowed by the index: each tier above the first has one compaction at a time. That is five times the customer's peak, so we left it.
+
+## 7. A lag that was the machine's
+
+On one machine, three long runs at 400,000 held the rate but lagged by up to 20, 29 and 33 s, while an unpaced run at 700,000 lagged by 3.8. **We blamed the disk, and were wrong:** it was 22 to 39% busy while the lag was worst.
+
+The lag was high for just as long as the machine's free memory was falling, as the store's files filled the page cache. The machine is virtual, and the first touch of a page is slow. The unpaced run had followed another, in memory that had been used.
+So we touched 107 GiB first, and ran again. The lag was 3.2 to 3.9 s throughout. Syncs still took 490 ms at p99, on one disk that was up to 80% busy.
+
+It does show a weakness. In the last of the three, both helping servers were dismissed as too slow, when the whole machine was slow.
+
+## 8. The customer's day
+
+We filled a volume with 3 billion files and 10 billion tags in 23 minutes, on 32 stores of two cores and five servers. Then 240 mounts on 24 machines ran the main job at 400,000, with `--change-earlier`.
+
+**The half-hour run left no report.** In its 21st minute the host took a client's machine away, and the benchmark fails as a whole when it loses one. By then it had made about 490 million files, and outlived a helping server and the leader.
+There was time for only ten minutes more, on the same volume. It made 354,000 files a second, with 4 to 6 s of lag, and none of 38,430 answers was wrong.
+
+- **Freeing is the next backlog.** From the fourth minute more than `backlog_extents` were waiting, and writers were slowed for it, with a pressure of up to 0.2. Nearly every retag of an old file frees a leaf of its own. We haven't profiled it.
+- **A retag took 94 ms.** Writers wait for their retags, so that alone caps 480 of them at about 350,000 files a second. We first put it down to cold caches. But the same machines then ran for ten minutes on an empty volume,
+  and a retag took 78 ms, for 381,000 files a second. So most of it isn't the volume's size. The leader was 56 to 60% busy in both, and [99](99-what-a-thousand-nodes-wait-for.md) tells how requests queue there.
+  The 31 ms above was in a run of 45 s, on other machines and with 8 stores.
+- **A search took 126 ms at the median,** against 78 on the empty volume. It reads a leaf from each sorted file, and cold pages above its files' leaves.
+- **The failover took 3.4 s,** of which loading the state was 1.2 s, against 0.4 with 8 stores and a young volume.
+- When the helping server was cut off, syncs took up to 1.6 s and searches 1.5. Neither should wait for it, and by library neither had. We don't know whether that was Shoal, or the cutting itself, which reconfigures every machine's tunnel.
