@@ -47,7 +47,7 @@ A node that has its lease isn't affected, since its recall waits for the drop.
 | Check again in the daemon | It hears of no `access`, and of no call that the kernel has wrongly refused. To do all checks itself, it would have to give up the kernel's cache of names |
 | Look at the file by a path | It may have none. And the caller may hold a directory's lock that the lookup needs |
 
-A daemon that kept nothing in the kernel could prevent it, so it isn't the platform's, and stays listed as ours.
+A daemon that kept nothing in the kernel could prevent it, so it isn't the platform's, and stayed listed as ours. [108](108-a-mode-that-the-kernel-is-seen-to-have.md) has since mended it.
 
 **Flipped bits in both copies of the last batch** ([damage.md](../docs/damage.md#limits)). A checksum for each sector would tell rot from a torn write, but a batch has one for the whole, so that changes the format.
 Comparing the copies doesn't do: a power loss can tear each in a different place, and refusing that would keep a sound volume from starting.

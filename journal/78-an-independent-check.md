@@ -64,7 +64,7 @@ Its first form passed with the bug in place: the recall had a commit to flush, a
 | Give no timeout with a new mode, so that nothing is revoked | A local write, or another answer, also makes the kernel drop ours |
 | **Hold an answer with a new mode until a look of our own has put that mode into the kernel** | One local look for each change of mode, only on nodes that use the file afterwards, and a table entry for each inode that the kernel has |
 
-Only the last was built (`fuse/kept_modes.rs`), and its cost wasn't measured. It needs root. [posix.md](../docs/posix.md#wrong-answers-that-remain) has what remains.
+Only the last was built (`fuse/kept_modes.rs`), and its cost wasn't measured. It needed root until [108](108-a-mode-that-the-kernel-is-seen-to-have.md).
 
 ## What else it showed
 

@@ -25,6 +25,7 @@ mod open_files;
 mod outside;
 mod owners;
 mod probe;
+mod reach;
 mod requests;
 mod retries;
 mod revoker;
@@ -148,6 +149,7 @@ impl Mount {
         });
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
+        revoker.device.get_or_init(|| identity.device);
         if let Err(error) = attach::limit_dirty_pages(identity) {
             debug!(%error, "can't limit the mount's dirty pages");
         }

@@ -11,7 +11,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat,
+};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_format::Ino;
 
@@ -75,17 +77,20 @@ pub fn look_between_writes(at: &Path, ino: Ino) {
     as_looker(at, || _ = open_by_number(ino).map(|file| utimensat(file, "", &times, AtFlags::EMPTY_PATH)));
 }
 
-/// As [`call`], with the mount for a working directory. Unlike opening it, that takes no request.
+/// As [`call`], with the mount for a working directory. Unlike opening it for reading, that takes no request.
 fn call_within<T: Send>(at: &Path, inside: impl FnOnce() -> T + Send) -> Option<T> {
-    call(|| {
-        // SAFETY: this gives the thread a working directory of its own, and touches no descriptor.
-        unsafe { unshare_unsafe(UnshareFlags::FS) }.ok()?;
-        std::env::set_current_dir(at).ok()?;
-        let result = inside();
-        // The thread lets go of it only some time after it has been joined, and `umount` would find the mount busy.
-        let _ = std::env::set_current_dir("/");
-        Some(result)
-    })?
+    call(|| within(&rustix::fs::open(at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?, inside))?
+}
+
+/// With `dir` for a working directory. Only within a [`call`].
+pub fn within<T>(dir: &OwnedFd, inside: impl FnOnce() -> T) -> Option<T> {
+    // SAFETY: this gives the thread a working directory of its own, and touches no descriptor.
+    unsafe { unshare_unsafe(UnshareFlags::FS) }.ok()?;
+    rustix::process::fchdir(dir).ok()?;
+    let result = inside();
+    // The thread lets go of it only some time after it has been joined, and `umount` would find the mount busy.
+    let _ = std::env::set_current_dir("/");
+    Some(result)
 }
 
 fn as_looker(at: &Path, look: impl FnOnce() + Send) {
@@ -112,15 +117,13 @@ pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
     })?
 }
 
-/// Has the kernel take in a file's present mode, and says whether it has. Only root can.
-pub fn look_at_mode(at: &Path, ino: Ino) -> bool {
-    let look = || {
-        let file = open_by_number(ino)?;
-        let mode = |how| Some(statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::MODE).ok()?.stx_mode);
-        let is_taken_in = || Some(mode(AtFlags::STATX_FORCE_SYNC)? == mode(AtFlags::STATX_DONT_SYNC)?);
-        (0..LOOKS).map(|_| is_taken_in()).find(|found| *found != Some(false))?
-    };
-    call_within(at, look) == Some(Some(true))
+/// Has the kernel take in a file's present mode and owner, and says whether it has. Only within a [`call`].
+pub fn look_at_mode(file: &OwnedFd) -> Option<bool> {
+    let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;
+    let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted).ok();
+    let mode = |how| stat(how).map(|found| (found.stx_mode, found.stx_uid, found.stx_gid));
+    let is_taken_in = || Some(mode(AtFlags::STATX_FORCE_SYNC)? == mode(AtFlags::STATX_DONT_SYNC)?);
+    (0..LOOKS).map(|_| is_taken_in()).find(|found| *found != Some(false)).unwrap_or(Some(false))
 }
 
 /// Whether a request from `thread` is one of our own.
@@ -134,7 +137,7 @@ pub fn is_looking(thread: u32) -> bool {
 }
 
 /// On the mount of the working directory.
-fn open_by_number(ino: Ino) -> Option<OwnedFd> {
+pub fn open_by_number(ino: Ino) -> Option<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, then the number's halves and its generation.
     let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
@@ -39,6 +39,8 @@ pub const NO_PAGES: i64 = -1;
 pub struct Revoker {
     env: Env,
     at: Arc<Path>,
+    /// The mount's, from before its first request.
+    pub device: Arc<OnceLock<(u32, u32)>>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
     pub setters: Arc<Setters>,
@@ -59,6 +61,7 @@ impl Revoker {
         Self {
             env: env.clone(),
             at: at.into(),
+            device: Arc::default(),
             kept_sizes: Arc::default(),
             open_files,
             setters: Arc::default(),

@@ -4,7 +4,7 @@
 //! which may be after another node has changed the file and our kernel has looked. So a look begins either before the
 //! attributes for that answer are read, or after its caller has run, however long that takes.
 //!
-//! A `SETATTR` holds the inode's lock, so a file has one at a time, and the next shows that the last is over.
+//! The answer to a `LINK` is of the same kind. Both hold the inode's lock, so a file has one at a time, and the next shows that the last is over.
 
 use std::collections::HashMap;
 

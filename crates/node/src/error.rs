@@ -66,6 +66,10 @@ pub enum Error {
     EndMoved,
     #[error("the kernel may be wrong about where the file ends; close it and open it again")]
     EndUnknown,
+    #[error(
+        "the kernel may have a former mode for the file, and can't be given the new one; use its full path"
+    )]
+    ModeUnknown,
     #[error("this node was fenced with changes that weren't synced, and has lost them; mount it afresh")]
     Lost,
     #[error("this node was fenced while its programs held file locks, and has lost them; mount it afresh")]
@@ -101,7 +105,7 @@ impl Error {
         match self {
             Error::NotFound => libc::ENOENT,
             Error::Exists => libc::EEXIST,
-            Error::Stale | Error::EndUnknown => libc::ESTALE,
+            Error::Stale | Error::EndUnknown | Error::ModeUnknown => libc::ESTALE,
             Error::NotDir => libc::ENOTDIR,
             Error::IsDir => libc::EISDIR,
             Error::NotEmpty => libc::ENOTEMPTY,

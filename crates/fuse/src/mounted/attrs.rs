@@ -28,25 +28,6 @@ impl Mounted {
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }
 
-    /// The same, for a request with no handle, after which the kernel may check a permission (`kept_modes`).
-    pub async fn get_mode(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        let attr = self.get_attr(asker, ino).await?;
-        if let Some(doubt) = self.kept_modes.doubt(ino, attr.mode)
-            && crate::is_root()
-            && !outside::is_calling(asker.thread)
-        {
-            let (at, setters) = (self.at.clone(), self.revoker.setters.clone());
-            let look = move || {
-                setters.wait_for(ino);
-                outside::look_at_mode(&at, ino)
-            };
-            if Box::pin(self.node.env().blocking(look)).await {
-                self.kept_modes.settle(doubt);
-            }
-        }
-        Ok(attr)
-    }
-
     /// The same, for `lseek`, which goes by the kernel's size and not by our answer. If the file was made
     /// endless while the request waited, the kernel disregards that answer. So it must look again first.
     pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<Attr> {

@@ -3,6 +3,7 @@
 mod attrs;
 mod data;
 mod ends;
+mod modes;
 mod names;
 mod opens;
 mod replies;
@@ -68,7 +69,7 @@ impl Mounted {
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
-            kept_modes: KeptModes::default(),
+            kept_modes: KeptModes::new(!crate::is_root()),
             revoker,
             warden,
             held,

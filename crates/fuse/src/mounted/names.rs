@@ -5,6 +5,7 @@ use shoal_node::{Attr, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
 use crate::owners::Asker;
+use crate::reach;
 
 impl Mounted {
     pub(super) async fn settle_moves(&self, asker: Asker) {
@@ -16,6 +17,9 @@ impl Mounted {
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         if let Some(ticket) = self.rings.look_up_ticket(asker, dir, name) {
             return ticket;
+        }
+        if let Some(ino) = reach::by_private_name(asker.thread, name) {
+            return self.node.find(ino).await;
         }
         let is_last = !matches!(name, b"." | b"..")
             && self.whole_paths.may_pay(&self.node, dir, name)
@@ -52,6 +56,11 @@ impl Mounted {
         let attr = self.node.create(dir, name, new).await?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
+    }
+
+    pub async fn link(&self, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
+        self.revoker.setters.begin(ino);
+        self.node.link(ino, dir, name).await
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {

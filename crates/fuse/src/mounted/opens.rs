@@ -24,6 +24,11 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
+/// For a `CREATE` of a file that the kernel may have already. It takes that answer in even after a revocation.
+fn unpromised(attr: Attr) -> Attr {
+    Attr { keep_until: Default::default(), ..attr }
+}
+
 #[derive(Default)]
 pub struct OpenDir {
     pub listing: Listing,
@@ -122,7 +127,7 @@ impl Mounted {
     ) -> Result<Attr> {
         self.check_room(None, flags)?;
         if is_ticket(dir) {
-            return Box::pin(self.rings.redeem(asker, dir)).await;
+            return Box::pin(self.rings.redeem(asker, dir)).await.map(unpromised);
         }
         loop {
             match self.make(asker, dir, name, new).await {
@@ -136,7 +141,7 @@ impl Mounted {
             let ino = found.ino;
             match self.open_existing(found, asker, flags).await.inspect_err(|_| self.withhold(ino)) {
                 Err(Error::NotFound) => {}
-                opened => return opened,
+                opened => return opened.map(unpromised),
             }
         }
     }

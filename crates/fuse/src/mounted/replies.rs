@@ -31,7 +31,7 @@ impl Mounted {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
-        self.kept_modes.offer(attr.ino, attr.mode);
+        self.kept_modes.offer(attr);
         let now = self.node.env().now();
         send(&(attr.keep_until - now), &(attr.keep_name_until - now));
         // We may have been paused between those two lines.
@@ -53,6 +53,7 @@ impl Mounted {
         let (node, ino) = (&self.node, attr.ino);
         while let Some(unsent) = self.revoker.setters.answer(ino, asker.thread, reply, |reply| {
             self.kept_sizes.set(ino, attr.size);
+            self.kept_modes.set(&attr);
             self.attr(reply, &attr);
         }) {
             let found = if is_resized {
@@ -62,6 +63,22 @@ impl Mounted {
             };
             // The change has been made, so it is too late to fail.
             (reply, attr) = (unsent, found.unwrap_or(attr));
+        }
+    }
+
+    /// It takes this one in too, and with its timeout, which a revocation that came first wouldn't end. So it has none.
+    pub async fn linked(
+        &self,
+        mut reply: ReplyEntry,
+        asker: Asker,
+        (dir, name): (Ino, &[u8]),
+        mut attr: Attr,
+    ) {
+        let (ino, keep_name_until) = (attr.ino, attr.keep_name_until);
+        while let Some(unsent) = self.revoker.setters.answer(ino, asker.thread, reply, |reply| {
+            self.entry(reply, dir, name, &Attr { keep_until: Default::default(), keep_name_until, ..attr });
+        }) {
+            (reply, attr) = (unsent, Box::pin(self.node.glance(ino)).await.unwrap_or(attr));
         }
     }
 

@@ -149,8 +149,8 @@ impl Filesystem for Requests {
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, asker, |fs| fs.node.link(ino(file), dir, &name).await,
-            |attr| fs.entry(reply, dir, &name, &attr));
+        answer!(self, reply, asker, |fs| fs.link(ino(file), dir, &name).await,
+            |attr| fs.linked(reply, asker, (dir, &name), attr).await);
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {

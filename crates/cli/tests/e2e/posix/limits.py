@@ -148,8 +148,51 @@ def unheard_syncfs():
         return not syncing.is_alive()
 
 
+def unheard_umount():
+    """Unmounts a copy of the mount, in a namespace of its own. To the kernel the first is no different."""
+
+    def unmount():
+        new_namespace, all_private = 0x20000, 0x44000
+        assert libc.unshare(new_namespace) == 0 and libc.mount(None, b"/", None, all_private, None) == 0
+        results.append(libc.umount2(os.path.abspath(A).encode(), 0))
+
+    os.write(file := opened(A), b"unsaved"), os.close(file)
+    with suspended(PID_A):
+        results = []
+        started(unmount).join(1)
+        return results == [0]
+
+
+def late_timeout():
+    """Not the platform's alone ("Wrong answers that remain"). A lookup's caller gets no processor for three seconds."""
+
+    def child(priority, call):
+        if (pid := os.fork()) == 0:
+            os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+            os._exit(call())
+        return pid
+
+    def hog():
+        until = time.monotonic() + 3
+        while time.monotonic() < until:
+            pass
+        return 0
+
+    core = [max(os.sched_getaffinity(0))]
+    # So that the directory is at rest, and the lookup is the only request.
+    os.fsync(theirs := opened(B)), time.sleep(3), os.stat(f"{A}/{scratch}/.")
+    with suspended(PID_A):
+        caller = child(1, lambda: os.stat(opened(A, os.O_PATH)).st_mode & 0o777 != 0o600)
+        time.sleep(0.1)
+        hogging = child(2, hog)
+        time.sleep(0.1)
+    time.sleep(0.5), os.fchmod(theirs, 0o600)
+    was_in_time = os.waitpid(hogging, os.WNOHANG)[0] == 0
+    return bool(os.waitpid(caller, 0)[1]) and was_in_time
+
+
 CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
-for case in [*CASES, unheard_syncfs, multiplied_mapping, suspended_mapping]:
+for case in [*CASES, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))
         try:

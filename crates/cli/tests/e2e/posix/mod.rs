@@ -9,8 +9,9 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults = ["caches", "ends", "locks", "mappings", "pages", "paused", "preload", "sizes", "space"]
-        .contains(&module);
+    let has_faults =
+        ["caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "sizes", "space"]
+            .contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -65,6 +66,12 @@ scenarios! {
         a_mapping_under_page_faults_is_never_stale: "--nodes 2",
         nodes_write_through_mappings_at_once: "--nodes 4",
         a_node_killed_in_the_middle_of_a_revocation_dies: "--nodes 3",
+    }
+    modes {
+        a_mount_that_root_did_not_make_goes_by_no_former_mode_or_owner: "--nodes 2 --servers 1",
+        a_new_mode_reaches_a_file_that_has_no_path_or_its_call_fails: "--nodes 2 --servers 1",
+        new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1 --set kernel_cache_time=100ms",
+        a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
     }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",

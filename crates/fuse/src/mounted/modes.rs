@@ -1,0 +1,87 @@
+//! An answer with a new mode is sent only once the kernel is seen to have that mode (`kept_modes`). Otherwise it fails.
+
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, FileType, Result};
+
+use super::Mounted;
+use crate::kept_modes::Doubt;
+use crate::outside;
+use crate::owners::Asker;
+use crate::reach::{Target, Trail};
+
+/// The kernel disregards every look during a truncation, which may be waiting for other nodes.
+const NAP: Duration = Duration::from_millis(10);
+const NAPS: u32 = 3000;
+/// A directory can be moved while we follow its path, and one above it can refuse us by a former mode of its own.
+const WALKS: u32 = 8;
+
+impl Mounted {
+    /// The attributes for a request with no handle, after which the kernel may check a permission.
+    pub async fn get_mode(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        let attr = self.get_attr(asker, ino).await?;
+        if let Some(doubt) = self.kept_modes.doubt(&attr)
+            && !outside::is_calling(asker.thread)
+        {
+            Box::pin(self.end_doubt(asker, &attr, &doubt)).await?;
+            self.kept_modes.settle(doubt);
+        }
+        Ok(attr)
+    }
+
+    async fn end_doubt(&self, asker: Asker, attr: &Attr, doubt: &Doubt) -> Result<()> {
+        let (env, ino, setters) = (self.node.env(), attr.ino, self.revoker.setters.clone());
+        if setters.has(ino) {
+            env.blocking(move || setters.wait_for(ino)).await;
+        }
+        // Root can afford to check even this.
+        if doubt.was_set && !crate::is_root() {
+            return Ok(());
+        }
+        let device = *self.revoker.device.get().ok_or(Error::ModeUnknown)?;
+        let target = Target { ino, at: self.at.clone(), device, thread: asker.thread };
+        let (mut naps, mut walks) = (0, 0);
+        while naps < NAPS && walks < WALKS {
+            match self.look_at_mode(&target, attr.file_type).await? {
+                Some(true) => return Ok(()),
+                Some(false) => naps += 1,
+                None => walks += 1,
+            }
+            env.sleep(NAP).await;
+        }
+        Err(Error::ModeUnknown)
+    }
+
+    /// Whether the kernel has taken the present mode in. `None` if we found no way to the file.
+    async fn look_at_mode(&self, target: &Target, file_type: FileType) -> Result<Option<bool>> {
+        let target = target.clone();
+        if crate::is_root() {
+            let target = target.clone();
+            if let found @ Some(_) = self.look(move || target.by_number()).await {
+                return Ok(found);
+            }
+        }
+        let trail = if file_type == FileType::Directory { Some(self.trail(target.ino).await) } else { None };
+        let looking = self.look(move || target.by_any_way(trail.as_ref()));
+        // If it waits for a lock that the caller holds, the error frees that lock, and the kernel makes the call again.
+        self.node.env().timeout(2 * self.node.lease().1, looking).await.map_err(|_| Error::ModeUnknown)
+    }
+
+    async fn look(&self, open: impl FnOnce() -> Option<OwnedFd> + Send + 'static) -> Option<bool> {
+        self.node.env().blocking(|| outside::call(|| outside::look_at_mode(&open()?))?).await
+    }
+
+    /// Empty if the directory has been deleted.
+    async fn trail(&self, mut dir: Ino) -> Trail {
+        let (path, mut trail) = (self.node.path(dir).await.unwrap_or_default(), Trail::new());
+        for name in path.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            let Ok(above) = self.node.parent(dir).await else { break };
+            trail.push((above, name.to_vec()));
+            dir = above;
+        }
+        trail.reverse();
+        trail
+    }
+}
