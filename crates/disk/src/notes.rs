@@ -62,13 +62,10 @@ impl Notes {
         self.all.iter().map(|note| note.journal).max().unwrap_or_default()
     }
 
-    /// The bytes of the batch at `pos`, if a spare has it.
-    pub(crate) fn spare_at(&self, volume: &Volume, pos: JournalPos) -> Option<&[u8]> {
-        let spares = self
-            .all
-            .iter()
-            .filter_map(|note| Some((Batch::open(volume.id(), pos, &note.batch)?.term, &note.batch[..])));
-        spares.max_by_key(|(term, _)| *term).map(|(_, batch)| batch)
+    /// The batch at `pos`, if a spare has it.
+    pub(crate) fn spare_at(&self, volume: &Volume, pos: JournalPos) -> Option<Batch> {
+        let spares = self.all.iter().filter_map(|note| Batch::open(volume.id(), pos, &note.batch));
+        spares.max_by_key(|batch| batch.term)
     }
 }
 

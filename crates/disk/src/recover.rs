@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_format::journal::{Batch, HORIZON_OFFSETS, Horizon, JournalPos};
+use shoal_format::journal::{self, Batch, HORIZON_OFFSETS, Horizon, JournalPos, Tail};
 use shoal_format::limits::SECTOR;
 use shoal_format::state::State;
 use shoal_format::superblock::{
@@ -64,7 +64,7 @@ pub async fn refuse_old_disks(observer: &Volume) -> Result<()> {
     let to_horizon = read_horizon(volume).await?.map_or(u64::MAX, |horizon| horizon.0.saturating_sub(pos.0));
     let copies = JournalCopy::read_both(volume, pos, to_horizon).await?;
     let mut progress = Vec::new();
-    while let Some(batch) = copies.iter().find_map(|copy| copy.batch_at(pos)) {
+    while let Some(batch) = Batch::combine(&copies.each_ref().map(|copy| copy.tail(pos))) {
         progress = batch.progress()?;
         pos.0 += batch.len;
     }
@@ -106,19 +106,17 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     let copies = JournalCopy::read_both(volume, superblock.journal, len).await?;
     let (mut pos, mut half_written, mut progress) = (superblock.journal, None, Vec::new());
     loop {
+        let tails = copies.each_ref().map(|copy| copy.tail(pos));
         // The first disk may be a copy that lacks nothing but the last batch, which no progress would show.
-        let sources =
-            [copies[0].from(pos), copies[1].from(pos), notes.spare_at(volume, pos).unwrap_or_default()];
-        let found = sources.map(|bytes| Some((Batch::open(volume.id(), pos, bytes)?, bytes)));
-        let Some((batch, bytes)) = found.iter().flatten().next() else { break };
+        let Some(batch) = Batch::combine(&tails).or_else(|| notes.spare_at(volume, pos)) else { break };
         // Only the last batch can have been cut short by a crash.
         bad_copies.extend(
             half_written.take().map(|JournalPos(pos)| format!("one copy of the journal batch at {pos}")),
         );
-        for copy in (0..2).filter(|copy| found[*copy].is_none()) {
+        let good = Bytes::from(batch.sealed(volume.id(), pos));
+        for copy in (0..2).filter(|copy| !tails[*copy].bytes.starts_with(&good)) {
             half_written = Some(pos);
-            let good = Bytes::copy_from_slice(&bytes[..batch.len as usize]);
-            repairs.extend(volume.label().place(copy as u64, pos, good));
+            repairs.extend(volume.label().place(copy as u64, pos, good.clone()));
         }
         progress = batch.progress()?;
         for record in &batch.records()? {
@@ -137,11 +135,14 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     if copies.iter().all(|copy| copy.unreadable.overlaps(copy.place_at(pos))) {
         return Err(damaged(format!("neither copy of the journal can be read at {}", pos.0)));
     }
-    // A batch is written only after the one before it is flushed. So if a later one is there, or a note of a
-    // later place, the one that we couldn't read was acknowledged, and carrying on would silently lose it.
-    let mut later = (pos.0..superblock.journal.0 + len).step_by(SECTOR as usize);
-    if notes.journal() > pos
-        || later.any(|pos| copies.iter().any(|copy| copy.batch_at(JournalPos(pos)).is_some()))
+    // Carrying on would silently lose the batch here if it was acknowledged. It may have been if it was written
+    // to its end in both copies. And it was if there is a note of a later place, or some of a later batch, which
+    // is written only after the one before it is flushed.
+    let tails = copies.each_ref().map(|copy| copy.tail(pos));
+    let mut later = (pos.0 + SECTOR..superblock.journal.0 + len).step_by(SECTOR as usize).map(JournalPos);
+    if journal::may_be_complete(&tails, |copy, offset| copies[copy].is_unreadable(JournalPos(pos.0 + offset)))
+        || notes.journal() > pos
+        || later.any(|pos| copies.iter().any(|copy| copy.tail(pos).starts_batch()))
     {
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
@@ -265,18 +266,18 @@ impl JournalCopy {
         Ok(Self { volume: volume.id(), start, bytes, unreadable })
     }
 
-    fn from(&self, pos: JournalPos) -> &[u8] {
-        self.bytes.get((pos.0 - self.start.0) as usize..).unwrap_or_default()
+    fn tail(&self, pos: JournalPos) -> Tail<'_> {
+        let bytes = self.bytes.get((pos.0 - self.start.0) as usize..).unwrap_or_default();
+        Tail { volume: self.volume, pos, bytes }
     }
 
-    /// The batch at `pos`, if a whole one is there.
-    fn batch_at(&self, pos: JournalPos) -> Option<Batch<'_>> {
-        Batch::open(self.volume, pos, self.from(pos))
+    fn is_unreadable(&self, pos: JournalPos) -> bool {
+        self.unreadable
+            .overlaps(Extent { start: DiskAddr((pos.0 - self.start.0) / SECTOR * SECTOR), len: SECTOR })
     }
 
-    /// Where in `bytes` the batch would be, at a place where [`Self::batch_at`] has found none.
+    /// Where in `bytes` the batch would be, at a place where there is no whole one.
     fn place_at(&self, pos: JournalPos) -> Extent {
-        let len = Batch::claimed_len(pos, self.from(pos)).unwrap_or(SECTOR);
-        Extent { start: DiskAddr(pos.0 - self.start.0), len }
+        Extent { start: DiskAddr(pos.0 - self.start.0), len: self.tail(pos).claimed_len() }
     }
 }

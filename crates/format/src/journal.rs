@@ -1,13 +1,15 @@
 //! The journal: a ring of batches of records, kept twice.
 //!
 //! A batch is padded to whole sectors, so that a sector once acknowledged is not written again until
-//! a checkpoint has passed it. It may run over the ring's end and on at its start. With numbers
-//! little-endian:
+//! a checkpoint has passed it. It may run over the ring's end and on at its start. It is cut into frames
+//! (`frame.rs`), so that two damaged copies can make a whole one, and rot can be told from a loss of power.
+//! Their payloads, laid end to end and with numbers little-endian, are:
 //!
 //! ```text
-//! 0  checksum (u64, keyed by the volume, of the rest with its padding)
-//! 8  position (u64)    16  term (u64)    24  length of the contents (u32)    28  the contents
+//! 0  term (u64)    8  length of the contents (u32)    12  the contents, and zeros
 //! ```
+//!
+//! The batch's id is the checksum of all that.
 //!
 //! The contents are the [`Progress`] of each disk, as far as any record up to here depends on it, and then the
 //! records. A volume with one disk lists no progress.
@@ -16,15 +18,20 @@
 //!
 //! The [`Horizon`] says how much of the ring is worth reading.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
+use crate::frame::{self, FRAME, Frame, PAYLOAD};
 use crate::limits::SECTOR;
 use crate::record::Record;
 use crate::reservation::Progress;
 use crate::{Term, VolumeId};
 
-pub const BATCH_HEADER: usize = 28;
+const HEADER: usize = 12;
+const FRAMES_IN_SECTOR: usize = SECTOR as usize / FRAME;
+const PAYLOAD_IN_SECTOR: u64 = (FRAMES_IN_SECTOR * PAYLOAD) as u64;
 
 /// Bytes of journal written since `mkfs`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,48 +58,126 @@ pub fn max_batch(journal_bytes: u64) -> u64 {
     (journal_bytes / 4).min(8 << 20) / SECTOR * SECTOR
 }
 
+/// The most bytes of records in one batch.
+pub fn max_records(journal_bytes: u64) -> u64 {
+    max_batch(journal_bytes) / SECTOR * PAYLOAD_IN_SECTOR - HEADER as u64
+}
+
+/// What a batch with so many bytes of contents takes in the ring.
+pub const fn batch_len(contents: u64) -> u64 {
+    (HEADER as u64 + contents).div_ceil(PAYLOAD_IN_SECTOR) * SECTOR
+}
+
 /// A batch of `records`, which are encoded one after another.
 pub fn seal(volume: VolumeId, pos: JournalPos, term: Term, progress: &[Progress], records: &[u8]) -> Vec<u8> {
     let progress = codec::encode(&progress);
     let len = u32::try_from(progress.len() + records.len()).expect("a batch is about `max_batch` at most");
-    let mut batch =
-        [&[0; 8][..], &pos.0.to_le_bytes(), &term.0.to_le_bytes(), &len.to_le_bytes(), &progress, records]
-            .concat();
-    batch.resize(batch.len().next_multiple_of(SECTOR as usize), 0);
-    let sum = volume.checksum(&batch[8..]);
-    batch[..8].copy_from_slice(&sum.to_le_bytes());
-    batch
+    let mut payload = [&term.0.to_le_bytes()[..], &len.to_le_bytes(), &progress, records].concat();
+    payload.resize(payload.len().next_multiple_of(PAYLOAD_IN_SECTOR as usize), 0);
+    in_frames(volume, pos, &payload)
 }
 
-/// A batch whose checksum holds.
-pub struct Batch<'a> {
-    pub term: Term,
-    /// With the header and the padding.
-    pub len: u64,
-    contents: &'a [u8],
+fn in_frames(volume: VolumeId, pos: JournalPos, payload: &[u8]) -> Vec<u8> {
+    let count = u16::try_from(payload.len() / PAYLOAD).expect("a batch is about `max_batch` at most");
+    let (batch, mut bytes) = (volume.checksum(payload), Vec::with_capacity(usize::from(count) * FRAME));
+    for (index, payload) in (0..count).zip(payload.chunks(PAYLOAD)) {
+        Frame { batch, index, count, payload }.seal(volume, pos.0 + bytes.len() as u64, &mut bytes);
+    }
+    bytes
 }
 
-impl<'a> Batch<'a> {
-    /// The length that the batch at `pos` has if `sector` is really its first. Not yet verified.
-    pub fn claimed_len(pos: JournalPos, sector: &[u8]) -> Option<u64> {
-        let header = sector.first_chunk::<BATCH_HEADER>()?;
-        (header[8..16] == pos.0.to_le_bytes())
-            .then(|| (BATCH_HEADER as u64 + contents_len(header)).next_multiple_of(SECTOR))
+/// What one copy of the journal holds from some position on.
+#[derive(Clone, Copy)]
+pub struct Tail<'a> {
+    pub volume: VolumeId,
+    pub pos: JournalPos,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Tail<'a> {
+    fn raw(self, index: usize) -> Option<(u64, &'a [u8; FRAME])> {
+        Some((self.pos.0 + (index * FRAME) as u64, self.bytes.as_chunks().0.get(index)?))
     }
 
+    /// The frame with this index of a batch that starts here, if it is whole.
+    fn frame(self, index: usize) -> Option<Frame<'a>> {
+        let (pos, bytes) = self.raw(index)?;
+        Frame::open(self.volume, pos, bytes).filter(|frame| usize::from(frame.index) == index)
+    }
+
+    /// The batch that was written over all of the frame with this index, if one was, though it may have rotted since.
+    fn written_by(self, index: usize) -> Option<u64> {
+        let (pos, bytes) = self.raw(index)?;
+        match Frame::open(self.volume, pos, bytes) {
+            Some(frame) => (usize::from(frame.index) == index).then_some(frame.batch),
+            None => frame::marked_by(self.volume, pos, bytes),
+        }
+    }
+
+    /// The length of the batch that was begun here, as far as its first sector tells.
+    pub fn claimed_len(self) -> u64 {
+        let frame = (0..FRAMES_IN_SECTOR).find_map(|index| self.frame(index));
+        frame.map_or(SECTOR, |frame| u64::from(frame.count) * FRAME as u64)
+    }
+
+    /// Whether the first sector has a whole frame of a batch that starts here.
+    pub fn starts_batch(self) -> bool {
+        (0..FRAMES_IN_SECTOR).any(|index| self.frame(index).is_some())
+    }
+}
+
+/// Whether the write of a batch may have been completed in all these copies, though it can't be opened.
+/// It wasn't if one shows a frame that it didn't cover. `is_unreadable` is given a copy and an offset in it.
+pub fn may_be_complete(copies: &[Tail], is_unreadable: impl Fn(usize, u64) -> bool) -> bool {
+    let len = copies.iter().map(|copy| copy.claimed_len()).max().unwrap_or(0);
+    let places = (0..len as usize / FRAME).flat_map(|index| (0..copies.len()).map(move |copy| (copy, index)));
+    let mut first = None;
+    places.filter(|(copy, index)| !is_unreadable(*copy, (index * FRAME) as u64)).all(|(copy, index)| {
+        copies[copy]
+            .written_by(index)
+            .is_some_and(|batch| frame::is_close(batch, *first.get_or_insert(batch)))
+    })
+}
+
+/// A batch whose checksums hold.
+pub struct Batch {
+    pub term: Term,
+    /// In the ring.
+    pub len: u64,
+    payload: Vec<u8>,
+    contents: Range<usize>,
+}
+
+impl Batch {
     /// The batch at the front of `bytes`, if it is whole and was written at `pos`.
-    pub fn open(volume: VolumeId, pos: JournalPos, bytes: &'a [u8]) -> Option<Self> {
-        let len = Self::claimed_len(pos, bytes)?;
-        let batch = bytes.get(..len as usize)?;
-        let (header, rest) = batch.split_first_chunk::<BATCH_HEADER>()?;
-        let term = Term(u64::from_le_bytes(*header[16..].first_chunk()?));
-        let whole = header[..8] == volume.checksum(&batch[8..]).to_le_bytes();
-        whole.then(|| Self { term, len, contents: &rest[..contents_len(header) as usize] })
+    pub fn open(volume: VolumeId, pos: JournalPos, bytes: &[u8]) -> Option<Self> {
+        Self::combine(&[Tail { volume, pos, bytes }])
+    }
+
+    /// The batch at the front of these copies, if each of its frames is whole in one of them.
+    pub fn combine(copies: &[Tail]) -> Option<Self> {
+        // They may hold what different leaders began to write here.
+        copies.iter().filter_map(|copy| copy.frame(0)).find_map(|first| {
+            let mut payload = Vec::new();
+            for index in 0..first.count.into() {
+                let mut frames = copies.iter().filter_map(|copy| copy.frame(index));
+                payload.extend_from_slice(frames.find(|frame| frame.batch == first.batch)?.payload);
+            }
+            let term = Term(u64::from_le_bytes(*payload.first_chunk()?));
+            let contents_len = u32::from_le_bytes(*payload[8..].first_chunk()?);
+            let (len, contents) = (batch_len(contents_len.into()), HEADER..HEADER + contents_len as usize);
+            (len == u64::from(first.count) * FRAME as u64).then_some(Self { term, len, payload, contents })
+        })
+    }
+
+    /// Its bytes, just as they were written.
+    pub fn sealed(&self, volume: VolumeId, pos: JournalPos) -> Vec<u8> {
+        in_frames(volume, pos, &self.payload)
     }
 
     /// The progress of the disks, and the bytes of the records.
     fn split(&self) -> Result<(Vec<Progress>, &[u8]), Malformed> {
-        codec::decode_front(self.contents, "progress in a journal batch")
+        codec::decode_front(&self.payload[self.contents.clone()], "progress in a journal batch")
     }
 
     pub fn progress(&self) -> Result<Vec<Progress>, Malformed> {
@@ -108,8 +193,4 @@ impl<'a> Batch<'a> {
         }
         Ok(records)
     }
-}
-
-fn contents_len(header: &[u8; BATCH_HEADER]) -> u64 {
-    u32::from_le_bytes([header[24], header[25], header[26], header[27]]).into()
 }

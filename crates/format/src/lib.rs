@@ -11,6 +11,7 @@ pub mod extent;
 pub mod file_lock;
 pub mod filter;
 pub mod follow;
+mod frame;
 pub mod free;
 pub mod ids;
 pub mod inode;

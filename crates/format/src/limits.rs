@@ -1,7 +1,7 @@
 //! The limits that are part of the format. Those that can be tuned are in [`crate::Settings`].
 
 /// The version of everything on the disk. A volume with any other is refused.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 /// The version of the messages between node and server. Both ends must have the same.
 pub const PROTOCOL_VERSION: u32 = 8;

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::JournalPos;
+use crate::journal::{self, JournalPos};
 use crate::limits::SECTOR;
 use crate::reservation::Progress;
 use crate::{DiskAddr, VolumeId, codec};
@@ -20,7 +20,8 @@ const HEADER: usize = 12;
 /// Room for a note on the largest number of disks.
 pub const NOTE_BYTES: u64 = 128 << 10;
 pub const NOTE_OFFSETS: [u64; 2] = [512 << 10, 768 << 10];
-const _: () = assert!(crate::journal::progress_bytes(DiskAddr::MAX_DISKS) + SECTOR <= NOTE_BYTES);
+const _: () =
+    assert!(journal::batch_len(journal::progress_bytes(DiskAddr::MAX_DISKS)) + SECTOR <= NOTE_BYTES);
 
 /// The disk that has the spares. The journal itself is on disk 0.
 pub const SPARE_DISK: usize = 1;

@@ -56,10 +56,14 @@ fn serve(scratch: &Scratch) -> ([(Daemon, String); 3], String) {
 }
 
 #[test]
-fn a_volume_of_format_4_is_refused_by_every_command_and_left_as_it_was() {
-    let why = format!("it has format version 4 and this program knows {FORMAT_VERSION}");
+fn a_volume_of_an_older_format_is_refused_by_every_command_and_left_as_it_was() {
+    [4, 6].into_iter().for_each(assert_is_refused);
+}
+
+fn assert_is_refused(version: u32) {
+    let why = format!("it has format version {version} and this program knows {FORMAT_VERSION}");
     let scratch = Scratch::up("--servers 1 --stores 2 --nodes 0");
-    scratch.ok(&format!("shoal down --dir D; tar -xf {VOLUMES}/4.tar.xz; mkdir mnt"));
+    scratch.ok(&format!("shoal down --dir D; tar -xf {VOLUMES}/{version}.tar.xz; mkdir mnt"));
     // A store counts its own starts in the file `state`, which is no part of the volume.
     let fingerprint = || scratch.ok("cksum disk?/disk disk?/chunk-*");
     let before = fingerprint();

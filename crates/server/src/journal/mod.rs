@@ -19,8 +19,7 @@ use shoal_disk::Volume;
 use shoal_env::Signal;
 use shoal_format::accounts::Accounts;
 use shoal_format::codec;
-use shoal_format::journal::{self, BATCH_HEADER, JournalPos};
-use shoal_format::limits::SECTOR;
+use shoal_format::journal::{self, JournalPos};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::state::State;
 
@@ -63,7 +62,7 @@ pub struct Ticket(u64);
 
 /// What a record takes if it gets a batch to itself. While it waits, one more disk can be added.
 fn footprint(encoded: &[u8], disks: usize) -> u64 {
-    ((BATCH_HEADER + encoded.len()) as u64 + journal::progress_bytes(disks + 1)).next_multiple_of(SECTOR)
+    journal::batch_len(encoded.len() as u64 + journal::progress_bytes(disks + 1))
 }
 
 impl Journal {
@@ -92,7 +91,7 @@ impl Journal {
 
     /// The longest record, encoded.
     pub fn max_record(&self) -> u64 {
-        journal::max_batch(self.ring_bytes) - BATCH_HEADER as u64
+        journal::max_records(self.ring_bytes)
     }
 
     /// Looks at the accounts as they will be, and gives the ticket after which they are so.

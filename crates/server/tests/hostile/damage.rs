@@ -274,7 +274,6 @@ fn a_journal_that_has_lost_a_batch_is_refused() {
     run(None, async |env| {
         let (sample, _) = sample(env).await;
         let (label, end) = (*sample.volume().await.label(), sample.recovered().await.journal_end.0);
-        // Only a note tells flipped bits in the very last batch from what a power loss leaves.
         let middle = end / SECTOR / 2 * SECTOR;
         for (pos, harm) in [middle, end - SECTOR].into_iter().flat_map(|pos| HARMS.map(|harm| (pos, harm))) {
             let rig = copy_of(&sample, settings()).await;
@@ -295,7 +294,10 @@ fn a_leader_notes_its_last_batch_without_being_stopped() {
         rig.until(async || {
             let crashed = copy_of(&rig, settings()).await;
             let (label, end) = (*crashed.volume().await.label(), crashed.recovered().await.journal_end.0);
-            (0..2).for_each(|copy| crashed.platter.harm(label.journal(copy) + (end - 1), Harm::FlippedBit));
+            // Only a note tells this from a batch that never reached the disk.
+            (0..2).for_each(|copy| {
+                crashed.platter.discard(label.journal(copy).0 + end - SECTOR, SECTOR).unwrap()
+            });
             recover_to_horizon(&crashed.volume().await).await.is_err()
         })
         .await;

@@ -3,6 +3,7 @@
 mod damage;
 mod decoders;
 mod holdups;
+mod last_batch;
 mod mutate;
 mod nonsense;
 mod records;

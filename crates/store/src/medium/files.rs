@@ -3,18 +3,19 @@
 //! | File | Holds |
 //! |---|---|
 //! | `disk` | One line: `shoal-store 1 SIZE`. Written last when the directory is made. |
-//! | `state` | What [`Medium::save_state`] was last given. Replaced by renaming. |
+//! | `state` | What [`Medium::save_state`] was last given, and a roll. Replaced by renaming. |
 //! | `chunk-NNNN` | One TiB of the disk, after a header. Made when it is first written to. |
 //!
 //! A chunk's header starts with the count of flushes (`u64`, little-endian, then its complement; twice) as
-//! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data.
+//! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data. A roll follows,
+//! by which each file vouches for the others (`roll.rs`).
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use rustix::fs::SeekFrom;
@@ -22,6 +23,7 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
 use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::roll::{Roll, StateFile, chunk_name};
 use super::{Medium, parts, sys};
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
@@ -36,7 +38,8 @@ pub struct Files {
     size: u64,
     chunks: Vec<OnceLock<Chunk>>,
     creating: Mutex<()>,
-    flushes: AtomicU64,
+    /// The counts that are durable. Never held across I/O.
+    roll: Mutex<Roll>,
     /// tmpfs never waits for a disk, but refuses to promise that.
     in_memory: bool,
 }
@@ -94,28 +97,38 @@ impl Files {
         let size: u64 = size.filter(|size| *size <= DiskAddr::MAX_DISK_SIZE).ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "its file `disk` is damaged, or from a newer Shoal")
         })?;
-        let (mut chunks, mut flushes) = (Vec::new(), 0);
-        for index in 0..size.div_ceil(CHUNK_BYTES) {
-            chunks.push(match OpenOptions::new().read(true).write(writable).open(chunk_path(path, index)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
-                file => {
-                    let file = file?;
-                    // A store that was killed leaves writes in the page cache, which clients can read.
-                    if writable {
-                        file.sync_data()?;
+        let (mut chunks, mut roll, mut witnesses) = (Vec::new(), Roll::default(), Vec::new());
+        let count = size.div_ceil(CHUNK_BYTES) as usize;
+        for index in 0..count {
+            chunks.push(
+                match OpenOptions::new().read(true).write(writable).open(path.join(chunk_name(index))) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
+                    file => {
+                        let file = file?;
+                        // A store that was killed leaves writes in the page cache, which clients can read.
+                        if writable {
+                            file.sync_data()?;
+                        }
+                        let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
+                        fill(&mut header, 0, |buffer, offset| file.read_at(buffer, offset))?;
+                        roll.set_flushes(index, decode_count(&header[..COUNT_BYTES]));
+                        witnesses.push((chunk_name(index), Roll::decode(&header[COUNT_BYTES..])));
+                        Chunk::new(file).into()
                     }
-                    let mut stamp = [0; COUNT_BYTES];
-                    fill(&mut stamp, 0, |buffer, offset| file.read_at(buffer, offset))?;
-                    flushes = flushes.max(decode_count(&stamp));
-                    Chunk::new(file).into()
-                }
-            });
+                },
+            );
         }
+        if let Some(bytes) = read_state(path)? {
+            let file = StateFile::decode(&bytes);
+            roll.saves = file.saves;
+            witnesses.push(("state".into(), file.roll));
+        }
+        witnesses.iter().try_for_each(|(name, theirs)| roll.answer_to(name, theirs))?;
         if writable {
             dir.sync_all()?;
         }
         let (in_memory, creating) = (sys::is_on_tmpfs(&dir), Mutex::default());
-        Ok(Self { path: path.into(), dir, size, chunks, creating, flushes: flushes.into(), in_memory })
+        Ok(Self { path: path.into(), dir, size, chunks, creating, roll: roll.into(), in_memory })
     }
 
     fn chunk(&self, index: u64) -> Option<&Chunk> {
@@ -131,7 +144,7 @@ impl Files {
         if let Some(chunk) = self.chunk(index) {
             return Ok(chunk);
         }
-        let file = private().read(true).create_new(true).open(chunk_path(&self.path, index))?;
+        let file = private().read(true).create_new(true).open(self.path.join(chunk_name(index as usize)))?;
         file.sync_all()?;
         self.dir.sync_all()?;
         Ok(self.chunks[index as usize].get_or_init(|| Chunk::new(file)))
@@ -191,18 +204,21 @@ impl Medium for Files {
     }
 
     fn flush(&self) -> io::Result<u64> {
-        let chunks = self.chunks.iter().filter_map(OnceLock::get);
-        let dirty: Vec<_> = chunks.filter(|chunk| chunk.dirty.swap(false, SeqCst)).collect();
-        let count = self.flushes.load(SeqCst) + u64::from(!dirty.is_empty());
-        for (position, chunk) in dirty.iter().enumerate() {
-            chunk.file.write_all_at(&encode_count(count), 0)?;
+        let chunks = self.chunks.iter().enumerate().filter_map(|(index, chunk)| Some((index, chunk.get()?)));
+        let dirty: Vec<_> = chunks.filter(|(_, chunk)| chunk.dirty.swap(false, SeqCst)).collect();
+        let roll = self.roll.lock().clone();
+        let count = roll.flushes() + u64::from(!dirty.is_empty());
+        let header = [encode_count(count), roll.encode()].concat();
+        for (position, (_, chunk)) in dirty.iter().enumerate() {
+            chunk.file.write_all_at(&header, 0)?;
             // So that the others' pages are written while we wait for the first's.
             if position > 0 {
                 sys::start_writeback(&chunk.file, 0, 0)?;
             }
         }
-        dirty.iter().try_for_each(|chunk| chunk.file.sync_data())?;
-        self.flushes.store(count, SeqCst);
+        dirty.iter().try_for_each(|(_, chunk)| chunk.file.sync_data())?;
+        let mut roll = self.roll.lock();
+        dirty.iter().for_each(|(index, _)| roll.set_flushes(*index, count));
         Ok(count)
     }
 
@@ -217,19 +233,23 @@ impl Medium for Files {
     }
 
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.path.join("state")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            state => state.map(Some),
-        }
+        Ok(read_state(&self.path)?.map(|bytes| StateFile::decode(&bytes).state.into()))
     }
 
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
-        replace(&self.path, &self.dir, "state", state)
+        let roll = self.roll.lock().clone();
+        let saves = roll.saves + 1;
+        replace(&self.path, &self.dir, "state", &StateFile { state, roll, saves }.encode())?;
+        self.roll.lock().saves = saves;
+        Ok(())
     }
 }
 
-fn chunk_path(dir: &Path, index: u64) -> PathBuf {
-    dir.join(format!("chunk-{index:04}"))
+fn read_state(dir: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(dir.join("state")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        state => state.map(Some),
+    }
 }
 
 fn private() -> OpenOptions {

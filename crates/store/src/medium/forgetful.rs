@@ -42,6 +42,11 @@ impl<M: Medium> Forgetful<M> {
             held: RwLock::new(Held { sectors: BTreeMap::new(), random: SmallRng::seed_from_u64(seed) }),
         }
     }
+
+    /// What the death of the process would leave.
+    pub fn kill(self) -> M {
+        self.medium
+    }
 }
 
 impl<M: Medium> Medium for Forgetful<M> {

@@ -5,6 +5,7 @@ mod common;
 mod files;
 mod forgetful;
 mod memory;
+mod roll;
 mod sys;
 
 use std::io;

@@ -65,10 +65,14 @@ fn reopen(dir: &Path) -> Files {
 }
 
 fn once_free<M>(open: impl Fn() -> std::io::Result<M>) -> M {
+    unless_busy(open).unwrap()
+}
+
+fn unless_busy<M>(open: impl Fn() -> std::io::Result<M>) -> std::io::Result<M> {
     loop {
         match open() {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => std::thread::yield_now(),
-            opened => return opened.unwrap(),
+            opened => return opened,
         }
     }
 }
@@ -198,4 +202,51 @@ fn a_block_device_keeps_its_count_and_state_and_has_one_user() {
         let medium = once_free(|| BlockDevice::open(&device.0));
         assert_eq!((medium.flush().unwrap(), medium.load_state().unwrap().unwrap()), (1, b"newer".into()));
     }
+}
+
+/// Each step is the file that it changes: a chunk is written and flushed, or the state is saved by a new boot.
+/// Each file is then put back to each of its earlier versions, alone.
+#[test]
+fn one_old_file_among_the_others_is_refused() {
+    const STEPS: [&str; 8] =
+        ["state", "chunk-0000", "chunk-0001", "state", "chunk-0000", "chunk-0001", "chunk-0000", "state"];
+    run(None, async |env| {
+        let boot = async |dir: &Path| {
+            let files = Arc::new(unless_busy(|| Files::open(dir))?);
+            Store::new(env, files).await.map(drop)
+        };
+        let dir = tempfile::tempdir().unwrap();
+        drop(Files::create(dir.path(), 2 << 40).unwrap());
+        let mut versions = vec![("chunk-0001", None)];
+        for (step, name) in STEPS.into_iter().enumerate() {
+            match name.strip_prefix("chunk-") {
+                None => boot(dir.path()).await.unwrap(),
+                Some(index) => {
+                    let files = reopen(dir.path());
+                    files.write(index.parse::<u64>().unwrap() << 40, &sectors(step as u8, 1)).unwrap();
+                    files.flush().unwrap();
+                }
+            }
+            let path = dir.path().join(name);
+            let latest = fs::read(&path).unwrap();
+            // Without the very last step, the directory is as it once was. Only another disk can tell.
+            for (old_name, old) in versions.iter().filter(|(old_name, _)| *old_name != name) {
+                let path = dir.path().join(old_name);
+                let right = fs::read(&path).ok();
+                if *old == right {
+                    continue;
+                }
+                let state = || fs::read(dir.path().join("state")).unwrap();
+                old.as_ref().map_or_else(|| fs::remove_file(&path), |old| fs::write(&path, old)).unwrap();
+                let before = state();
+                let why = boot(dir.path()).await.expect_err(&format!("step {step}, {old_name}")).to_string();
+                assert!(why.contains(&format!("`{old_name}`")) && why.contains("old copy"), "{why}");
+                assert!(shoal_store::read_only(env, dir.path()).await.is_err());
+                assert_eq!(state(), before);
+                fs::write(&path, right.unwrap()).unwrap();
+            }
+            versions.push((name, Some(latest)));
+        }
+        boot(dir.path()).await.unwrap();
+    });
 }
