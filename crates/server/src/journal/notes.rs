@@ -96,7 +96,7 @@ impl Notes {
         Some((place.start, spare.into()))
     }
 
-    /// Notes the journal's end as it is now. Without a note, damage to the last batch looks like a crash in writing it.
+    /// Notes the journal's end as it is now. Without a note, a last batch that is wiped out looks like one that a crash cut short.
     pub async fn write_now(&self, published: &view::Reader) -> Result<JournalPos> {
         let end = published.read().journal_end;
         self.write(end).await.map(|()| end)
