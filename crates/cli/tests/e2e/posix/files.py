@@ -129,6 +129,53 @@ def a_listing_neither_skips_nor_repeats():
         same((len(seen), steady - set(seen)), (len(set(seen)), set()))
 
 
+def places_in(path):
+    """Reads a directory. Gives a way to read its next name from a place, and the place before each name."""
+    libc.opendir.restype = libc.readdir64.restype = ctypes.c_void_p
+    libc.telldir.restype, name_offset = ctypes.c_long, 19
+    stream, places = ctypes.c_void_p(libc.opendir(path.encode())), {}
+
+    def next_name(place=None):
+        place is None or libc.seekdir(stream, ctypes.c_long(place))
+        ctypes.set_errno(0)
+        entry = libc.readdir64(stream)
+        checked(-(not entry and ctypes.get_errno()))
+        return entry and ctypes.string_at(entry + name_offset).decode()
+
+    while (place := libc.telldir(stream), name := next_name())[1]:
+        places[name] = place
+    return next_name, {name: place for name, place in places.items() if name not in (".", "..")}
+
+
+def a_seek_in_a_directory_finds_its_name_whatever_has_come_or_gone():
+    dice, names = random.Random(1), [f"{i:04}" for i in range(2000)]
+    [os.mknod(f"{A}/{name}") for name in names]
+    next_name, places = places_in(B)
+    for i in range(100):
+        os.unlink(f"{A}/{names.pop(dice.randrange(len(names)))}"), i % 2 or os.mknod(f"{A}/{dice.choice(names)}-{i}")
+        for name in dice.sample(names, 3):
+            same(next_name(places[name]), name)
+
+
+def a_seek_far_back_in_a_directory_is_exact_or_refused():
+    names = [f"{i:05}" for i in range(85000)]
+    [os.mknod(f"{A}/{name}") for name in names]
+    next_name, places = places_in(A)
+    same([next_name(places[names[3]]), *iter(next_name, None)], names[3:])
+    # So far back, only every eighth name is remembered.
+    os.unlink(f"{A}/{names[1000]}")
+
+    def found_at(name):
+        try:
+            return next_name(places[name])
+        except OSError as error:
+            return errno.errorcode[error.errno]
+
+    found = {name: found_at(name) for name in names[1001:1020] + names[::5001]}
+    same({there for name, there in found.items() if there != name}, {"EINVAL"})
+    same([name for name in found if found[name] != name and not names[1000] < name < names[1008]], [])
+
+
 def what_is_removed_while_open_can_still_be_looked_at():
     for remover in A, B:
         os.mkdir(f"{A}/dir", 0o751), os.mkfifo(f"{A}/fifo")

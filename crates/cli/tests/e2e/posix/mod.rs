@@ -47,6 +47,8 @@ scenarios! {
         appends_from_all_nodes_stay_whole: "--nodes 4",
         one_exclusive_create_wins: "--nodes 4",
         a_listing_neither_skips_nor_repeats: "--nodes 3",
+        a_seek_in_a_directory_finds_its_name_whatever_has_come_or_gone: "--nodes 2 --servers 1",
+        a_seek_far_back_in_a_directory_is_exact_or_refused: "--nodes 2 --servers 1",
         what_is_removed_while_open_can_still_be_looked_at: "--nodes 2",
     }
     caches {
