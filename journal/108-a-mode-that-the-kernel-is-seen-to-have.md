@@ -59,3 +59,19 @@ Going through the limits, we found one that no document had. The kernel starts a
 | Deadlines in the protocol, instead of timeouts | A change to Linux |
 
 **It is not mended.** A daemon that gave no timeouts could prevent it, so it is listed as ours. `kernel_cache_time=0s` does just that.
+
+## A seek in a directory
+
+The documents said that `seekdir` was exact for 65,536 names back. It wasn't. A seek forgot all the places after it, and the names there were counted again, so after a deletion a saved place gave its neighbour.
+Further back it counted on from a milestone, and was wrong in silence.
+
+| Option | |
+|---|---|
+| A hash of the name for an offset | Listings are in order of name, so nothing could be found by it |
+| A new number each time that a name is given | Every seek reads up to a thousand names, so 64 of them would use the window up |
+| **A name keeps its first number** | What is read again leaves out new names, as POSIX allows. Milestones carry a sum of hashes, so the names between two are listed again and checked, or else refused |
+
+## The other limits
+
+We went through the rest of `posix.md` and `run.md`. Each loss there comes with an error or ends the mount, and each other difference is an error, or is the platform's, but for [five that are now listed](../docs/posix.md#wrong-answers-that-remain).
+The worst is a raw `chown` on a placeholder. A placeholder would have to be something on which every call fails, and it is also the way back to the file's directory, so that would cost each new file a second descriptor.
