@@ -72,6 +72,7 @@ scenarios! {
     modes {
         a_mount_that_root_did_not_make_goes_by_no_former_mode_or_owner: "--nodes 2 --servers 1",
         a_new_mode_reaches_a_file_that_has_no_path_or_its_call_fails: "--nodes 2 --servers 1",
+        a_new_mode_reaches_a_mount_that_is_left_only_in_another_namespace: "--nodes 2 --servers 1",
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1 --set kernel_cache_time=100ms",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
     }

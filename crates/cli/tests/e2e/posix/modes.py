@@ -153,6 +153,24 @@ def a_new_mode_reaches_a_file_that_has_no_path_or_its_call_fails():
     same(found, {True: ["715"] * 5, False: ["715", "715", "ESTALE", "ESTALE", "ESTALE"]})
 
 
+def a_new_mode_reaches_a_mount_that_is_left_only_in_another_namespace():
+    def in_a_container():
+        checked(libc.unshare(0x20000)), subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        os.stat(f"{B}/dir/file")
+        stages[0] = 1
+        eventually(lambda: stages[0] == 2)
+        return [os.stat(f"{B}/{name}").st_mode & 0o777 for name in names]
+
+    names, stages = [".", "dir", "dir/file"], mmap.mmap(-1, 1)
+    os.mkdir(f"{A}/dir"), write(f"{A}/dir/file")
+    caller = Child(in_a_container)
+    eventually(lambda: stages[0] == 1)
+    checked(libc.umount2(B.encode(), 2))
+    [os.chmod(f"{A}/{name}", 0o715) for name in names]
+    stages[0] = 2
+    same(caller.result(), [0o715] * 3)
+
+
 def new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written():
     """A call that makes a name checks its directory's mode with that directory locked, and a write spoils a look."""
 
