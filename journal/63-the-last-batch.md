@@ -17,6 +17,8 @@ A journal that ends before a note says it does is refused. We first wrote the la
 
 ## What is left, and why
 
+The first and the fourth have since been [mended](110-rot-or-a-torn-write.md).
+
 | Limit | Why it stays |
 |---|---|
 | On one disk, both copies of the last batch rot, and the leader crashed within a heartbeat of it | The disk then holds just what a power loss could have left. Only the first option tells them apart. |

@@ -6,6 +6,9 @@
 //!
 //! Each file gets one drop of the whole of it before any is tried in parts. From then on, aborting the
 //! connection finishes the sweep: nothing waits any more, and those drops run to their ends.
+//!
+//! A node that runs answers each write-back, so those first drops get there by themselves. Going round them takes
+//! several times the processor, and takes it from that node. So they are left alone while they advance, for half the time.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -14,6 +17,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_env::{Instant, RealHost};
@@ -30,6 +34,8 @@ const FEW_STEPS: usize = 192;
 /// How soon a thread is first looked at, and how seldom in the end.
 const FIRST_LOOK: Duration = Duration::from_micros(25);
 const LOOK: Duration = Duration::from_micros(400);
+/// The first drops no longer advance if none has woken in so many looks.
+const QUIET_LOOKS: usize = 32;
 
 type Pages = (Ino, Range<u64>);
 
@@ -44,6 +50,27 @@ pub struct Sweep {
     stuck: Vec<Pages>,
     sleepers: Vec<JoinHandle<()>>,
     steps: usize,
+    patience: Patience,
+}
+
+/// With the first drops.
+struct Patience {
+    until: Instant,
+    /// What [`sleeps_of_other_threads`] last gave, and for how many looks it has given that.
+    sleeps: i64,
+    quiet_looks: usize,
+}
+
+impl Patience {
+    /// Once false, it stays so.
+    fn lasts(&mut self) -> bool {
+        if self.quiet_looks >= QUIET_LOOKS || RealHost::now() >= self.until {
+            return false;
+        }
+        let before = std::mem::replace(&mut self.sleeps, sleeps_of_other_threads());
+        self.quiet_looks = if self.sleeps == before { self.quiet_looks + 1 } else { 0 };
+        true
+    }
 }
 
 pub enum Progress {
@@ -67,7 +94,9 @@ impl Sweep {
     pub fn begin(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, deadline: Instant) -> Self {
         let left = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
         let (connection, stuck, sleepers) = (connection.clone(), Vec::new(), Vec::new());
-        let mut sweep = Self { connection, deadline, left, stuck, sleepers, steps: 0 };
+        let now = RealHost::now();
+        let patience = Patience { until: now + (deadline.max(now) - now) / 2, sleeps: 0, quiet_looks: 0 };
+        let mut sweep = Self { connection, deadline, left, stuck, sleepers, steps: 0, patience };
         while !sweep.left.is_empty() && sweep.drop_until_stuck() {}
         sweep.sleepers.clear();
         sweep
@@ -75,6 +104,10 @@ impl Sweep {
 
     /// Goes round one more drop that is stuck.
     pub fn step(&mut self, unfilled: &Unfilled) -> Progress {
+        if self.left.is_empty() && !self.stuck.is_empty() && self.patience.lasts() {
+            std::thread::sleep(LOOK);
+            return Progress::More;
+        }
         self.left.extend(self.stuck.drain(..).flat_map(|pages| parts(pages, unfilled)));
         self.sleepers.retain(|thread| !thread.is_finished());
         self.steps += 1;
@@ -136,6 +169,12 @@ fn parts((ino, bytes): Pages, unfilled: &Unfilled) -> Vec<Pages> {
     let (end, step) = (bytes.end, (bytes.end - bytes.start).div_ceil(PARTS).max(1).next_multiple_of(SECTOR));
     let parts = bytes.clone().step_by(step as usize).map(|at| (ino, at..end.min(at + step)));
     parts.filter(|(_, part)| *part != bytes).collect()
+}
+
+/// All our other threads are drops, and one that advances sleeps once for each dirty page.
+fn sleeps_of_other_threads() -> i64 {
+    let sleeps = |who| getrusage(who).map_or(0, |usage| usage.voluntary_context_switches());
+    sleeps(UsageWho::RUSAGE_SELF) - sleeps(UsageWho::RUSAGE_THREAD)
 }
 
 fn waits_for_page(thread: i32) -> bool {
