@@ -38,7 +38,7 @@ At first this wait was part of the look, and so shared its limit of two leases. 
 The limit is there because a look can wait for other nodes. This wait is only for the scheduler, so it can be part of no circle. It now comes first, and has no limit. One wait is enough, since any later answer is read
 after the notice came. The price is that a starved thread holds up other nodes' appends and `chown` of that file, and can hold up an `open` on its own node. With no `SETATTR` to wait for, it costs one look in a table.
 
-Three cases are left, all found by reading, and [posix.md](../docs/posix.md#wrong-answers-that-remain) lists them.
+Three cases were left, all found by reading. [107](107-an-answer-that-comes-late.md) takes up the first two.
 
 | Case | Why it isn't refused |
 |---|---|

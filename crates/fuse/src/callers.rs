@@ -5,13 +5,14 @@
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use shoal_env::RealHost;
 use shoal_node::Aim;
 
 /// The caller may not have gone to sleep yet. On a crowded machine that can take this many naps.
 const NAPS: u32 = 50_000;
 const NAP: Duration = Duration::from_micros(20);
-/// For a caller from outside our process namespace to take in an answer.
-const UNSEEN_TIME: Duration = Duration::from_millis(250);
+/// For a caller to take in an answer, on a kernel that doesn't say how long a thread has run.
+const UNCOUNTED_TIME: Duration = Duration::from_millis(250);
 /// The least size of a page, and the most of a path.
 const PAGE: u64 = 4096;
 
@@ -111,16 +112,21 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
 /// Returns once a thread that has been answered has taken the answer in, or `is_awaited` says that it no longer matters.
 ///
 /// The answer woke it, and it doesn't sleep again before it is done, which takes microseconds. So it is done once it is
-/// no longer runnable, or has had a processor for a millisecond. One that we can't see gets [`UNSEEN_TIME`].
+/// no longer runnable, or has had a processor for a millisecond.
 pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) {
-    let read = |file| std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}")).ok();
-    let is_runnable = || read("status").is_some_and(|status| status.contains("\nState:\tR"));
-    let time_run = || Some(Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?));
-    let enough = time_run().map(|time| time + Duration::from_millis(1));
-    if thread == 0 || enough.is_none() && is_runnable() {
-        return std::thread::sleep(UNSEEN_TIME);
-    }
-    while is_awaited() && is_runnable() && time_run() < enough {
+    let time_run = || Some(Duration::from_nanos(read(thread, "schedstat")?.split(' ').next()?.parse().ok()?));
+    let (enough, began) = (time_run().map(|time| time + Duration::from_millis(1)), RealHost::now());
+    let has_had_time =
+        || if enough.is_some() { time_run() >= enough } else { RealHost::now() - began > UNCOUNTED_TIME };
+    while is_awaited() && is_runnable(thread) && !has_had_time() {
         std::thread::sleep(10 * NAP);
     }
+}
+
+pub fn is_runnable(thread: u32) -> bool {
+    read(thread, "status").is_some_and(|status| status.contains("\nState:\tR"))
+}
+
+fn read(thread: u32, file: &str) -> Option<String> {
+    std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}")).ok()
 }

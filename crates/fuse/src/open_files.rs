@@ -9,7 +9,7 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused.
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! word is the warden's, and each of the others is an inode's number or zero.
+//! word is the warden's, and the rest are entries of three: an inode's number or zero, and its last setter's thread and request.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -23,9 +23,11 @@ use rustix::fs::MemfdFlags;
 use shoal_format::Ino;
 
 use crate::revoker::raise_size;
+use crate::setters::Setter;
 
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
+const ENTRY: usize = 3 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
 
@@ -38,7 +40,7 @@ pub struct OpenFiles {
 struct Handles {
     of_files: HashMap<Ino, Listed, foldhash::fast::FixedState>,
     free_places: Vec<u64>,
-    last_place: u64,
+    places: u64,
 }
 
 struct Listed {
@@ -77,13 +79,13 @@ impl OpenFiles {
     }
 
     pub fn add_reader(&self, ino: Ino) {
-        let Handles { of_files, free_places, last_place } = &mut *self.handles.lock();
+        let Handles { of_files, free_places, places } = &mut *self.handles.lock();
         let list = || {
             let place = free_places.pop().unwrap_or_else(|| {
-                *last_place += WORD as u64;
-                *last_place
+                *places += 1;
+                WORD as u64 + (*places - 1) * ENTRY as u64
             });
-            self.write(place, ino.0);
+            self.write(place, [ino.0, 0, 0]);
             Listed { readers: 0, place, is_stranded: false }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
@@ -94,13 +96,30 @@ impl OpenFiles {
         let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
         file.readers -= 1;
         if file.readers == 0 {
-            self.write(file.place, 0);
+            self.write(file.place, [0; 3]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
     }
 
     pub fn inodes(&self) -> Vec<Ino> {
-        self.words().into_iter().map(Ino).collect()
+        self.entries().into_iter().map(|[ino, ..]| Ino(ino)).collect()
+    }
+
+    /// False if the file isn't open for reading.
+    pub fn list_setter(&self, ino: Ino, Setter { thread, request }: Setter) -> bool {
+        let handles = self.handles.lock();
+        handles
+            .of_files
+            .get(&ino)
+            .map(|file| self.write(file.place, [ino.0, thread.into(), request]))
+            .is_some()
+    }
+
+    /// Most of them are long done.
+    pub fn setters(&self) -> Vec<Setter> {
+        let setters =
+            self.entries().into_iter().map(|[_, thread, request]| Setter { thread: thread as u32, request });
+        setters.filter(|setter| setter.request != 0).collect()
     }
 
     /// Their pages must have been dropped, or the zeros that fill up a last page would become data.
@@ -124,18 +143,19 @@ impl OpenFiles {
     }
 
     pub fn acknowledge(&self, word: u64) {
-        self.write(0, word);
+        self.write(0, [word]);
     }
 
-    fn write(&self, place: u64, word: u64) {
-        if let Err(error) = self.list.write_all_at(&word.to_ne_bytes(), place) {
+    fn write<const N: usize>(&self, place: u64, words: [u64; N]) {
+        if let Err(error) = self.list.write_all_at(words.map(u64::to_ne_bytes).as_flattened(), place) {
             tracing::warn!(%error, "can't list an open file for the warden");
         }
     }
 
-    fn words(&self) -> Vec<u64> {
+    fn entries(&self) -> Vec<[u64; 3]> {
         let mut bytes = vec![0; self.list.metadata().map_or(WORD, |list| list.len() as usize) - WORD];
         let _ = self.list.read_exact_at(&mut bytes, WORD as u64);
-        bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).filter(|word| *word != 0).collect()
+        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<3>().0.iter();
+        entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }
 }

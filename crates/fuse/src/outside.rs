@@ -117,6 +117,17 @@ pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
     })?
 }
 
+/// The same, of `st_blksize`. It sends no request about the file itself, unless the kernel has let it go.
+pub fn kept_block_size(at: &Path, ino: Ino) -> Option<u32> {
+    let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let kept = if ino == Ino::ROOT {
+        call(|| statx(rustix::fs::CWD, at, how, StatxFlags::SIZE).ok())
+    } else {
+        call_within(at, || statx(open_by_number(ino)?, "", how, StatxFlags::SIZE).ok())
+    };
+    Some(kept??.stx_blksize)
+}
+
 /// Has the kernel take in a file's present mode and owner, and says whether it has. Only within a [`call`].
 pub fn look_at_mode(file: &OwnedFd) -> Option<bool> {
     let wanted = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;

@@ -63,8 +63,8 @@ impl Revoker {
             at: at.into(),
             device: Arc::default(),
             kept_sizes: Arc::default(),
+            setters: Arc::new(Setters::new(open_files.clone(), at)),
             open_files,
-            setters: Arc::default(),
             connection: Arc::default(),
             notifier: Arc::default(),
             queues: Arc::default(),
@@ -221,7 +221,11 @@ impl OuterCache for Revoker {
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {
         let (env, files, connection) =
             (self.env.clone(), self.open_files.clone(), self.connection.lock().clone());
-        let forget = move || connection.into_iter().for_each(|it| files.make_endless(&it));
+        let setters = self.setters.clone();
+        let forget = move || {
+            files.inodes().into_iter().for_each(|ino| setters.wait_for(ino));
+            connection.into_iter().for_each(|it| files.make_endless(&it));
+        };
         async move { env.blocking(forget).await }.boxed()
     }
 

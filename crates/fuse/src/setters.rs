@@ -1,81 +1,215 @@
-//! Keeps the answer to a `SETATTR` from undoing a newer size or owner.
+//! Keeps an answer that the kernel never disregards from undoing a newer size or owner.
 //!
-//! The kernel disregards any other answer that is out of date. This one it takes in whenever its caller next runs,
-//! which may be after another node has changed the file and our kernel has looked. So a look begins either before the
-//! attributes for that answer are read, or after its caller has run, however long that takes.
+//! Those are the answers to `SETATTR`, `LINK`, `CREATE` and `MKNOD`, whose callers we call *setters*. The kernel takes
+//! one in whenever its caller next runs, which may be after another node has changed the file. So:
 //!
-//! The answer to a `LINK` is of the same kind. Both hold the inode's lock, so a file has one at a time, and the next shows that the last is over.
+//! - A look begins either before the attributes for such an answer are read, or after it is in, however long that takes.
+//!   We see that in `/proc` (`callers`), or by a mark in the answer if the caller isn't there (`marks`).
+//! - Nobody waits for our looks once the lease is over. So the warden is told of each answer about a file that is open for
+//!   reading, and gets it out of the way before it makes that file endless (`hurry`).
+//!
+//! A file has at most one such answer on its way.
 
 use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
 
+use fuser::{FileHandle, Request};
 use parking_lot::Mutex;
 use shoal_format::Ino;
 
 use crate::callers;
+use crate::marks::Mark;
+use crate::open_files::OpenFiles;
+
+/// A thread, which is 0 if it is outside our process namespace, and its request.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Setter {
+    pub thread: u32,
+    pub request: u64,
+}
+
+impl Setter {
+    pub fn of(request: &Request) -> Self {
+        Self { thread: request.pid(), request: request.request_id().0 }
+    }
+}
+
+/// What else would show that an answer is in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Proof {
+    /// Its caller holds the inode's lock until then, so the next request under that lock.
+    Lock,
+    /// A request through the handle that it gives.
+    Handle(FileHandle),
+    None,
+}
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Asked,
-    /// A look has begun since the attributes were read.
-    Overtaken,
-    /// With the caller's thread, and a number that no other answer has.
-    Answered(u32, u64),
+struct Answer {
+    setter: Setter,
+    proof: Proof,
+    mark: Option<Mark>,
 }
 
 #[derive(Default)]
-struct Files {
-    stages: HashMap<Ino, Stage, foldhash::fast::FixedState>,
-    answers: u64,
+struct File {
+    /// How many [`Turn`]s there are.
+    turns: u32,
+    looks: u64,
+    on_its_way: Option<Answer>,
+    /// The kernel may still have this one.
+    last_mark: Option<Mark>,
 }
 
-#[derive(Default)]
-pub struct Setters(Mutex<Files>);
+pub struct Setters {
+    files: Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>,
+    open_files: Arc<OpenFiles>,
+    at: Arc<Path>,
+}
 
-impl Setters {
-    /// Comes before the attributes are read.
-    pub fn begin(&self, ino: Ino) {
-        self.0.lock().stages.insert(ino, Stage::Asked);
+/// Lasts from before the attributes for an answer are read until it is sent.
+pub struct Turn {
+    setters: Arc<Setters>,
+    ino: Ino,
+    setter: Setter,
+    proof: Proof,
+    /// The file's looks and the warden's lapses, from before the attributes were read.
+    looks: u64,
+    lapses: Option<u64>,
+}
+
+impl Turn {
+    /// Comes before the attributes are read again.
+    pub fn renew(&mut self, lapses: Option<u64>) {
+        let looks = self.setters.change(self.ino, |file| file.looks);
+        (self.looks, self.lapses) = (looks.expect("a file is kept while it has turns"), lapses);
+    }
+
+    /// The attributes that were read can't be trusted.
+    pub fn spoil(&mut self) {
+        self.looks = u64::MAX;
+    }
+
+    /// Another thread's answer must be in before this one is sent.
+    pub fn is_behind(&self) -> bool {
+        self.setters.change(self.ino, |file| file.on_its_way.is_some()) == Some(true)
     }
 
     /// Sends the answer, or gives it back if the attributes must be read again.
-    pub fn answer<R>(&self, ino: Ino, thread: u32, reply: R, send: impl FnOnce(R)) -> Option<R> {
-        let files = &mut *self.0.lock();
-        if files.stages.insert(ino, Stage::Asked) == Some(Stage::Overtaken) {
+    pub fn answer<R>(
+        &self,
+        lapses: impl Fn() -> Option<u64>,
+        reply: R,
+        send: impl FnOnce(R, Option<Mark>),
+    ) -> Option<R> {
+        let (mut files, setter, proof) = (self.setters.files.lock(), self.setter, self.proof);
+        let file = files.get_mut(&self.ino).expect("a file is kept while it has turns");
+        if file.looks != self.looks || file.on_its_way.is_some() {
             return Some(reply);
         }
-        files.answers += 1;
-        files.stages.insert(ino, Stage::Answered(thread, files.answers));
+        // In this order: if the lease lasts, the warden has yet to read the list.
+        let is_listed = self.setters.open_files.list_setter(self.ino, setter);
+        let is_late = || is_listed && (self.lapses.is_none() || lapses() != self.lapses);
+        if is_late() {
+            return Some(reply);
+        }
+        let mark = (setter.thread == 0).then(|| Mark::after(file.last_mark));
+        (file.on_its_way, file.last_mark) = (Some(Answer { setter, proof, mark }), mark);
         // Under the mutex, since until this is sent the caller sleeps, and would seem to be done.
-        send(reply);
+        send(reply, mark);
+        // The warden may have answered first, and then the mark would never show.
+        if mark.is_some() && is_late() {
+            file.on_its_way = None;
+        }
         None
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.setters.change(self.ino, |file| file.turns -= 1);
+    }
+}
+
+impl Setters {
+    pub fn new(open_files: Arc<OpenFiles>, at: &Path) -> Self {
+        Self { files: Mutex::default(), open_files, at: at.into() }
+    }
+
+    pub fn begin(self: &Arc<Self>, ino: Ino, setter: Setter, proof: Proof, lapses: Option<u64>) -> Turn {
+        let files = &mut *self.files.lock();
+        let file = files.entry(ino).or_default();
+        file.turns += 1;
+        file.on_its_way.take_if(|last| {
+            (last.proof, proof) == (Proof::Lock, Proof::Lock)
+                || last.setter.thread == setter.thread && setter.thread != 0
+        });
+        Turn { setters: self.clone(), ino, setter, proof, looks: file.looks, lapses }
     }
 
     /// If not, there is nothing to wait for.
     pub fn has(&self, ino: Ino) -> bool {
-        self.0.lock().stages.contains_key(&ino)
+        self.files.lock().get(&ino).is_some_and(|file| file.turns > 0 || file.on_its_way.is_some())
+    }
+
+    /// If so, no other attributes may be sent before [`Self::wait_for`] has returned. They could wipe the mark out.
+    pub fn is_marked(&self, ino: Ino) -> bool {
+        self.files.lock().get(&ino).and_then(|file| file.on_its_way?.mark).is_some()
     }
 
     /// Returns once no answer with attributes from before this call can still be taken in. It blocks.
     pub fn wait_for(&self, ino: Ino) {
-        let stage = self.0.lock().stages.get_mut(&ino).map(|stage| {
-            if *stage == Stage::Asked {
-                *stage = Stage::Overtaken;
-            }
-            *stage
-        });
-        if let Some(answered @ Stage::Answered(thread, _)) = stage {
-            let is_last = |files: &Files| files.stages.get(&ino) == Some(&answered);
-            callers::wait_until_it_has_run(thread, || is_last(&self.0.lock()));
-            let files = &mut *self.0.lock();
-            if is_last(files) {
-                files.stages.remove(&ino);
-            }
+        let overtake = |file: &mut File| {
+            file.looks += 1;
+            file.on_its_way
+        };
+        let Some(Some(answer)) = self.change(ino, overtake) else { return };
+        let is_awaited = || self.change(ino, |file| file.on_its_way) == Some(Some(answer));
+        match answer.mark {
+            Some(mark) => mark.wait_until_seen(&self.at, ino, answer.proof == Proof::Lock, is_awaited),
+            None => callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
         }
+        self.change(ino, |file| file.on_its_way.take_if(|last| *last == answer));
+    }
+
+    /// Lists a reader for the warden, with the answer that may be on its way.
+    pub fn add_reader(&self, ino: Ino) {
+        let files = self.files.lock();
+        self.open_files.add_reader(ino);
+        if let Some(answer) = files.get(&ino).and_then(|file| file.on_its_way) {
+            self.open_files.list_setter(ino, answer.setter);
+        }
+    }
+
+    /// The same as [`Self::has`], for a request whose caller holds the inode's lock.
+    pub fn has_without_lock(&self, ino: Ino) -> bool {
+        let is_waiting = |file: &mut File| {
+            file.on_its_way.take_if(|last| last.proof == Proof::Lock);
+            file.turns > 0 || file.on_its_way.is_some()
+        };
+        self.change(ino, is_waiting) == Some(true)
+    }
+
+    /// A request has come through this handle.
+    pub fn use_handle(&self, ino: Ino, handle: FileHandle) {
+        self.change(ino, |file| file.on_its_way.take_if(|last| last.proof == Proof::Handle(handle)));
     }
 
     /// The kernel no longer has these files.
     pub fn forget(&self, inos: &[Ino]) {
-        let files = &mut *self.0.lock();
-        inos.iter().for_each(|ino| _ = files.stages.remove(ino));
+        for ino in inos {
+            self.change(*ino, |file| (file.on_its_way, file.last_mark) = (None, None));
+        }
+    }
+
+    fn change<T>(&self, ino: Ino, change: impl FnOnce(&mut File) -> T) -> Option<T> {
+        let files = &mut *self.files.lock();
+        let file = files.get_mut(&ino)?;
+        let result = change(file);
+        if file.turns == 0 && file.on_its_way.is_none() && file.last_mark.is_none() {
+            files.remove(&ino);
+        }
+        Some(result)
     }
 }

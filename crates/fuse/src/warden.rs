@@ -5,7 +5,7 @@
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
-//!   those files endless (`open_files`). A node that comes back has the kernel look at them again.
+//!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection.
@@ -39,6 +39,7 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::sweep::{Progress, Sweep, Unfilled};
 
@@ -48,6 +49,9 @@ const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
+/// For the setters to run, at the end of a lease. If the node dies earlier they get the rest of it, up to a second.
+const PATIENCE: Duration = Duration::from_millis(50);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
 
@@ -352,6 +356,8 @@ pub fn run() -> io::Result<()> {
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
     // When files are next to be made endless.
     let mut lapse = None::<Duration>;
+    // Without a lease the node answers no more setters, so once is enough.
+    let mut has_hurried = false;
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
         let now = since_boot(RealHost::now());
@@ -373,6 +379,9 @@ pub fn run() -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
+                    if !std::mem::replace(&mut has_hurried, true) {
+                        hurry(&connection, &open_files.setters(), PATIENCE);
+                    }
                     open_files.make_endless(&connection);
                     lapse = Some(since_boot(RealHost::now()) + AGAIN);
                 }
@@ -384,7 +393,7 @@ pub fn run() -> io::Result<()> {
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
-                lapse = Some(renewed.ends);
+                (lapse, has_hurried) = (Some(renewed.ends), false);
                 open_files.acknowledge(renewed.word());
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
@@ -394,6 +403,11 @@ pub fn run() -> io::Result<()> {
                 break;
             }
         }
+    }
+    if !has_hurried {
+        let time_left =
+            lease.map_or(Duration::ZERO, |lease| lease.closes.saturating_sub(since_boot(RealHost::now())));
+        hurry(&connection, &open_files.setters(), time_left.clamp(PATIENCE, MOST_PATIENCE));
     }
     open_files.make_endless(&connection);
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.

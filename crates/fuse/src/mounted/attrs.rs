@@ -19,6 +19,7 @@ impl Mounted {
         if is_ticket(ino) {
             return Ok(Rings::ticket(asker, ino));
         }
+        self.spare_mark(ino).await;
         if outside::is_looking(asker.thread)
             && let Some(attr) = self.node.last_heard(ino)
         {
@@ -53,7 +54,6 @@ impl Mounted {
         set: &SetAttr,
         by: Option<FileHandle>,
     ) -> Result<Attr> {
-        self.revoker.setters.begin(ino);
         if outside::is_looking(asker.thread) {
             return self.node.stat(ino).await;
         }

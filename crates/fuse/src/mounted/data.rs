@@ -39,7 +39,7 @@ impl Mounted {
         let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let end = offset + data.len() as u64;
         self.write_in_place(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;
-        self.node.size_known(ino).await?;
+        self.size_known(ino).await?;
         // `O_SYNC` includes this bit.
         if flags & libc::O_DSYNC != 0 {
             self.node.sync().await?;
@@ -58,7 +58,7 @@ impl Mounted {
     ) -> Result<u64> {
         asker.drop_privileges(&self.node, to.0).await?;
         let copied = self.node.copy(from.0, from.1, to.0, to.1, len).await?;
-        self.node.size_known(to.0).await?;
+        self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
         if copied > 0 {
             self.kept_sizes.raise(to.0, to.1 + copied);
@@ -83,7 +83,7 @@ impl Mounted {
         if how.intersects(zeroing) {
             self.node.punch_hole(ino, offset, len).await?;
         }
-        self.node.size_known(ino).await?;
+        self.size_known(ino).await?;
         self.sync_if_asked(by).await?;
         if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.kept_sizes.raise(ino, offset + len);

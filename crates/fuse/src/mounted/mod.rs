@@ -7,6 +7,7 @@ mod modes;
 mod names;
 mod opens;
 mod replies;
+mod setting;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

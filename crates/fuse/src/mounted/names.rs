@@ -4,6 +4,7 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
+use crate::outside;
 use crate::owners::Asker;
 use crate::reach;
 
@@ -27,6 +28,13 @@ impl Mounted {
         let found = self.look_up_one(asker, dir, name).await;
         if is_last && !found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
             self.whole_paths.note_end(dir, self.node.env().now());
+        }
+        // Our own threads look a file up on their way to its mark.
+        if let Ok(found) = &found
+            && self.revoker.setters.is_marked(found.ino)
+            && !outside::is_calling(asker.thread)
+        {
+            self.spare_mark(found.ino).await;
         }
         found
     }
@@ -56,11 +64,6 @@ impl Mounted {
         let attr = self.node.create(dir, name, new).await?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
-    }
-
-    pub async fn link(&self, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
-        self.revoker.setters.begin(ino);
-        self.node.link(ino, dir, name).await
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {

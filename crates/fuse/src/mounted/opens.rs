@@ -60,7 +60,7 @@ impl Mounted {
             self.node.add_writable(ino);
         }
         if reads {
-            self.revoker.open_files.add_reader(ino);
+            self.revoker.setters.add_reader(ino);
         }
         (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
@@ -109,6 +109,7 @@ impl Mounted {
     /// A request has come through this handle.
     pub fn use_handle(&self, ino: Ino, handle: FileHandle) {
         self.kept_sizes.use_handle(ino, handle);
+        self.revoker.setters.use_handle(ino, handle);
     }
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen,
-    ReplyStatfs, ReplyXattr,
+    Errno, FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry,
+    ReplyOpen, ReplyStatfs, ReplyXattr,
 };
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_NAME, SECTOR};
@@ -14,7 +14,6 @@ use shoal_node::{Attr, Cached, FileType, Usage};
 
 use super::Mounted;
 use crate::convert;
-use crate::owners::Asker;
 
 /// An answer written later than this after its timeouts were worked out may outlive its promise.
 const LATE: Duration = Duration::from_millis(50);
@@ -44,54 +43,39 @@ impl Mounted {
     }
 
     pub fn attr(&self, reply: ReplyAttr, attr: &Attr) {
+        self.attr_as(reply, attr, &convert::attr(attr));
+    }
+
+    pub(super) fn attr_as(&self, reply: ReplyAttr, attr: &Attr, shown: &FileAttr) {
         self.known.update(attr);
-        self.promise(attr, None, |time, _| reply.attr(time, &convert::attr(attr)));
-    }
-
-    /// The kernel takes this one in whatever it has heard meanwhile (`setters`).
-    pub async fn changed_attr(&self, mut reply: ReplyAttr, asker: Asker, mut attr: Attr, is_resized: bool) {
-        let (node, ino) = (&self.node, attr.ino);
-        while let Some(unsent) = self.revoker.setters.answer(ino, asker.thread, reply, |reply| {
-            self.kept_sizes.set(ino, attr.size);
-            self.kept_modes.set(&attr);
-            self.attr(reply, &attr);
-        }) {
-            let found = if is_resized {
-                Box::pin(node.while_truncating(ino, node.glance_for_truncation(ino))).await
-            } else {
-                Box::pin(node.glance(ino)).await
-            };
-            // The change has been made, so it is too late to fail.
-            (reply, attr) = (unsent, found.unwrap_or(attr));
-        }
-    }
-
-    /// It takes this one in too, and with its timeout, which a revocation that came first wouldn't end. So it has none.
-    pub async fn linked(
-        &self,
-        mut reply: ReplyEntry,
-        asker: Asker,
-        (dir, name): (Ino, &[u8]),
-        mut attr: Attr,
-    ) {
-        let (ino, keep_name_until) = (attr.ino, attr.keep_name_until);
-        while let Some(unsent) = self.revoker.setters.answer(ino, asker.thread, reply, |reply| {
-            self.entry(reply, dir, name, &Attr { keep_until: Default::default(), keep_name_until, ..attr });
-        }) {
-            (reply, attr) = (unsent, Box::pin(self.node.glance(ino)).await.unwrap_or(attr));
-        }
+        self.promise(attr, None, |time, _| reply.attr(time, shown));
     }
 
     pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {
+        self.entry_as(reply, dir, name, attr, &convert::attr(attr));
+    }
+
+    pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
         self.known.found(dir, name, attr);
-        let send = |time: &_, name_time: &_| {
-            reply.entry_with_ttls(time, name_time, &convert::attr(attr), GENERATION)
-        };
+        let send = |time: &_, name_time: &_| reply.entry_with_ttls(time, name_time, shown, GENERATION);
         self.promise(attr, Some((dir, name)), send);
     }
 
-    pub fn created(&self, reply: ReplyCreate, place: Option<(Ino, &[u8])>, attr: &Attr, flags: i32) {
+    /// No other node can change such a file yet.
+    pub fn created_unnamed(&self, reply: ReplyCreate, attr: &Attr, flags: i32) {
         let (handle, _) = self.new_handle(attr.ino, flags);
+        self.created_as(reply, None, attr, &convert::attr(attr), handle, flags);
+    }
+
+    pub(super) fn created_as(
+        &self,
+        reply: ReplyCreate,
+        place: Option<(Ino, &[u8])>,
+        attr: &Attr,
+        shown: &FileAttr,
+        handle: FileHandle,
+        flags: i32,
+    ) {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
         }
@@ -100,7 +84,7 @@ impl Mounted {
         let only_fills = flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY;
         let how = if only_fills { UNCACHED | FopenFlags::FOPEN_NOFLUSH } else { UNCACHED };
         self.promise(attr, place, |time, name_time| {
-            reply.created_with_ttls(time, name_time, &convert::attr(attr), GENERATION, handle, how);
+            reply.created_with_ttls(time, name_time, shown, GENERATION, handle, how);
         });
     }
 }

@@ -23,6 +23,7 @@ use super::{Requests, answer, terms};
 use crate::convert::{self, ino};
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::owners::Asker;
+use crate::setters::{Proof, Setter};
 use crate::{control, locks};
 
 /// Verifying more than this would hold up recalls.
@@ -39,8 +40,18 @@ impl Requests {
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
         self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, |fs| fs.make(asker, dir, &name, new).await, |attr| fs
-            .entry(reply, dir, &name, &attr));
+        let setter = Setter::of(request);
+        let allowed =
+            if new.file_type == shoal_node::FileType::Regular { setter.check(false) } else { Ok(()) };
+        answer!(
+            self,
+            reply,
+            |fs| {
+                allowed?;
+                fs.make(asker, dir, &name, new).await
+            },
+            |attr| fs.made(reply, setter, (dir, &name), attr).await
+        );
     }
 }
 
@@ -89,9 +100,10 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
-        let (asker, set) = (Asker::of(request), convert::set_attr(set, drop_privileges));
-        answer!(self, reply, asker, |fs| fs.set_attr(asker, ino(file), &set, by).await,
-            |attr| fs.changed_attr(reply, asker, attr, set.size.is_some()).await);
+        let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
+        let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
+        answer!(self, reply, asker, |fs| { setter.check(true)?; fs.set_attr(asker, ino(file), &set, by).await },
+            |attr| fs.changed_attr(reply, turn, attr, set.size.is_some()).await);
     }
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
@@ -131,9 +143,9 @@ impl Filesystem for Requests {
         self.mounted.node.names_shown(ino(dir));
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
-        let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.create(asker, dir, &name, new, flags).await,
-            |attr| fs.created(reply, Some((dir, &name)), &attr, flags));
+        let (asker, setter) = (Asker::of(request), Setter::of(request));
+        answer!(self, reply, |fs| { setter.check(true)?; fs.create(asker, dir, &name, new, flags).await },
+            |attr| fs.created(reply, setter, (dir, &name), attr, flags).await);
     }
 
     fn tmpfile(
@@ -143,14 +155,16 @@ impl Filesystem for Requests {
         let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.create_unnamed(ino(dir), new, flags).await,
-            |attr| fs.created(reply, None, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
+            |attr| fs.created_unnamed(reply, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, asker, |fs| fs.link(ino(file), dir, &name).await,
-            |attr| fs.linked(reply, asker, (dir, &name), attr).await);
+        let setter = Setter::of(request);
+        let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
+        answer!(self, reply, asker, |fs| { setter.check(true)?; fs.node.link(ino(file), dir, &name).await },
+            |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -175,6 +175,11 @@ impl Node {
         });
     }
 
+    /// Whether another node may have changed this file since it was opened.
+    pub fn has_shared(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.sizes.is_shared(ino))
+    }
+
     /// Whether another node may have moved the end of this open file, and still has the lock.
     pub fn is_end_elsewhere(&self, ino: Ino) -> bool {
         self.core.with(|state| state.sizes.is_shared(ino) && !state.locks.is_exclusive(&Key::inode(ino)))

@@ -9,9 +9,11 @@ use crate::harness::Scratch;
 
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
-    let has_faults =
-        ["caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "sizes", "space"]
-            .contains(&module);
+    let has_faults = [
+        "caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "setters", "sizes",
+        "space",
+    ]
+    .contains(&module);
     if module == "pages" {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -108,6 +110,15 @@ scenarios! {
         an_append_is_seen_whatever_else_is_being_done_to_the_file: "--nodes 2",
         an_append_waits_for_a_caller_that_is_starved_of_its_answer: "--nodes 2",
         a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
+    }
+    setters {
+        an_append_waits_for_a_starved_caller_that_the_mount_cannot_see: "--nodes 2",
+        callers_that_the_mount_cannot_see_change_files_as_usual: "--nodes 2",
+        an_append_waits_for_a_starved_link: "--nodes 2 --set lock_idle_time=1h",
+        an_append_waits_for_a_starved_create: "--nodes 2 --set lock_idle_time=1h",
+        a_starved_caller_gives_a_dead_mount_no_false_end: "--nodes 2",
+        a_starved_caller_gives_a_node_without_a_lease_no_false_end: "--nodes 2",
+        an_answer_that_is_sent_after_the_lease_gives_no_false_end: "--nodes 2",
     }
     users {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",

@@ -1,0 +1,213 @@
+"""Answers that the kernel takes in whenever their callers next run, over whatever it has heard since."""
+
+import contextlib
+import mmap
+import os
+import signal
+import sqlite3
+import stat
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import aio
+from cluster import *
+from ends import ways_to_read
+from pages import paused
+from paused import ask_then_resume, outcome
+from sizes import append
+
+A, B = M[0], M[-1]
+# Tests that run at once seldom share it.
+PROCESSOR = [sorted(os.sched_getaffinity(0))[os.getpid() % len(os.sched_getaffinity(0))]]
+
+
+def outrank(priority):
+    os.sched_setaffinity(0, PROCESSOR), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+
+@contextlib.contextmanager
+def starved(node, prepare, waits_in=b"fuse_do_setattr"):
+    """Makes the call that `prepare` gives, which must wait for `node`. By the time of its answer its processor is taken.
+
+    Gives a function that ends this early."""
+
+    def set_attributes():
+        call = prepare()
+        flags[is_ready] = 1
+        eventually(lambda: flags[may_set])
+        outrank(1), call()
+        eventually(lambda: flags[is_over])
+        return os.sched_getscheduler(0), os.sched_getparam(0).sched_priority
+
+    def take_the_processor():
+        eventually(lambda: flags[may_take])
+        outrank(2)
+        until, flags[is_taken] = time.monotonic() + 30, 1
+        while not flags[is_over] and time.monotonic() < until:
+            pass
+
+    flags, (is_ready, may_set, may_take, is_taken, is_over) = mmap.mmap(-1, 5), range(5)
+    setter, hog = Child(set_attributes), Child(take_the_processor)
+    eventually(lambda: flags[is_ready])
+    try:
+        with paused(node):
+            flags[may_set] = 1
+            eventually(lambda: waits_in in read(f"/proc/{setter.pid}/stack"))
+            flags[may_take] = 1
+            eventually(lambda: flags[is_taken])
+        eventually(lambda: b"State:\tR" in read(f"/proc/{setter.pid}/status"))
+        yield lambda: flags.__setitem__(is_over, 1)
+    finally:
+        flags[is_over] = 1
+    hog.result()
+    same(setter.result(), (os.SCHED_FIFO, 1))
+
+
+def chmod(mount):
+    def prepare():
+        own = os.open(f"{mount}/log", os.O_RDONLY)
+        return lambda: os.fchmod(own, 0o600)
+
+    return prepare
+
+
+def append_while_starved(*how):
+    """The caller starves for two seconds, or until the append has returned."""
+    with ThreadPoolExecutor(1) as pool, starved(*how):
+        wait([appending := pool.submit(append, f"{A}/log", b"second")], 2)
+    appending.result()
+
+
+@contextlib.contextmanager
+def mount_that_sees_nobody():
+    """Its node is in a process namespace of its own. Gives the mount and the node."""
+    checked(libc.unshare(0x20000))
+    subprocess.run("mount --make-rslave / && mkdir own && mount --make-shared -t tmpfs none own", shell=True, check=True)
+    os.mkdir(mount := os.path.abspath("own/mnt"))
+    apart = "unshare --pid --kill-child --mount-proc --propagation unchanged"
+    parent = subprocess.Popen(f"{apart} shoal mount {mount} --config D/shoal.toml --log-file own/log".split())
+    try:
+        eventually(lambda: os.path.ismount(mount))
+        yield mount, (node := int(subprocess.check_output(["pgrep", "-P", str(parent.pid)])))
+        os.kill(node, signal.SIGTERM), parent.wait()
+    finally:
+        parent.kill()
+
+
+def an_append_waits_for_a_starved_caller_that_the_mount_cannot_see():
+    write(f"{A}/log", b"first")
+    with mount_that_sees_nobody() as (mount, node):
+        file = os.open(f"{mount}/log", os.O_RDONLY | os.O_DIRECT)
+        append_while_starved(node, chmod(mount))
+        same(aio.read(file, 100, 5), b"second")
+
+
+def callers_that_the_mount_cannot_see_change_files_as_usual():
+    def change_and_append(mount):
+        log = os.open(f"{mount}/log", os.O_RDWR | os.O_APPEND | os.O_CREAT)
+        for _ in range(100):
+            os.fchmod(log, 0o644), os.write(log, b"x"), os.utime(log), os.lseek(log, 0, os.SEEK_END)
+            os.chmod(mount, 0o755), os.stat(f"{mount}/log")
+
+    with mount_that_sees_nobody() as (mount, _):
+        [child.result() for child in [Child(change_and_append, it) for it in (mount, mount, A, B)]]
+        same(read(f"{mount}/log"), b"x" * 400)
+        here = os.path.dirname(__file__)
+        script = f"cp -rp '{here}' {mount}/a && mkdir {mount}/b && tar -C {mount}/a -c . | tar -C {mount}/b -x"
+        subprocess.run(f"{script} && cp -al {mount}/b {mount}/c && rsync -a {mount}/c/ {mount}/d", shell=True, check=True)
+        subprocess.run(["diff", "-r", here, f"{A}/d"], check=True)
+        with contextlib.closing(sqlite3.connect(f"{mount}/rows")) as rows:
+            rows.executescript("pragma journal_mode=wal; create table t(n); insert into t values (1); vacuum")
+        same(sqlite3.connect(f"{A}/rows").execute("select n from t").fetchall(), [(1,)])
+        with fails("EPERM"):
+            os.mknod(f"{mount}/unopened", stat.S_IFREG)
+
+
+def an_append_waits_for_a_starved_link():
+    def prepare():
+        own, to = os.open(f"{B}/log", os.O_RDONLY), os.open(f"{B}/to", os.O_RDONLY)
+        return lambda: os.link(f"/proc/self/fd/{own}", "other", dst_dir_fd=to, follow_symlinks=True)
+
+    write(f"{A}/log", b"first"), os.mkdir(f"{A}/to")
+    file = os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT)
+    # The lookup can then be answered without the other node, and the link can't.
+    os.listdir(f"{B}/to"), os.listdir(f"{A}/to")
+    append_while_starved(pid_of("node-0"), prepare, b"fuse_link")
+    same(aio.read(file, 100, 5), b"second")
+
+
+def an_append_waits_for_a_starved_create():
+    def prepare():
+        root = os.open(B, os.O_RDONLY)
+
+        def call():
+            own = os.open("log", os.O_RDONLY | os.O_DIRECT | os.O_CREAT | os.O_EXCL, dir_fd=root)
+            eventually(lambda: os.path.exists("appended"))
+            same(aio.read(own, 100, 0), b"second")
+
+        return call
+
+    os.listdir(B), os.listdir(A)
+    with ThreadPoolExecutor(1) as pool, starved(pid_of("node-0"), prepare, b"fuse_create_open"):
+        wait([pool.submit(lambda: (append(f"{A}/log", b"second"), write("appended")))], 2)
+
+
+def a_starved_caller_gives_a_dead_mount_no_false_end():
+    write(f"{A}/log", b"first")
+    ways, node = ways_to_read(B), pid_of("node-1")
+    with starved(node, chmod(B)):
+        os.kill(node, signal.SIGKILL)
+        append(f"{A}/log", b"second")
+    same({name: outcome(way) for name, way in ways.items()}, dict.fromkeys(ways, "failed"))
+
+
+def a_starved_caller_gives_a_node_without_a_lease_no_false_end():
+    """The warden makes the file endless again and again, so only a read right after the call could tell."""
+
+    def prepare():
+        own = os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT)
+
+        def call():
+            os.fchmod(own, 0o600)
+            if is_appended[0]:
+                same(aio.read(own, 100, 5), b"second")
+
+        return call
+
+    write(f"{A}/log", b"first")
+    ways, node, is_appended = ways_to_read(B), pid_of("node-1"), mmap.mmap(-1, 1)
+    with starved(node, prepare) as let_run:
+        # A node that is fenced with an unsaved change would end.
+        os.stat(f"{A}/log"), pause(node)
+        append(f"{A}/log", b"second")
+        is_appended[0] = 1
+        # A false end comes at once.
+        let_run(), time.sleep(1)
+        same(ask_then_resume(node, ways, b"fuse|filemap"), dict.fromkeys(ways, b"second"))
+
+
+def an_answer_that_is_sent_after_the_lease_gives_no_false_end():
+    """The node is stopped just as it begins the call that sends it."""
+
+    def change_and_read():
+        outcome(lambda: os.fchmod(file, 0o600)), is_appended.wait()
+        return aio.read(file, 100, 5)
+
+    write(f"{A}/log", b"first")
+    file, node = os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT), pid_of("node-1")
+    os.fchmod(file, 0o644)
+    is_appended = threading.Event()
+    delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {node}"
+    tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
+    tracer.stderr.readline()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            reading = pool.submit(change_and_read)
+            eventually(lambda: b"writev(" in read("trace"))
+            os.stat(f"{A}/log"), os.kill(node, signal.SIGSTOP)
+            append(f"{A}/log", b"second")
+        finally:
+            is_appended.set(), tracer.kill(), tracer.wait(), wait([reading], 1), os.kill(node, signal.SIGCONT)
+    same(reading.result(), b"second")

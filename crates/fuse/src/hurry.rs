@@ -1,0 +1,78 @@
+//! Gets the answers to setters out of the warden's way. Taken in later, one would undo the size that the warden gives.
+//!
+//! One that the node hasn't sent yet is replaced by an error. One that it has sent can't be taken back, so its caller
+//! is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::time::Duration;
+
+use shoal_env::{Instant, RealHost};
+
+use crate::callers;
+use crate::setters::Setter;
+
+/// Ours, so that a caller can never keep us from taking its priority away again.
+const HIGHEST: i32 = 99;
+const LENT: u32 = 98;
+
+/// Returns once none of these answers can be taken in any more, or after `patience`.
+pub fn hurry(connection: &File, setters: &[Setter], patience: Duration) {
+    setters.iter().for_each(|setter| fail(connection, setter.request));
+    let (threads, until) =
+        (BTreeSet::from_iter(setters.iter().map(|it| it.thread)), RealHost::now() + patience);
+    std::thread::scope(|scope| {
+        for thread in threads.into_iter().filter(|thread| callers::is_runnable(*thread)) {
+            let _ = std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until));
+        }
+    });
+    // We can neither hurry nor watch one from outside our process namespace.
+    if setters.iter().any(|setter| setter.thread == 0) {
+        std::thread::sleep(until - RealHost::now());
+    }
+}
+
+/// The kernel refuses this if the request has been answered. It never uses a request's number again.
+fn fail(mut connection: &File, request: u64) {
+    let _ = connection
+        .write(&[&16u32.to_ne_bytes()[..], &(-libc::EIO).to_ne_bytes(), &request.to_ne_bytes()].concat());
+}
+
+/// Without the right to set priorities, this only waits.
+fn make_run(thread: u32, until: Instant) {
+    RealHost::put_first(HIGHEST);
+    let own = scheduling_of(thread)
+        .filter(|own| own.sched_policy != libc::SCHED_DEADLINE as u32 && own.sched_priority < LENT);
+    if let Some(own) = own {
+        let sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
+        schedule(
+            thread,
+            libc::sched_attr {
+                sched_policy: libc::SCHED_RR as u32,
+                sched_priority: LENT,
+                sched_flags,
+                ..own
+            },
+        );
+    }
+    callers::wait_until_it_has_run(thread, || RealHost::now() < until);
+    // It may have chosen another priority meanwhile.
+    if let Some(own) = own.filter(|_| scheduling_of(thread).is_some_and(|now| now.sched_priority == LENT)) {
+        schedule(thread, own);
+    }
+}
+
+fn scheduling_of(thread: u32) -> Option<libc::sched_attr> {
+    // SAFETY: all zeros is a valid `sched_attr`, which is valid for writing.
+    unsafe {
+        let mut found: libc::sched_attr = std::mem::zeroed();
+        (libc::syscall(libc::SYS_sched_getattr, thread, &raw mut found, size_of_val(&found), 0) == 0)
+            .then_some(found)
+    }
+}
+
+fn schedule(thread: u32, how: libc::sched_attr) {
+    // SAFETY: `how` is valid for reading, and has its size from the kernel.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, thread, &raw const how, 0) };
+}

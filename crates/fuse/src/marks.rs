@@ -1,0 +1,46 @@
+//! Shows when the kernel has taken in the answer to a setter that we can't see in `/proc`.
+//!
+//! That answer has an unusual `st_blksize`, which is only a hint to programs. The kernel stores it with the size, under
+//! one spinlock, and tells it to us without asking. Only root can find out.
+//!
+//! Waiting for the inode's lock would be simpler. But its next holder may be a write that waits for another node, whose
+//! append waits for us.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_format::Ino;
+use shoal_ring::BEST_IO_SIZE;
+
+use crate::outside;
+
+/// It doubles so many times, which takes a quarter of a second.
+const NAP: Duration = Duration::from_micros(125);
+const DOUBLINGS: u32 = 10;
+
+/// A value for `st_blksize`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Mark(pub u32);
+
+impl Mark {
+    /// The kernel may have the last one or, if the warden answered in its place, the one before.
+    pub fn after(last: Option<Self>) -> Self {
+        Self(last.map(|last| last.0).filter(|last| *last > BEST_IO_SIZE / 8).unwrap_or(BEST_IO_SIZE) / 2)
+    }
+
+    /// Also returns if `is_awaited` says that it no longer matters, or if no look could reach the file either. It blocks.
+    pub fn wait_until_seen(self, at: &Arc<Path>, ino: Ino, holds_lock: bool, is_awaited: impl Fn() -> bool) {
+        for naps in 0u32.. {
+            if !is_awaited() || outside::kept_block_size(at, ino).is_none_or(|kept| kept == self.0) {
+                return;
+            }
+            // The kernel may have let the inode go, and made it anew for us. A request under its lock would settle that.
+            if naps == DOUBLINGS && holds_lock {
+                let at = at.clone();
+                let _ = std::thread::Builder::new().spawn(move || outside::look_between_writes(&at, ino));
+            }
+            std::thread::sleep(NAP * 2u32.pow(naps.min(DOUBLINGS)));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The answers that the kernel takes in whatever it has heard meanwhile (`setters`).
+
+use fuser::{Errno, FileAttr, ReplyAttr, ReplyCreate, ReplyEntry};
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, FileType, Result};
+
+use super::Mounted;
+use crate::convert;
+use crate::marks::Mark;
+use crate::setters::{Proof, Setter, Turn};
+
+fn marked(attr: &Attr, mark: Option<Mark>) -> FileAttr {
+    let plain = convert::attr(attr);
+    FileAttr { blksize: mark.map_or(plain.blksize, |mark| mark.0), ..plain }
+}
+
+impl Setter {
+    /// Refuses one whose answer we could never know to be in. It comes before anything is changed.
+    pub fn check(self, can_mark: bool) -> Result<()> {
+        if self.thread != 0 || can_mark && crate::is_root() { Ok(()) } else { Err(Error::NotPermitted) }
+    }
+}
+
+impl Mounted {
+    pub fn take_turn(&self, ino: Ino, setter: Setter, proof: Proof) -> Turn {
+        self.revoker.setters.begin(ino, setter, proof, self.warden.lapses())
+    }
+
+    /// Comes before any other answer with this file's attributes.
+    pub(super) async fn spare_mark(&self, ino: Ino) {
+        if self.revoker.setters.is_marked(ino) {
+            Box::pin(self.wait_for_setter(ino)).await;
+        }
+    }
+
+    /// Comes before the answer to a call that may have made the file longer. Our own kernel mustn't go back either.
+    pub(super) async fn size_known(&self, ino: Ino) -> Result<()> {
+        if self.revoker.setters.has_without_lock(ino) {
+            Box::pin(self.wait_for_setter(ino)).await;
+        }
+        self.node.size_known(ino).await.map(drop)
+    }
+
+    async fn wait_for_setter(&self, ino: Ino) {
+        let setters = self.revoker.setters.clone();
+        self.node.env().blocking(move || setters.wait_for(ino)).await;
+    }
+
+    pub async fn changed_attr(&self, reply: ReplyAttr, turn: Turn, attr: Attr, is_resized: bool) {
+        let send = |reply, attr: &Attr, shown| {
+            self.kept_sizes.set(attr.ino, attr.size);
+            self.kept_modes.set(attr);
+            self.attr_as(reply, attr, &shown);
+        };
+        if let Err((reply, errno)) = self.send_in_turn(turn, attr, is_resized, reply, send).await {
+            reply.error(errno);
+        }
+    }
+
+    /// A revocation that came before the caller ran wouldn't end this answer's timeout. So it has none.
+    pub async fn linked(&self, reply: ReplyEntry, turn: Turn, (dir, name): (Ino, &[u8]), attr: Attr) {
+        let ino = attr.ino;
+        let send = |reply, attr: &Attr, shown| {
+            self.entry_as(reply, dir, name, &Attr { keep_until: Default::default(), ..*attr }, &shown)
+        };
+        if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
+            self.withhold(ino);
+            reply.error(errno);
+        }
+    }
+
+    /// For a file that was made without being opened.
+    pub async fn made(&self, reply: ReplyEntry, setter: Setter, (dir, name): (Ino, &[u8]), attr: Attr) {
+        if attr.file_type != FileType::Regular {
+            return self.entry(reply, dir, name, &attr);
+        }
+        let turn = self.take_turn(attr.ino, setter, Proof::None);
+        let attr = self.read_again(&attr, false).await.unwrap_or(attr);
+        Box::pin(self.linked(reply, turn, (dir, name), attr)).await
+    }
+
+    pub async fn created(
+        &self,
+        reply: ReplyCreate,
+        setter: Setter,
+        place: (Ino, &[u8]),
+        attr: Attr,
+        flags: i32,
+    ) {
+        let (ino, (handle, _)) = (attr.ino, self.new_handle(attr.ino, flags));
+        let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
+        // The file's number wasn't known before its attributes were read.
+        if self.node.has_shared(ino) {
+            turn.spoil();
+        }
+        let send =
+            |reply, attr: &Attr, shown| self.created_as(reply, Some(place), attr, &shown, handle, flags);
+        if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
+            self.close(ino, handle);
+            self.withhold(ino);
+            reply.error(errno);
+        }
+    }
+
+    /// The change has been made by now. Even so, an error is better than a size that may be out of date.
+    async fn send_in_turn<R>(
+        &self,
+        mut turn: Turn,
+        mut attr: Attr,
+        is_resized: bool,
+        mut reply: R,
+        send: impl Fn(R, &Attr, FileAttr),
+    ) -> Result<(), (R, Errno)> {
+        loop {
+            let sending = |reply, mark| send(reply, &attr, marked(&attr, mark));
+            let Some(unsent) = turn.answer(|| self.warden.lapses(), reply, sending) else { return Ok(()) };
+            match Box::pin(self.start_over(&mut turn, &attr, is_resized)).await {
+                Ok(found) => (reply, attr) = (unsent, found),
+                Err(error) => return Err((unsent, convert::errno(&error))),
+            }
+        }
+    }
+
+    async fn start_over(&self, turn: &mut Turn, attr: &Attr, is_resized: bool) -> Result<Attr> {
+        if turn.is_behind() {
+            self.wait_for_setter(attr.ino).await;
+        }
+        if self.warden.lapses().is_none() {
+            self.node.env().sleep(self.node.settings().heartbeat / 16).await;
+        }
+        turn.renew(self.warden.lapses());
+        self.read_again(attr, is_resized).await
+    }
+
+    async fn read_again(&self, attr: &Attr, is_resized: bool) -> Result<Attr> {
+        let (node, ino) = (&self.node, attr.ino);
+        let found = if is_resized {
+            node.while_truncating(ino, node.glance_for_truncation(ino)).await
+        } else {
+            node.glance(ino).await
+        };
+        match found {
+            // Nobody can append to a file that is gone.
+            Err(Error::Stale) => Ok(attr.clone()),
+            found => found.map(|found| Attr {
+                keep_until: found.keep_until.min(attr.keep_until),
+                keep_name_until: attr.keep_name_until,
+                ..found
+            }),
+        }
+    }
+}
