@@ -36,13 +36,21 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// The directory's time, from those of its stamps. It is the latest, which the others move on by less than a tenth
-    /// of a millisecond. Otherwise a node whose clock is behind could change the directory and leave its time as it was.
-    pub fn time_of_all(mut times: Vec<Timestamp>) -> Option<Timestamp> {
-        times.sort_unstable();
-        let latest = times.pop()?;
-        let others = times.iter().fold(0, |sum: i128, time| sum.wrapping_add(time.0));
-        Some(Timestamp(latest.0.saturating_add(others.rem_euclid(99_991))))
+    /// A stamp's time is true to this many nanoseconds, and what is left over counts its changes.
+    const TICK: i128 = 100_000;
+
+    /// The time for a node's stamp, which had `before`, after one more change.
+    pub fn next_time(before: Option<Timestamp>, now: Timestamp) -> Timestamp {
+        let count = |before: Timestamp| (before.0.rem_euclid(Self::TICK) + 1) % Self::TICK;
+        before.map_or(now, |before| Timestamp(now.0 - now.0.rem_euclid(Self::TICK) + count(before)))
+    }
+
+    /// The directory's time, from those of its stamps: the end of the latest tick, and the sum of the counts.
+    /// So a change moves it even if its node's clock is behind.
+    pub fn time_of_all(times: &[Timestamp]) -> Option<Timestamp> {
+        let tick = times.iter().max()?.0.div_euclid(Self::TICK) + 1;
+        let count = times.iter().map(|time| time.0.rem_euclid(Self::TICK)).sum::<i128>() % Self::TICK;
+        Some(Timestamp(tick.saturating_mul(Self::TICK).saturating_add(count)))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -108,5 +116,25 @@ impl Span {
             rest = after;
         }
         if rest.is_empty() { Ok(span) } else { Err(Malformed("span")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_change_by_a_slow_clock_gives_a_directory_a_time_that_it_never_had() {
+        let (ahead, mut seen) = (Timestamp(1_800_000_000_123_456_789), BTreeSet::new());
+        let mut stamps = [Some(ahead), None, None];
+        for change in 0..99_000 {
+            let now = Timestamp(ahead.0 - 60_000_000_000 + change * 99_991);
+            let stamp = &mut stamps[1 + change as usize % 2];
+            *stamp = Some(Stamp::next_time(*stamp, now));
+            let time = Stamp::time_of_all(&Vec::from_iter(stamps.into_iter().flatten())).unwrap();
+            assert!(time >= ahead && (change == 0 || seen.insert(time)), "change {change}");
+        }
     }
 }

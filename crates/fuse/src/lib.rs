@@ -34,6 +34,7 @@ mod revoker;
 mod rings;
 mod setters;
 mod sweep;
+mod unflushed;
 mod warden;
 mod whole_paths;
 

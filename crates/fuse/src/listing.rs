@@ -1,9 +1,12 @@
 //! An open directory's place in its listing.
 //!
 //! The node lists by name, and the kernel by a number. Each name gets the count of those before it when it is first
-//! given, and keeps that number until the listing begins again. So what is read a second time leaves out names that
+//! given, and keeps that number. So what is read a second time leaves out names that
 //! are new. We remember all of the latest names, and of older ones few enough that a directory of any size takes
 //! little memory. Those in between are listed again if they are wanted, and refused unless they are still the same.
+//!
+//! A read from the very start must show new names, and so begins a new *round* with numbers of its own. It may be a
+//! `seekdir` and not a `rewinddir`, though, after which earlier places still count. So we keep some earlier rounds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -21,6 +24,11 @@ const DOTS: u64 = 2;
 /// The least room that an entry takes in a reply.
 const ENTRY_BYTES: usize = 32;
 const BATCH: usize = 1024;
+/// An offset's bits above these say which round it is from.
+const ROUND_SHIFT: u32 = 40;
+const LAST_ROUND: u64 = i64::MAX as u64 >> ROUND_SHIFT;
+/// The first round is kept, and the latest.
+const ROUNDS: usize = 4;
 
 #[derive(Clone)]
 struct Place {
@@ -44,7 +52,35 @@ impl Place {
 /// Places that follow one another. There is at least one.
 type Places = VecDeque<Place>;
 
-pub struct Listing {
+#[derive(Default)]
+pub struct Listing(Vec<Round>);
+
+impl Listing {
+    pub async fn read(
+        &mut self,
+        node: &Node,
+        dir: Ino,
+        offset: u64,
+        reply: &mut ReplyDirectory,
+    ) -> Result<()> {
+        if offset == 0 || self.0.is_empty() {
+            let number = self.0.last().map_or(0, |last| (last.base >> ROUND_SHIFT) % LAST_ROUND + 1);
+            self.0.iter_mut().for_each(|earlier| earlier.pass = Default::default());
+            if self.0.len() == ROUNDS {
+                self.0.remove(1);
+            }
+            self.0.push(Round::new(number << ROUND_SHIFT));
+        }
+        let is_it = |round: &&mut Round| offset == 0 || round.base >> ROUND_SHIFT == offset >> ROUND_SHIFT;
+        let round = self.0.iter_mut().rev().find(is_it);
+        let round = round.ok_or(Error::Invalid("a seek to a place from before several rewinds"))?;
+        round.read(node, dir, offset % (1 << ROUND_SHIFT), reply).await
+    }
+}
+
+struct Round {
+    /// What is added to its offsets for the kernel.
+    base: u64,
     recent: Places,
     /// Some of those before, by their offsets.
     milestones: BTreeMap<u64, Place>,
@@ -55,30 +91,23 @@ pub struct Listing {
     pass: shoal_node::Listing,
 }
 
-impl Default for Listing {
-    fn default() -> Self {
+impl Round {
+    fn new(base: u64) -> Self {
         let (milestones, spacing, pass) = Default::default();
-        Self { recent: [Place::START].into(), milestones, spacing, recalled: Places::new(), pass }
+        Self { base, recent: [Place::START].into(), milestones, spacing, recalled: Places::new(), pass }
     }
-}
 
-impl Listing {
-    pub async fn read(
-        &mut self,
-        node: &Node,
-        dir: Ino,
-        offset: u64,
-        reply: &mut ReplyDirectory,
-    ) -> Result<()> {
-        if offset == 0 {
-            // After `rewinddir`, all that has been done by now must show.
-            *self = Self::default();
-        }
-        if offset == 0 && reply.add(INodeNo(dir.0), 1, fuser::FileType::Directory, ".") {
+    async fn read(&mut self, node: &Node, dir: Ino, offset: u64, reply: &mut ReplyDirectory) -> Result<()> {
+        if offset == 0 && reply.add(INodeNo(dir.0), self.base + 1, fuser::FileType::Directory, ".") {
             return Ok(());
         }
         if offset < DOTS
-            && reply.add(INodeNo(node.parent(dir).await?.0), DOTS, fuser::FileType::Directory, "..")
+            && reply.add(
+                INodeNo(node.parent(dir).await?.0),
+                self.base + DOTS,
+                fuser::FileType::Directory,
+                "..",
+            )
         {
             return Ok(());
         }
@@ -123,7 +152,13 @@ impl Listing {
                     last(places).at + 1
                 };
                 let os_name: &std::ffi::OsStr = std::os::unix::ffi::OsStrExt::from_bytes(&name);
-                if at > offset && reply.add(INodeNo(entry.ino.0), at, convert::kind(entry.file_type), os_name)
+                if at > offset
+                    && reply.add(
+                        INodeNo(entry.ino.0),
+                        self.base + at,
+                        convert::kind(entry.file_type),
+                        os_name,
+                    )
                 {
                     return Ok(true);
                 }

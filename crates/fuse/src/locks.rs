@@ -15,8 +15,11 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 use shoal_node::{Family, FileLock, LockOwner, Node, Result};
 
+use crate::unflushed::Unflushed;
+
 #[derive(Default)]
 pub struct Locks {
+    pub unflushed: Unflushed,
     handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
     /// Dropping the sender interrupts the wait.
     waits: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
@@ -49,22 +52,28 @@ impl Locks {
         node: &Node,
         lock: FileLock,
         kind: LockType,
-        by: FileHandle,
+        (thread, by): (u32, FileHandle),
         wait: Option<RequestId>,
     ) -> Result<()> {
         let owner = lock.owner;
         if kind == LockType::Unlock {
             return node.unlock(owner, lock.bytes).await;
         }
-        if let Some(RequestId(request)) = wait {
-            let (waiting, interrupted) = oneshot::channel();
-            self.waits.lock().insert(request, waiting);
-            let taken = node.lock(lock, async { _ = interrupted.await }).await;
-            self.waits.lock().remove(&request);
-            taken?;
-        } else {
-            node.try_lock(lock).await?;
-        }
+        // A wait must be known from the start, or its interrupt could be missed.
+        let (waiting, interrupted) = oneshot::channel();
+        wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));
+        let taking = async {
+            if owner.family == Family::Fcntl {
+                self.unflushed.check_lock(node, thread, owner.ino).await?;
+            }
+            match wait {
+                Some(_) => node.lock(lock, async { _ = interrupted.await }).await,
+                None => node.try_lock(lock).await,
+            }
+        };
+        let taken = taking.await;
+        wait.map(|RequestId(request)| self.waits.lock().remove(&request));
+        taken?;
         self.handles.lock().insert(owner, by);
         node.catch_up().await
     }

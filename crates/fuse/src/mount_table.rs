@@ -15,7 +15,9 @@ pub struct Entry {
     pub root: PathBuf,
     /// From the process's root.
     pub at: PathBuf,
-    is_shoal: bool,
+    pub is_shoal: bool,
+    /// The mount, or its whole file system.
+    pub is_read_only: bool,
 }
 
 /// `process` is a number, or `self`. Mounts that aren't beneath its root are left out.
@@ -29,8 +31,12 @@ fn parse(line: &[u8]) -> Option<Entry> {
     let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
     let (id, parent) = (number()?, number()?);
     let (device, root, at) = (fields.next()?.to_vec(), unescape(fields.next()?), unescape(fields.next()?));
-    let is_shoal = fields.skip_while(|field| field != b"-").nth(1)?.ends_with(b".shoal");
-    Some(Entry { id, parent, device, root, at, is_shoal })
+    let is_read_only = |options: &[u8]| options.split(|&byte| byte == b',').next() == Some(b"ro");
+    let options = fields.next()?;
+    let mut rest = fields.skip_while(|field| field != b"-");
+    let is_shoal = rest.nth(1)?.ends_with(b".shoal");
+    let is_read_only = is_read_only(options) || rest.nth(1).is_some_and(is_read_only);
+    Some(Entry { id, parent, device, root, at, is_shoal, is_read_only })
 }
 
 /// Spaces and backslashes are written as a backslash and three octal digits.

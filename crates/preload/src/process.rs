@@ -22,7 +22,7 @@ use crate::memory::signal_mask;
 
 /// The mounts that one process may have rings to.
 pub const LINKS: usize = 4;
-/// No placeholder has a higher number.
+/// No placeholder or anchor has a higher number.
 pub const DESCRIPTORS: usize = 4096;
 
 static HOME: AtomicPtr<Home> = AtomicPtr::new(null_mut());
@@ -40,6 +40,7 @@ pub struct Home {
     pub rings: [AtomicPtr<Shared>; LINKS],
     pub devices: [AtomicU64; LINKS],
     pub placeholders: AtomicU32,
+    /// Anchors are marked too.
     pub is_placeholder: [AtomicBool; DESCRIPTORS],
     process: UnsafeCell<MaybeUninit<Process>>,
 }

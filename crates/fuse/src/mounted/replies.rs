@@ -79,10 +79,11 @@ impl Mounted {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
         }
-        // A `FLUSH` is only for ending locks, and would be one request more for each file ingested.
-        // Whoever makes a new file just to write it seldom locks it, and then `RELEASE` will do.
-        let only_fills = flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY;
-        let how = if only_fills { UNCACHED | FopenFlags::FOPEN_NOFLUSH } else { UNCACHED };
+        let how = if self.locks.unflushed.has(attr.ino, handle.0) {
+            UNCACHED | FopenFlags::FOPEN_NOFLUSH
+        } else {
+            UNCACHED
+        };
         self.promise(attr, place, |time, name_time| {
             reply.created_with_ttls(time, name_time, shown, GENERATION, handle, how);
         });

@@ -229,7 +229,7 @@ impl Filesystem for Requests {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), pid, start..=end, kind);
-        let wait = wait.then(|| request.request_id());
+        let (by, wait) = ((Asker::of(request).thread, by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
@@ -239,7 +239,7 @@ impl Filesystem for Requests {
         wait: bool, reply: ReplyEmpty,
     ) {
         let lock = locks::lock(locks::owner(file, Family::Flock, owner), pid, 0..=i64::MAX as u64, kind);
-        let wait = wait.then(|| request.request_id());
+        let (by, wait) = ((Asker::of(request).thread, by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }

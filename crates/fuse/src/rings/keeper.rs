@@ -22,6 +22,7 @@ use shoal_env::{Instant, RealHost};
 use shoal_node::{Node, Owner, Ring};
 use shoal_ring::Shared;
 
+use super::remounts::Remounts;
 use crate::owners::Asker;
 
 /// A call that rings no bell waits this long to be applied, unless somebody looks.
@@ -84,6 +85,16 @@ impl Program {
 
     /// Sends the program its ring, and serves that until either of us has gone.
     pub fn keep(&self, stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
+        let (remounts, (stop, serving)) = (Remounts::of(self.pid)?, io::pipe()?);
+        std::thread::scope(|scope| {
+            let _serving = serving;
+            let watcher = std::thread::Builder::new().name("remounts".into());
+            watcher.spawn_scoped(scope, || remounts.watch(self, stop))?;
+            self.serve(stream, memory)
+        })
+    }
+
+    fn serve(&self, stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
         let shared = self.shared();
         while_alive(&shared.keeper, || {
             send(stream, memory)?;

@@ -5,6 +5,7 @@
 //! the same process make. What is then done with the ring is the node's business.
 
 mod keeper;
+mod remounts;
 mod tickets;
 
 use std::io;
@@ -28,7 +29,7 @@ use crate::credentials::Thread;
 use crate::owners::Asker;
 use crate::revoker::Revoker;
 
-/// Each has a thread, and up to 2.4 MiB. A program that gets none uses the mount.
+/// Each has two threads, and up to 2.4 MiB. A program that gets none uses the mount.
 const MAX_RINGS: usize = 256;
 const MAX_RINGS_OF_USER: usize = 64;
 

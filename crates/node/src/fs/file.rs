@@ -59,7 +59,7 @@ impl File {
                 file.nlink = file.nlink.wrapping_add_signed(stamp.subdirs);
                 file.stamps.push(key);
             }
-            if let Some(changed) = Stamp::time_of_all(times) {
+            if let Some(changed) = Stamp::time_of_all(&times) {
                 (file.mtime, file.ctime) = (changed, changed);
             }
         }
@@ -100,9 +100,11 @@ impl File {
             return self.store(txn);
         }
         let key = Key::stamp(self.ino, txn.state.life().slot);
-        let before = txn.decode(&key, Stamp::decode)?.unwrap_or_default();
+        let before = txn.decode(&key, Stamp::decode)?;
+        let changed = Stamp::next_time(before.map(|it| it.changed), now);
+        let subdirs = before.unwrap_or_default().subdirs.wrapping_add(subdirs);
         txn.state.link.stamped.insert(self.ino);
-        txn.put(key, &Stamp { changed: now, subdirs: before.subdirs.wrapping_add(subdirs) }.encode())
+        txn.put(key, &Stamp { changed, subdirs }.encode())
     }
 
     /// One step of deleting a file that has no name and is open nowhere. True if it is gone.

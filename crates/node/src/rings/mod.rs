@@ -347,6 +347,14 @@ impl Ring {
         });
     }
 
+    /// Its program's next calls go through the mount, where the kernel judges them.
+    pub fn end_leases(&self) {
+        self.with(|state, at| {
+            state.rings.all[at].end_names(|_| true);
+            state.rings.all[at].end_files(|_| true);
+        });
+    }
+
     /// Whether its program made this file, and still has it open.
     pub fn has_open(&self, ino: Ino) -> bool {
         self.with(|state, at| {

@@ -157,6 +157,16 @@ def a_seek_in_a_directory_finds_its_name_whatever_has_come_or_gone():
             same(next_name(places[name]), name)
 
 
+def a_seek_to_the_start_of_a_directory_shows_new_names_and_spoils_no_place():
+    names = [f"{i:04}" for i in range(2000)]
+    [os.mknod(f"{A}/{name}") for name in names]
+    next_name, places = places_in(B)
+    for i in range(10):
+        os.unlink(f"{A}/{names.pop(0)}"), os.unlink(f"{A}/{names.pop(0)}"), os.mknod(f"{A}/0500-{i}")
+        same([next_name(0), *iter(next_name, None)][2:], sorted(os.listdir(A)))
+        same([next_name(places[name]) for name in names[::100]], names[::100])
+
+
 def a_seek_far_back_in_a_directory_is_exact_or_refused():
     names = [f"{i:05}" for i in range(85000)]
     [os.mknod(f"{A}/{name}") for name in names]

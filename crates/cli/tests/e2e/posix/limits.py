@@ -16,6 +16,7 @@ import random
 import signal
 import sys
 import tempfile
+import termios
 import threading
 import time
 
@@ -141,6 +142,14 @@ def old_parent():
     return os.stat("..", dir_fd=moved).st_ino != os.stat(f"{A}/{scratch}/new").st_ino
 
 
+def unasked_size():
+    """Here it is 0 from a kernel that hasn't heard of the append, and from one that has been told 2⁶²."""
+    ours, theirs = opened(A, os.O_RDONLY), opened(B, os.O_WRONLY | os.O_APPEND)
+    with suspended(PID_A, with_children=False):
+        os.write(theirs, b"more")
+        return int.from_bytes(fcntl.ioctl(ours, termios.FIONREAD, bytes(4)), sys.byteorder) != 4
+
+
 def unheard_syncfs():
     os.write(file := opened(A), b"unsaved")
     with suspended(PID_A):
@@ -192,7 +201,7 @@ def late_timeout():
 
 
 CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
-for case in [*CASES, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
+for case in [*CASES, unasked_size, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))
         try:

@@ -103,8 +103,35 @@ def locks_end_with_their_process_or_description():
     assert is_free(there)
 
 
+def ingest():
+    """After this, the thread's descriptors from `O_EXCL | O_WRONLY` are closed without a word to the node."""
+    for _ in range(64):
+        os.close(opened(0, os.O_WRONLY | os.O_EXCL)), os.unlink(f"{M[0]}/file")
+
+
+def closing_any_descriptor_of_a_new_file_ends_its_locks_or_they_are_refused():
+    for through_another in False, True:
+        made, there = opened(0, os.O_WRONLY | os.O_EXCL), opened(1)
+        lock(locked := opened(0) if through_another else os.dup(made), F_SETLK, F_WRLCK)
+        assert not is_free(there)
+        os.close(made)
+        assert is_free(there)
+        os.close(locked), os.unlink(f"{M[0]}/file")
+
+    for through_another in False, True:
+        ingest()
+        made, other = opened(0, os.O_WRONLY | os.O_EXCL), opened(0)
+        with fails("ENOLCK"):
+            lock(other if through_another else made, F_SETLK, F_WRLCK)
+        os.close(made), lock(other, F_SETLK, F_WRLCK), os.unlink(f"{M[0]}/file")
+        # The thread is now known to lock.
+        lock(opened(0, os.O_WRONLY | os.O_EXCL), F_SETLK, F_WRLCK), os.unlink(f"{M[0]}/file")
+
+
 def a_refusal_waits_for_the_holder_to_hear_of_a_close():
-    here, holder = opened(0, os.O_WRONLY | os.O_EXCL), pid_of("node-0")
+    holder = pid_of("node-0")
+    ingest()
+    here = opened(0, os.O_WRONLY | os.O_EXCL)
     flock(here, LOCK_EX)
     os.stat(f"{M[1]}/file")
     pause(holder)

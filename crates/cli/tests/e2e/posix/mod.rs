@@ -50,6 +50,7 @@ scenarios! {
         one_exclusive_create_wins: "--nodes 4",
         a_listing_neither_skips_nor_repeats: "--nodes 3",
         a_seek_in_a_directory_finds_its_name_whatever_has_come_or_gone: "--nodes 2 --servers 1",
+        a_seek_to_the_start_of_a_directory_shows_new_names_and_spoils_no_place: "--nodes 2 --servers 1",
         a_seek_far_back_in_a_directory_is_exact_or_refused: "--nodes 2 --servers 1",
         what_is_removed_while_open_can_still_be_looked_at: "--nodes 2",
     }
@@ -153,6 +154,8 @@ scenarios! {
         a_descriptor_becomes_real_wherever_its_file_has_gone: "--nodes 2 --servers 1",
         // So that no commit ends a file's lease between two lines.
         streams_signals_threads_and_bad_pointers: "--nodes 1 --servers 1 --set commit_interval=1h",
+        a_call_that_goes_past_the_library_changes_nothing: "--nodes 2 --servers 1",
+        a_mount_that_is_made_read_only_ends_its_leases: "--nodes 1 --servers 1 --set commit_interval=1h --set lock_idle_time=1h",
         permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
         nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
         what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",
@@ -164,6 +167,7 @@ scenarios! {
     locks {
         random_locks_match_a_local_file: "--nodes 3",
         locks_end_with_their_process_or_description: "--nodes 2",
+        closing_any_descriptor_of_a_new_file_ends_its_locks_or_they_are_refused: "--nodes 2 --servers 1",
         a_refusal_waits_for_the_holder_to_hear_of_a_close: "--nodes 2 --set lease=60s",
         a_wait_ends_with_the_lock_a_signal_or_a_deadlock: "--nodes 2",
         locks_and_waits_outlast_the_leader: "--nodes 2",

@@ -263,6 +263,66 @@ def a_descriptor_becomes_real_wherever_its_file_has_gone():
     as_user(1001, try_all)
 
 
+def a_call_that_goes_past_the_library_changes_nothing():
+    def facts(path):
+        return [getattr(os.stat(there(path)), name) for name in ("st_uid", "st_gid", "st_mode", "st_mtime_ns")]
+
+    empty_path, top = 0x1000, directory("top")
+    fd, _ = fast(top)
+    before, found = facts(top), (ctypes.c_int64 * 18)()
+    for call in lambda: plain.fchownat(fd, b"", 7, 7, empty_path), lambda: plain.utimensat(fd, b"", None, empty_path):
+        with fails("EPERM"):
+            checked(call())
+    assert plain.fstat(fd, found) < 0 or found[0] != os.stat(top).st_dev
+    same(facts(top), before)
+    os.close(fd)
+
+    # The descriptor that the library keeps beside a placeholder goes with it, and gives way to the program.
+    def descriptors():
+        return {number for number in range(4096) if plain.fcntl(number, fcntl.F_GETFD) >= 0}
+
+    def close_it(anchor):
+        with fails("EBADF"):
+            os.close(anchor)
+
+    def take_it_unseen(anchor):
+        return plain.dup2(0, anchor)
+
+    for use in lambda _: None, close_it, lambda anchor: os.dup2(0, anchor), take_it_unseen:
+        before = descriptors()
+        fd, path = fast(top)
+        (anchor,) = descriptors() - before - {fd}
+        os.write(fd, b"1")
+        taken = use(anchor)
+        os.write(fd, b"2"), use is take_it_unseen and os.fsync(fd), os.close(fd)
+        same((descriptors() - before, read(there(path))), ({taken} - {None}, b"12"))
+        taken and os.close(taken)
+
+
+def a_mount_that_is_made_read_only_ends_its_leases():
+    def remount(how):
+        checked(plain.mount(None, M[0].encode(), None, 32 | how, None))
+
+    def refuses_soon():
+        # A lease that is left alone lasts for more calls than this, unless it is idle or ten seconds old.
+        for _ in range(300):
+            try:
+                os.mknod(f"{top}/{os.getpid()}-{next(serials):08}"), time.sleep(0.01)
+            except OSError as error:
+                return error.errno == errno.EROFS
+
+    def inside():
+        read_only, bind = 1, 4096
+        checked(plain.unshare(0x20000)), checked(plain.mount(None, b"/", None, 1 << 18 | 1 << 14, None))
+        for _ in range(3):
+            os.close(fast(top)[0]), remount(bind | read_only)
+            assert refuses_soon()
+            remount(bind)
+
+    top = directory("top")
+    Child(inside).result()
+
+
 def streams_signals_threads_and_bad_pointers():
     source = os.path.join(os.path.dirname(__file__), "preload.c")
     subprocess.run(["cc", "-O", "-w", "-pthread", "-o", "program", source], check=True)
