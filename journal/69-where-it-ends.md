@@ -70,7 +70,7 @@ look once too often. Neither hides anything, and exact answers would cost a comm
 
 But the *exact* time could hide a change. It was the latest of the inode's and the stamps'. After `touch -d tomorrow`, or a change by a node whose clock is ahead, changes under joint locks left it as it was.
 Stamps are always newer than the inode, so they now replace its times. Among stamps, the latest is moved on by a few microseconds that depend on the others, so that a slow clock's change shows too, but for one chance in 99,991.
-A counter in each stamp would leave no such chance, but changes the format, and would carry a directory that is busy for hours into the future.
+A counter in each stamp would leave no such chance, but changes the format, and would carry a directory that is busy for hours into the future. [112](112-six-small-wrong-answers.md#a-busy-directorys-time) has since found room for a small one.
 
 ## A warden that dies
 
