@@ -250,9 +250,11 @@ def sqlite_is_updated_from_four_nodes():
             db.execute("rollback" if i % 6 == 0 else "commit")
             same(db.execute("select count(*) - (select rows from total) from row").fetchall(), [(0,)])
 
-    connect(0).executescript(
-        "create table row (node, i, filler, primary key (node, i)); create table total as select 0 as rows"
-    )
+    # Left to the collector, it could be closed in a child, where its descriptor's number is another connection's.
+    with contextlib.closing(connect(0)) as first:
+        first.executescript(
+            "create table row (node, i, filler, primary key (node, i)); create table total as select 0 as rows"
+        )
     on_every_node(insert)
     same(connect(1).execute("pragma integrity_check").fetchall(), [("ok",)])
     rows = connect(2).execute("select node, i from row order by 1, 2").fetchall()
