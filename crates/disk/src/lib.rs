@@ -33,7 +33,7 @@ pub use rbd::a_name_in_each_group;
 pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic};
 pub use volume::Volume;
-pub use writer::{Area, BlockWriter, Packing, Space, Writes};
+pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};
 
 /// A disk that isn't open yet: a way to reach it.
 #[async_trait]

@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use shoal_format::block::Packed;
 use shoal_format::limits::SECTOR;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr};
 
@@ -27,6 +28,11 @@ pub trait Space: Send + Sync {
 
     /// Returns part of what was taken, never written.
     fn give_back(&self, extent: Extent);
+
+    /// The longest extent that there is to take, if blocks may be too long for it. One that can be split should be no longer.
+    fn longest(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Space that is already the writer's own.
@@ -54,6 +60,10 @@ impl Space for Area {
 
     fn give_back(&self, extent: Extent) {
         self.0.lock().insert(extent);
+    }
+
+    fn longest(&self) -> Option<u64> {
+        self.0.lock().iter().map(|extent| extent.len).max()
     }
 }
 
@@ -121,6 +131,15 @@ impl Writes {
     }
 }
 
+/// What became of a block that can be split.
+pub enum Placed {
+    At(Ptr),
+    /// No free extent is long enough. It should be split into about so many.
+    Nowhere {
+        parts: usize,
+    },
+}
+
 pub struct BlockWriter {
     volume: Volume,
     space: Arc<dyn Space>,
@@ -162,10 +181,47 @@ impl BlockWriter {
         caching: Caching,
     ) -> Result<Ptr> {
         let packed = self.volume.id().pack(&contents, digest);
+        self.put_packed(contents, packed, caching).await
+    }
+
+    /// The same, for a block that the caller can split.
+    pub async fn put_if_it_fits(
+        &mut self,
+        contents: Bytes,
+        digest: Option<&[u8]>,
+        caching: Caching,
+    ) -> Result<Placed> {
+        let packed = self.volume.id().pack(&contents, digest);
+        let len = packed.stored.len() as u64;
+        // With some slack, since the parts won't be equal, and will compress less well.
+        let split_for = |longest: u64| Placed::Nowhere { parts: len.div_ceil(longest / 8 * 7) as usize };
+        if len > SECTOR
+            && self.open_with_room(len).is_none()
+            && let Some(longest) = self.space.longest().filter(|longest| *longest < len)
+        {
+            return Ok(split_for(longest.max(SECTOR)));
+        }
+        match self.put_packed(contents, packed, caching).await {
+            // Others share the space, and may have been quicker.
+            Err(Error::NoSpace) if len > SECTOR => Ok(split_for(SECTOR)),
+            put => put.map(Placed::At),
+        }
+    }
+
+    /// As far as can be told, whether a block of `len` bytes would find a place.
+    pub fn has_place_for(&self, len: u64) -> bool {
+        self.space.longest().is_none_or(|longest| len <= longest)
+    }
+
+    fn open_with_room(&self, len: u64) -> Option<Extent> {
+        self.open.filter(|extent| self.buffer.len() as u64 + len <= extent.len)
+    }
+
+    async fn put_packed(&mut self, contents: Bytes, packed: Packed, caching: Caching) -> Result<Ptr> {
         let stored = &packed.stored;
-        let extent = match self.open {
-            Some(extent) if (self.buffer.len() + stored.len()) as u64 <= extent.len => extent,
-            _ => {
+        let extent = match self.open_with_room(stored.len() as u64) {
+            Some(extent) => extent,
+            None => {
                 self.close().await?;
                 let least = (stored.len() as u64).next_multiple_of(SECTOR);
                 *self.open.insert(self.space.take(least, REQUEST_BYTES).await?)

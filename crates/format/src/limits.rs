@@ -4,7 +4,7 @@
 pub const FORMAT_VERSION: u32 = 7;
 
 /// The version of the messages between node and server. Both ends must have the same.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.
@@ -23,11 +23,16 @@ pub const MAX_KEY: usize = 4 << 10;
 /// The largest value in any tree.
 pub const MAX_VALUE: usize = MAX_XATTR_VALUE;
 
-/// The most inodes in one list of the tag index. At worst they take 11 bytes each, and fit a value.
+/// The most bytes that one inode takes in a list of the tag index.
+pub const MAX_POSTING: u64 = 11;
+
+/// The most inodes in one such list. They always fit a value.
 pub const MAX_LIST: usize = 4096;
 
-/// The extents for a node's runs are at least this long, so that any block fits in any. Only
-/// deletions on a full volume make do with less.
+/// Lists are no longer than this where free space is in fragments, so that each fits a sector with its key.
+pub const FRAGMENT_LIST: u64 = 64;
+
+/// An extent this long is *large*: any block fits it. A node's runs get only such, while there are any to spare.
 pub const MIN_LOG_EXTENT: u64 = MAX_BLOCK as u64 + SECTOR;
 
 /// File sectors described by one item. An overwrite of one sector rewrites the item, some 800 bytes.

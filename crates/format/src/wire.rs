@@ -441,8 +441,10 @@ pub struct SpaceCall {
     /// The grants for this purpose that the node has heard of. If there is one more, that is the answer.
     pub heard: u64,
     pub bytes: u64,
-    /// If no large extent is to be had for deleting, extents this long will do.
+    /// If no large extent is to be had, extents this long will do.
     pub crumb: u64,
+    /// The data replaces as much that is then freed, so the reserve may lend it exactly `bytes`.
+    pub is_loan: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shoal_env::{Instant, Mark};
 use shoal_format::Ino;
+use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
 
 use crate::state::State;
@@ -65,9 +66,10 @@ impl State {
         let open = &self.items.open;
         // Extents go in the commit's message, which must fit the journal.
         let most_extents = self.life.as_ref().map_or(u64::MAX, |life| life.max_commit / 128 * times);
-        open.cost >= self.settings.commit_item_bytes * times
+        let crumbs = self.crumbs_needed();
+        open.cost.max(crumbs * SECTOR) >= self.settings.commit_item_bytes * times
             || open.data_bytes() >= self.settings.commit_data_bytes * times
-            || (open.data.len() + open.freed.len()) as u64 >= most_extents
+            || (open.data.len() + open.freed.len()) as u64 + crumbs >= most_extents
     }
 
     pub fn charge(&mut self, bytes: u64, now: Instant) {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use shoal_disk::{BlockWriter, Caching, Result};
 use shoal_format::catalog::{Part, Position, Segment};
 use shoal_format::ledger::TagHash;
+use shoal_format::limits::{FRAGMENT_LIST, MAX_POSTING};
 use shoal_format::postings::{self, Posting};
 use shoal_format::tag::Change;
 use shoal_format::{ExtentSet, Ino, Ledger, Malformed, Settings, Tag};
@@ -59,9 +60,11 @@ pub struct SegmentWriter<'a> {
 
 impl<'a> SegmentWriter<'a> {
     pub fn new(writer: &'a mut BlockWriter, settings: &Settings) -> Self {
+        let most =
+            if writer.has_place_for(settings.list_entries * MAX_POSTING) { u64::MAX } else { FRAGMENT_LIST };
         Self {
             tree: Builder::new(writer, settings.page_bytes, Caching::Skip),
-            list_entries: settings.list_entries as usize,
+            list_entries: settings.list_entries.min(most) as usize,
             tag: Vec::new(),
             list: Vec::new(),
             first: Vec::new(),

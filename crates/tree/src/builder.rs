@@ -2,12 +2,15 @@
 //!
 //! It holds at most two pages for each level. Every page that it writes is at least a quarter full,
 //! and an inner one has two children or more, except at the tree's right edge and beside damage.
+//!
+//! A page that fits no free extent is split until its parts do, however small that makes them. So any tree can be
+//! written into single sectors, but for an item that is longer than one.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use shoal_disk::{BlockWriter, Caching, Error, Result, Volume};
+use shoal_disk::{BlockWriter, Caching, Error, Placed, Result, Volume};
 use shoal_format::page::{Page, encode_child};
 use shoal_format::{Ptr, outlines};
 
@@ -260,14 +263,24 @@ impl<'a> Builder<'a> {
     /// Writes a page, and those above that this fills. Boxed, to keep each item's future small.
     fn write(&mut self, cut: Cut) -> BoxFuture<'_, Result<()>> {
         async move {
-            let mut next = Some(cut);
-            while let Some(Cut { low, page, hot, .. }) = next {
-                let digest = if self.has_digests { outlines::of(&page) } else { None };
-                let caching = if hot { self.hot } else { self.cold };
-                let ptr =
-                    self.writer.put_with_digest(page.bytes().clone(), digest.as_deref(), caching).await?;
-                self.inner_pages.extend((page.level() > 0).then_some(ptr));
-                next = self.level(page.level() + 1).push(&low, Some(&encode_child(ptr)), None, Age::New);
+            let (mut next, mut parts_left) = (Some(cut), Vec::new());
+            while let Some(cut) = next.take().or_else(|| parts_left.pop()) {
+                let Cut { low, page, hot, .. } = &cut;
+                let digest = if self.has_digests { outlines::of(page) } else { None };
+                let (contents, caching) = (page.bytes().clone(), if *hot { self.hot } else { self.cold });
+                let placed = if cut.can_split() {
+                    self.writer.put_if_it_fits(contents, digest.as_deref(), caching).await?
+                } else {
+                    Placed::At(self.writer.put_with_digest(contents, digest.as_deref(), caching).await?)
+                };
+                match placed {
+                    Placed::At(ptr) => {
+                        self.inner_pages.extend((page.level() > 0).then_some(ptr));
+                        next =
+                            self.level(page.level() + 1).push(low, Some(&encode_child(ptr)), None, Age::New);
+                    }
+                    Placed::Nowhere { parts } => parts_left.extend(cut.split(parts)?.into_iter().rev()),
+                }
             }
             Ok(())
         }

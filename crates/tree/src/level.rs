@@ -27,6 +27,39 @@ pub struct Cut {
     pub new_end: usize,
 }
 
+impl Cut {
+    /// The fewest entries in a page: an inner one has two children.
+    fn least_entries(&self) -> usize {
+        1 + usize::from(self.page.level() > 0)
+    }
+
+    pub fn can_split(&self) -> bool {
+        self.page.count() >= 2 * self.least_entries()
+    }
+
+    /// Gives from two to `parts` pages, of about one size.
+    pub fn split(self, parts: usize) -> Result<Vec<Cut>, Malformed> {
+        assert!(self.can_split() && parts >= 2);
+        let (least, bytes) = (self.least_entries(), self.page.bytes().len() / parts);
+        let (mut level, mut cuts, mut made) = (Level::new(self.page.level(), bytes), Vec::new(), 1);
+        let (mut left, mut reader) = (self.page.count(), self.page.read()?);
+        level.set_bound(Some(&self.low));
+        while let Some((key, value)) = reader.item() {
+            let is_due = level.open.bytes() + value.map_or(0, <[u8]>::len) / 2 >= bytes && made < parts;
+            if level.open.count() >= least && left >= least && (is_due || made == 1 && left == least) {
+                cuts.extend(level.cut_before(key));
+                made += 1;
+            }
+            level.append(key, value, reader.replaces());
+            left -= 1;
+            reader.advance()?;
+        }
+        cuts.extend(level.drain());
+        cuts.iter_mut().for_each(|cut| cut.hot = self.hot);
+        Ok(cuts)
+    }
+}
+
 pub struct Level {
     number: u8,
     page_bytes: usize,

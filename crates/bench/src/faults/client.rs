@@ -69,8 +69,7 @@ impl<'a> Client<'a> {
             let is_emptying = self.session.job.group_now(shelf).epoch % 3 == 2;
             self.call(if is_emptying { Call::Release } else { Call::Hoard });
         }
-        // A store that finds no space can't be taken back out of its page.
-        if !self.session.job.fill && self.random.random_ratio(1, 25) {
+        if self.random.random_ratio(1, 25) {
             self.count(Register { shelf, kind: Kind::Stored });
         }
         if self.random.random_ratio(1, 20) {

@@ -196,11 +196,12 @@ impl Node {
         })
     }
 
-    /// Writes back pages of a mapping. Such a write never makes a file longer.
+    /// Writes back pages of a mapping. Such a write never makes a file longer, and works on a full volume
+    /// (`space/holes.rs`).
     pub async fn write_back(&self, accepted: WriteBack, offset: u64, data: Bytes) -> Result<()> {
         let (ino, mut from, end) = (accepted.ino, offset, end_of(offset, data.len() as u64)?);
         while from < end {
-            let writing = self.change_file_for(Some(ino), ino, Effect::Adds, |txn, file| {
+            let writing = self.change_file_for(Some(ino), ino, Effect::Deletes, |txn, file| {
                 // Only a cache that has been abandoned lets the lock go first.
                 if !txn.state.promises.may_be_dirty(ino) {
                     return Err(Error::Stale.into());
@@ -208,6 +209,7 @@ impl Node {
                 file.touch_contents(txn)?;
                 let current = txn.state.overtaken.first_current(ino, from..end.min(file.size));
                 let Some(Range { start, end }) = current else { return Ok(end) };
+                txn.filled = Some((ino, start / SECTOR..end.div_ceil(SECTOR)));
                 file.write(txn, start, &data.slice((start - offset) as usize..(end - offset) as usize))?;
                 Ok(end)
             });

@@ -3,6 +3,7 @@
 //! The pointers are taken under the lock, and the sectors read afterwards without it. If one has been
 //! freed and reused meanwhile, its checksum says so and the read starts again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -62,6 +63,20 @@ fn each_sector(txn: &Txn, file: &File, numbers: Range<u64>, mut visit: impl FnMu
         }
     }
     Ok(())
+}
+
+/// The numbers of the sectors that a write to `bytes` would add to the file.
+fn holes_within(txn: &mut Txn, ino: Ino, bytes: &Range<u64>) -> Step<Vec<u64>> {
+    let file = File::load(txn, ino, Intent::Pass)?;
+    if file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes {
+        return Ok(Vec::new());
+    }
+    let numbers = bytes.start / SECTOR..bytes.end.div_ceil(SECTOR);
+    let mut holes = BTreeSet::from_iter(numbers.clone());
+    each_sector(txn, &file, numbers, |number, _| _ = holes.remove(&number))?;
+    // What is in the inode would move to the first.
+    holes.extend((!file.inline.is_empty()).then_some(0));
+    Ok(Vec::from_iter(holes))
 }
 
 impl Core {
@@ -199,6 +214,10 @@ impl Node {
                 if let Some(pages) = &mut pages {
                     if !txn.state.make_room_for_pages(len as u64) {
                         return Ok(None);
+                    }
+                    if txn.state.promises.needs_exclusive(ino) {
+                        let holes = holes_within(txn, ino, &plan.bytes)?;
+                        txn.state.set_aside_for_holes(ino, &holes)?;
                     }
                     pages.end(txn.state);
                     let has_waited = txn.has_waited_for_lock();

@@ -14,6 +14,7 @@ use shoal_ring::{Cost, Gate};
 
 use super::MOST_LOOKS;
 use crate::state::State;
+use crate::txn::Effect;
 
 /// A ring is drained when half of this is gone, which takes the node's mutex for about a millisecond.
 const MOST: Cost = Cost { files: 4 * INODE_GROUP, bytes: 512 << 10, sectors: 256 };
@@ -72,8 +73,8 @@ impl State {
     fn sectors_for(&mut self, rings: u64) -> u64 {
         // Each may be an extent of its own in the commit's message.
         let most = (self.settings.commit_data_bytes / SECTOR).min(self.life().max_commit / 128);
-        let share = MOST.sectors.min(most.min(self.purse.data.bytes() / SECTOR) / rings);
-        if self.check_data_space(share * rings * SECTOR).is_ok() { share } else { 0 }
+        let share = MOST.sectors.min(most.min(self.purse.spare_data(Effect::Adds, 0) / SECTOR) / rings);
+        if self.check_data_space(share * rings * SECTOR, Effect::Adds, 0).is_ok() { share } else { 0 }
     }
 
     fn lend_inos(&mut self, at: usize) {

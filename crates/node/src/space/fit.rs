@@ -1,9 +1,10 @@
 //! How much log space a commit can take at most, judged from its changes' cost before any is encoded.
 
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{FRAGMENT_LIST, MAX_POSTING, SECTOR};
 use shoal_format::{ExtentSet, Settings};
 
-const CRUMB_PAGE_BYTES: u64 = 256;
+/// More than a page needs besides its one item, or its three children's keys.
+const PAGE_OVERHEAD: u64 = 256;
 
 /// The room that a commit takes in the log.
 pub struct Fit {
@@ -24,12 +25,19 @@ impl Fit {
         }
     }
 
-    /// Likewise, as [`for_crumbs`] writes them.
+    /// Likewise, if pages are split to fit the extents that there are, and lists are [short](for_crumbs).
+    ///
+    /// No block need then be longer than the largest item with a page around it. The inner pages may take as much
+    /// again as the items. And the end of a sector is left empty only for a block that is longer than that end,
+    /// so padding at most doubles the whole.
     pub fn in_crumbs(cost: u64, greatest_cost: u64) -> Self {
-        Self {
-            bytes: 2 * cost + cost / 8 + 4 * SECTOR,
-            waste: 4 * CRUMB_PAGE_BYTES + 3 * greatest_cost.min(8 << 10) + greatest_cost,
-        }
+        let longest_block = greatest_cost + FRAGMENT_LIST * MAX_POSTING + PAGE_OVERHEAD;
+        Self { bytes: 4 * cost + 4 * SECTOR, waste: longest_block.next_multiple_of(SECTOR) - SECTOR }
+    }
+
+    /// The shortest extent that is of any use.
+    pub fn shortest(&self) -> u64 {
+        self.waste + SECTOR
     }
 
     /// What would be left of `log` at least, if it is enough.
@@ -40,7 +48,7 @@ impl Fit {
     }
 }
 
-/// Pages so small that single sectors can hold a commit. A full volume may have nothing else.
+/// A page can be split, but a list of the index can't.
 pub fn for_crumbs(usual: &Settings) -> Settings {
-    Settings { page_bytes: CRUMB_PAGE_BYTES, list_entries: 16, ..usual.clone() }
+    Settings { list_entries: usual.list_entries.min(FRAGMENT_LIST), ..usual.clone() }
 }

@@ -4,16 +4,19 @@
 //! that would break that fails with "no space", so a commit never does.
 
 mod fit;
+mod holes;
 mod inos;
 
 use std::sync::Arc;
 
 use shoal_env::Mark;
+use shoal_format::free::is_large;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
 use shoal_format::{Extent, ExtentSet, Settings};
 
 use self::fit::{Fit, for_crumbs};
+use self::holes::Holes;
 use crate::changes::Changes;
 use crate::state::{Core, State};
 use crate::txn::{Effect, Miss, Step};
@@ -28,6 +31,9 @@ const FIRST_GRANT: u64 = 2 << 20;
 #[derive(Default)]
 pub struct Purse {
     pub data: ExtentSet,
+    /// How much of that is set aside for mapped holes, and how much came out of the server's reserve.
+    pub holes: Holes,
+    borrowed: u64,
     /// Apart from data, so that runs, which are soon freed, leave large holes and not small ones.
     log: ExtentSet,
     /// Below these, more is asked for without waiting. Zero while the volume is full.
@@ -35,62 +41,102 @@ pub struct Purse {
     log_low: u64,
     /// The log space came out of the server's reserve, and is only for deleting.
     on_reserve: bool,
-    /// The shortest extent that is of use to the last operation that lacked log space.
-    crumb: u64,
+    /// The last grant of log space had extents that aren't large, and some grant had.
+    is_in_crumbs: bool,
+    has_had_crumbs: bool,
     /// The grants so far, by purpose.
     heard: [u64; 3],
     bytes_granted: u64,
     inos_granted: u64,
 }
 
+impl Purse {
+    /// The bytes of data space that an operation may take. Only one that frees as much may have the reserve's.
+    pub fn spare_data(&self, effect: Effect, set_aside_for_it: u64) -> u64 {
+        let borrowed = if effect == Effect::Adds { self.borrowed } else { 0 };
+        self.data.bytes().saturating_sub(self.holes.bytes() - set_aside_for_it + borrowed)
+    }
+}
+
+/// What to ask the server for.
+#[derive(Clone, Copy)]
+enum Wish {
+    /// In extents of this length at least.
+    Grant(SpaceUse, u64),
+    /// So many bytes for data, out of the reserve.
+    Loan(u64),
+}
+
 #[derive(Clone, Copy)]
 pub enum Shortfall {
-    Data,
-    Log,
+    Data {
+        bytes: u64,
+    },
+    Log {
+        /// The shortest extent that is of use.
+        crumb: u64,
+        /// It would be shorter but for another operation's item in the open set.
+        is_for_others: bool,
+    },
 }
 
 impl State {
     /// Checks that the open set can grow by items of `cost` in all, none above `greatest_cost`.
     pub fn check_log_space(&mut self, cost: u64, greatest_cost: u64, effect: Effect) -> Step<()> {
-        let (open, Purse { log, on_reserve, .. }) = (&self.items.open, &self.purse);
+        let (open, log, own_greatest) = (&self.items.open, &self.purse.log, greatest_cost);
         let (cost, greatest_cost) = (open.cost + cost, open.greatest_cost.max(greatest_cost));
-        let in_crumbs = || Fit::in_crumbs(cost, greatest_cost);
-        let spare = Fit::usual(&self.settings, cost, greatest_cost).spare(log);
-        match spare.or_else(|| on_reserve.then(|| in_crumbs().spare(log))?) {
+        let (usual, in_crumbs) =
+            (Fit::usual(&self.settings, cost, greatest_cost), Fit::in_crumbs(cost, greatest_cost));
+        let crumb = in_crumbs.shortest();
+        let spare = match usual.spare(log) {
+            Some(plenty) if plenty >= self.purse.log_low => Some(plenty),
+            little => little.max(in_crumbs.spare(log)),
+        };
+        match spare {
             Some(spare) if !(self.purse.on_reserve && effect == Effect::Adds) => {
                 if spare < self.purse.log_low {
                     self.purse.log_low = 0;
-                    drop(self.ask_for_space(SpaceUse::Log));
+                    drop(self.ask_for_space(Wish::Grant(SpaceUse::Log, crumb)));
                 }
                 Ok(())
             }
             _ => {
-                self.purse.crumb = in_crumbs().waste * 5 / 4;
-                Miss::Space(Shortfall::Log).stop()
+                let is_for_others = crumb > Fit::in_crumbs(0, own_greatest).shortest();
+                Miss::Space(Shortfall::Log { crumb, is_for_others }).stop()
             }
         }
     }
 
-    /// The same for what adds to the volume, without preparing to wait.
+    /// The same for what adds to the volume.
     pub fn has_log_space(&mut self, cost: u64, greatest_cost: u64) -> bool {
-        let crumb = self.purse.crumb;
-        let has = self.check_log_space(cost, greatest_cost, Effect::Adds).is_ok();
-        self.purse.crumb = crumb;
-        has
+        self.check_log_space(cost, greatest_cost, Effect::Adds).is_ok()
     }
 
-    pub fn check_data_space(&mut self, bytes: u64) -> Step<()> {
-        let Some(spare) = self.purse.data.bytes().checked_sub(bytes) else {
-            return Miss::Space(Shortfall::Data).stop();
+    /// If log space comes in fragments, how many more the open set may need than an empty one.
+    pub fn crumbs_needed(&self) -> u64 {
+        if self.purse.is_in_crumbs {
+            (Fit::in_crumbs(self.items.open.cost, 0).bytes - Fit::in_crumbs(0, 0).bytes) / SECTOR
+        } else {
+            0
+        }
+    }
+
+    pub fn check_data_space(&mut self, bytes: u64, effect: Effect, set_aside: u64) -> Step<()> {
+        if self.purse.spare_data(effect, set_aside) < bytes + self.purse.data_low {
+            self.forget_unmapped_holes();
+        }
+        let at_hand = self.purse.spare_data(effect, set_aside);
+        let Some(spare) = at_hand.checked_sub(bytes) else {
+            return Miss::Space(Shortfall::Data { bytes: bytes - at_hand }).stop();
         };
         if spare < self.purse.data_low {
             self.purse.data_low = 0;
-            drop(self.ask_for_space(SpaceUse::Data));
+            drop(self.ask_for_space(Wish::Grant(SpaceUse::Data, SECTOR)));
         }
         Ok(())
     }
 
-    fn ask_for_space(&mut self, purpose: SpaceUse) -> crate::link::Answer {
+    fn ask_for_space(&mut self, wish: Wish) -> crate::link::Answer {
         // Grants double, so that a thousand nodes which write little don't hold gigabytes. One that
         // writes much gets enough to fill the next commit while this one is written.
         let bytes = self
@@ -99,11 +145,15 @@ impl State {
             .min(self.settings.space_grant_bytes)
             .max(4 * self.items.uncommitted().map(Changes::data_bytes).max().unwrap_or(0));
         let bytes = bytes.max(FIRST_GRANT.min(self.settings.space_grant_bytes));
-        let (heard, crumb) = (self.purse.heard[purpose as usize], self.purse.crumb);
-        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes, crumb }), self.env.now())
+        let (purpose, bytes, crumb, is_loan) = match wish {
+            Wish::Grant(purpose, crumb) => (purpose, bytes, crumb, false),
+            Wish::Loan(bytes) => (SpaceUse::Data, bytes, SECTOR, true),
+        };
+        let heard = self.purse.heard[purpose as usize];
+        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes, crumb, is_loan }), self.env.now())
     }
 
-    pub fn receive_space(&mut self, SpaceCall { purpose, heard, .. }: SpaceCall, reply: &Reply) {
+    pub fn receive_space(&mut self, SpaceCall { purpose, heard, is_loan, .. }: SpaceCall, reply: &Reply) {
         self.signals.progress.raise();
         let Reply::Space(space) = reply else { return };
         let purse = &mut self.purse;
@@ -115,9 +165,12 @@ impl State {
         purse.bytes_granted += space.bytes();
         if purpose == SpaceUse::Data {
             purse.data.insert_all(space);
-            purse.data_low = space.bytes() / 2;
+            (purse.data_low, purse.borrowed) =
+                if is_loan { (0, purse.borrowed + space.bytes()) } else { (space.bytes() / 2, 0) };
         } else {
             purse.log.insert_all(space);
+            purse.is_in_crumbs = !space.iter().all(is_large);
+            purse.has_had_crumbs |= purse.is_in_crumbs;
             purse.on_reserve = purpose == SpaceUse::Deleting;
             purse.log_low = if purse.on_reserve { 0 } else { space.bytes() / 4 };
         }
@@ -144,13 +197,13 @@ impl State {
         (taken, settings)
     }
 
-    /// Takes back what a commit didn't use. Scraps hold data instead, unless they are the reserve's.
+    /// Takes back what a commit didn't use. Scraps hold data instead, unless they are the reserve's, or were granted as such.
     pub fn return_log_space(&mut self, unused: ExtentSet) {
         let waste = Fit::usual(&self.settings, 0, self.items.open.greatest_cost).waste;
         let purse = &mut self.purse;
         for extent in unused.iter() {
             let adjoins = purse.log.contains(Extent { start: extent.end(), len: SECTOR });
-            if adjoins || extent.len > waste || purse.on_reserve {
+            if adjoins || extent.len > waste || purse.on_reserve || purse.has_had_crumbs {
                 purse.log.insert(extent)
             } else {
                 purse.data.insert(extent)
@@ -162,22 +215,22 @@ impl State {
 impl Core {
     /// Gets more space, after which the operation should run again.
     pub async fn get_space(&self, shortfall: Shortfall, effect: Effect) -> Result<()> {
-        let purpose = match shortfall {
-            Shortfall::Data => SpaceUse::Data,
-            Shortfall::Log => SpaceUse::Log,
+        let (usual, from_reserve, is_for_others) = match shortfall {
+            Shortfall::Data { bytes } => (Wish::Grant(SpaceUse::Data, SECTOR), Wish::Loan(bytes), false),
+            Shortfall::Log { crumb, is_for_others } => {
+                (Wish::Grant(SpaceUse::Log, crumb), Wish::Grant(SpaceUse::Deleting, crumb), is_for_others)
+            }
         };
-        if self.ask(purpose).await? {
+        if self.ask(usual).await? {
             return Ok(());
         }
         // Committing gives back what the open set frees, and what it holds in hand.
-        if !self.with(|state| state.items.is_all_committed()) {
+        if is_for_others || !self.with(|state| state.items.is_all_committed()) {
             return self.sync().await;
         }
-        for _ in 0..if effect == Effect::Adds { 0 } else { RESERVE_TRIES } {
-            if self.ask(if purpose == SpaceUse::Log { SpaceUse::Deleting } else { purpose }).await? {
+        for _ in 0..if matches!(effect, Effect::Deletes | Effect::Tidies) { RESERVE_TRIES } else { 0 } {
+            if self.ask(from_reserve).await? {
                 return Ok(());
-            } else if purpose == SpaceUse::Data {
-                break;
             }
             self.env.sleep(self.settings.heartbeat).await;
         }
@@ -186,7 +239,8 @@ impl Core {
     }
 
     /// False if the volume is full.
-    async fn ask(&self, purpose: SpaceUse) -> Result<bool> {
+    async fn ask(&self, wish: Wish) -> Result<bool> {
+        let purpose = if let Wish::Grant(purpose, _) = wish { purpose } else { SpaceUse::Data };
         let is_asking = |call: &Call| matches!(call, Call::Space(asked) if asked.purpose == purpose);
         let mut joined = false;
         let asking = self.wait(|state| {
@@ -195,7 +249,7 @@ impl Core {
                 return None;
             }
             // If another's request has been answered meanwhile, that may have been enough.
-            Some((!joined && state.life.is_some()).then(|| state.ask_for_space(purpose)))
+            Some((!joined && state.life.is_some()).then(|| state.ask_for_space(wish)))
         });
         let Some(answer) = asking.await? else { return Ok(true) };
         match answer.await {

@@ -21,6 +21,8 @@ impl<'a> Txn<'a> {
             state,
             now,
             op,
+            effect: Effect::Adds,
+            filled: None,
             used,
             writes,
             tags,
@@ -36,6 +38,7 @@ impl<'a> Txn<'a> {
     }
 
     pub(super) fn run<T>(&mut self, effect: Effect, body: &mut impl FnMut(&mut Txn) -> Step<T>) -> Step<T> {
+        self.effect = effect;
         self.state.check_alive()?;
         if self.state.leaving {
             return Err(Error::Left.into());
@@ -92,6 +95,9 @@ impl<'a> Txn<'a> {
         open.inodes += self.inodes;
         open.reshapes |= self.reshapes;
         open.are_owed |= effect != Effect::Tidies;
+        if let Some((ino, numbers)) = self.filled.take() {
+            state.fill_holes(ino, numbers);
+        }
         state.charge(grown, self.now);
         if was_empty || state.is_commit_due_by_size() || state.has_data_to_send() {
             state.signals.commit_wanted.raise();

@@ -9,6 +9,8 @@ mod attempt;
 mod miss;
 mod op;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use shoal_env::Instant;
 use shoal_format::key::range;
@@ -29,7 +31,7 @@ use crate::state::State;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
     Reads,
-    /// It must work on a full volume.
+    /// It must work on a full volume, and takes no more space for good than it frees or has had set aside.
     Deletes,
     /// Likewise, and no program asked for it: a fence may take it unnoticed.
     Tidies,
@@ -43,6 +45,9 @@ pub struct Txn<'a> {
     pub state: &'a mut State,
     pub now: Instant,
     op: &'a Op<'a>,
+    effect: Effect,
+    /// For a write-back, the numbers of its sectors. It may use what was set aside for those.
+    pub filled: Option<(Ino, Range<u64>)>,
     used: Pins,
     writes: SmallVec<[(Key, Option<Value>); 4]>,
     tags: SmallVec<[(Tag, Ino, Change); 4]>,
@@ -198,7 +203,9 @@ impl Txn<'_> {
 
     /// Makes sure that so many calls of [`Txn::write_sector`] will find space.
     pub fn reserve_sectors(&mut self, count: u64) -> Step<()> {
-        self.state.check_data_space(count * SECTOR)
+        let holes = &self.state.purse.holes;
+        let set_aside = self.filled.as_ref().map_or(0, |(ino, numbers)| holes.count_within(*ino, numbers));
+        self.state.check_data_space(count * SECTOR, self.effect, set_aside * SECTOR)
     }
 
     /// Gives a new sector its place, to be written with the commit.

@@ -22,9 +22,9 @@ use super::{Allocator, Loan, Need};
 use crate::pace::look_interval;
 use crate::view;
 
-/// The extents that the pool may hold when large ones run low, however few the settings allow. New
-/// pages must then fit into small free extents, and what is in the free tree counts for nobody.
-const MOST_FRAGMENTS: usize = (2 * super::MIN_RESERVE / SECTOR) as usize;
+/// When large extents have run out, the pool may hold so many times the reserve in single sectors, however few extents
+/// the settings allow. Everything must then fit into small ones, and what is in the free tree counts for nobody.
+const RESERVES_IN_FRAGMENTS: u64 = 3;
 
 /// What the pool has room for.
 #[derive(Clone, Copy)]
@@ -44,10 +44,14 @@ pub struct Settler {
     pub allocator: Arc<Allocator>,
 }
 
+/// Each extent is in the record twice at most, in under 24 bytes; the rest is for the tree's pages.
+fn most_at_once(allocator: &Allocator) -> usize {
+    (allocator.journal.max_record() / 256) as usize
+}
+
 pub async fn settle(settler: Settler) -> Result<()> {
     let Settler { env, settings, allocator, .. } = &settler;
-    // Each extent is in the record twice at most, in under 24 bytes; the rest is for the tree's pages.
-    let limit = (allocator.journal.max_record() / 256) as usize;
+    let limit = most_at_once(allocator);
     let mut hurry = false;
     loop {
         let (is_short, is_crowded) = {
@@ -78,8 +82,9 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 state.resting.pop_front();
             }
             let pool = &mut state.pool;
-            let is_low = pool.large_bytes() < 2 * allocator.reserve;
-            let most_extents = (settings.pool_extents as usize).max(if is_low { MOST_FRAGMENTS } else { 0 });
+            let is_low = pool.is_out_of_large && pool.large_bytes() < 2 * allocator.reserve;
+            let fragments = if is_low { RESERVES_IN_FRAGMENTS * allocator.reserve / SECTOR } else { 0 };
+            let most_extents = settings.pool_extents.max(fragments) as usize;
             let spilled = pool.take_excess(most_extents, 3 * allocator.target, limit);
             let appetite = Appetite {
                 large: if hurry || pool.large_bytes() < allocator.target / 2 {
@@ -161,7 +166,10 @@ async fn settle_once(
     new.insert_all(&incoming);
     let drawn = draw(&new, &rested, appetite, volume.disks().count());
     new.remove_all(&drawn);
+    let drawn_large: u64 = drawn.iter().filter(|it| free::is_large(*it)).map(|it| it.len).sum();
+    let is_out_of_large = drawn_large < appetite.large && !new.iter().any(free::is_large);
     if incoming.is_empty() && drawn.is_empty() {
+        settler.allocator.state.lock().pool.is_out_of_large = is_out_of_large;
         return Ok(());
     }
 
@@ -192,7 +200,9 @@ async fn settle_once(
     loan.spend(&gone, Record::Settled(settlement)).await?;
     let (state, is_short) =
         (&mut *settler.allocator.state.lock(), |extent: &Extent| extent.len < DISCARD_BYTES);
-    state.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large);
+    let has_more_fragments = is_out_of_large && drawn.len() >= most_at_once(&settler.allocator);
+    state.refills += u64::from(appetite.large > 0 && drawn.bytes() >= appetite.large || has_more_fragments);
+    state.pool.is_out_of_large = is_out_of_large;
     drawn.iter().for_each(|extent| state.pool.insert(extent));
     state.fragments.note(drawn.iter().flat_map(|extent| rested.within(extent)).filter(is_short));
     state.fragments.note(drawn.iter().filter(is_short));

@@ -17,6 +17,8 @@ use super::{Allocator, Loan, Need};
 
 /// The most extents in one grant to a node.
 const GRANT_EXTENTS: usize = 256;
+/// How long a grant waits for the space that merges and compactions have borrowed.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Grants a node space, journalled before the node hears of it.
 pub async fn grant(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
@@ -43,19 +45,29 @@ async fn unheard(allocator: &Allocator, to: Incarnation, call: SpaceCall) -> Opt
 }
 
 async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
-    let SpaceCall { purpose, heard, bytes, crumb } = call;
+    let SpaceCall { purpose, heard, bytes, crumb, is_loan } = call;
     let need = match purpose {
+        SpaceUse::Data if is_loan => Need::Deleting,
         SpaceUse::Data => Need::Data,
         SpaceUse::Log => Need::Log,
         SpaceUse::Deleting => Need::Deleting,
         SpaceUse::Helping => return Err(Refusal("a node asks for a server's space".into())),
     };
     let loan = Loan::new(allocator, need);
-    let bytes = bytes.min(largest_grant(allocator));
-    let mut gathered = loan.gather(bytes.max(MIN_LOG_EXTENT), GRANT_EXTENTS).await;
-    if gathered.is_err() && need == Need::Deleting {
-        let least = crumb.clamp(SECTOR, MIN_LOG_EXTENT).next_multiple_of(SECTOR);
-        gathered = loan.gather_pieces(MIN_LOG_EXTENT, least, GRANT_EXTENTS).await;
+    let bytes = bytes.min(largest_grant(allocator)).max(if is_loan { SECTOR } else { MIN_LOG_EXTENT });
+    let least = crumb.clamp(SECTOR, MIN_LOG_EXTENT).next_multiple_of(SECTOR);
+    let mut gathered = Err(Error::NoSpace);
+    if purpose != SpaceUse::Data && !allocator.state.lock().pool.is_fragmented() {
+        gathered = loan.gather(bytes, MIN_LOG_EXTENT, GRANT_EXTENTS).await;
+    }
+    if gathered.is_err() {
+        gathered = loan.gather(bytes, least, GRANT_EXTENTS).await;
+    }
+    let deadline = allocator.env.now() + PATIENCE;
+    while gathered.is_err() && least == SECTOR && is_only_in_use(allocator) && allocator.env.now() < deadline
+    {
+        allocator.env.sleep(PATIENCE / 200).await;
+        gathered = loan.gather(bytes, least, GRANT_EXTENTS).await;
     }
     let Ok(space) = gathered else {
         allocator.env.mark(Mark::VolumeFull);
@@ -63,6 +75,13 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
     };
     loan.spend(&space, Record::SpaceGranted { to, purpose, earlier: heard, space: space.clone() }).await?;
     Ok(Reply::Space(space))
+}
+
+/// Whether there is plenty of free space that the pool will soon have. A merge holds the new pages as well as the
+/// old until it is done, and on a small volume that can be all the rest.
+fn is_only_in_use(allocator: &Allocator) -> bool {
+    let (free, _) = allocator.journal.ahead(|accounts| accounts.free_bytes());
+    free > allocator.reserve + allocator.reserve / 2
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.
@@ -113,7 +132,7 @@ pub async fn grow_checkpoint_area(
     pause: Duration,
 ) -> shoal_disk::Result<()> {
     let loan = Loan::new(&allocator, Need::Checkpoint);
-    match loan.gather(bytes, usize::MAX).await {
+    match loan.gather(bytes, MIN_LOG_EXTENT, usize::MAX).await {
         Ok(used) if used.bytes() >= bytes / 2 => {
             let space = Turnover::from_pool(used.clone(), old);
             Ok(loan.spend(&used, Record::CheckpointGrown { area, space }).await?)

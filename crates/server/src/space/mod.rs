@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::accounts::Accounts;
-use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
+use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
 
@@ -163,13 +163,8 @@ impl Loan {
         taken
     }
 
-    /// Borrows about `bytes`, or less if no more is at hand, in at most so many extents.
-    pub async fn gather(&self, bytes: u64, most_extents: usize) -> Result<ExtentSet> {
-        self.gather_pieces(bytes, if self.need == Need::Data { SECTOR } else { MIN_LOG_EXTENT }, most_extents)
-            .await
-    }
-
-    async fn gather_pieces(&self, bytes: u64, least: u64, most_extents: usize) -> Result<ExtentSet> {
+    /// Borrows about `bytes`, or less if no more is at hand, in at most so many extents, none shorter than `least`.
+    async fn gather(&self, bytes: u64, least: u64, most_extents: usize) -> Result<ExtentSet> {
         let wanted = |space: &ExtentSet| (bytes - space.bytes()).next_multiple_of(SECTOR).max(least);
         let mut space = ExtentSet::default();
         space.insert(self.take(least, wanted(&space)).await?);
@@ -236,6 +231,10 @@ impl Space for Loan {
     fn give_back(&self, extent: Extent) {
         self.taken.lock().remove(extent);
         self.allocator.state.lock().pool.insert(extent);
+    }
+
+    fn longest(&self) -> Option<u64> {
+        self.allocator.state.lock().pool.longest_fragment()
     }
 }
 

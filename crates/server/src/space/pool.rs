@@ -15,6 +15,7 @@ pub enum Need {
     Log,
     /// For a helping server, which may sit on it.
     Helping,
+    /// And for data that replaces as much.
     Deleting,
     Compacting,
     Merging,
@@ -44,7 +45,7 @@ impl Need {
 }
 
 /// Only as a last resort does anybody cut into the reserve's large extents. Nothing joins fragments up
-/// again on a full volume, and merges and large deletions can't do without them.
+/// again on a full volume, and checkpoints and items that are longer than a sector can't do without them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resort {
     First,
@@ -57,6 +58,8 @@ pub struct Pool {
     by_size: Vec<BTreeSet<(u64, DiskAddr)>>,
     large_bytes: u64,
     reserve: u64,
+    /// Whoever fills the pool has no more large extents to put in it.
+    pub is_out_of_large: bool,
     /// Disks take turns.
     turn: usize,
     /// What came back from rest and hasn't been used since. Only for counting.
@@ -66,7 +69,15 @@ pub struct Pool {
 impl Pool {
     pub fn new(space: &ExtentSet, reserve: u64) -> Self {
         let (empty, recycled) = Default::default();
-        let mut pool = Self { space: empty, by_size: Vec::new(), large_bytes: 0, reserve, turn: 0, recycled };
+        let mut pool = Self {
+            space: empty,
+            by_size: Vec::new(),
+            large_bytes: 0,
+            reserve,
+            is_out_of_large: false,
+            turn: 0,
+            recycled,
+        };
         space.iter().for_each(|extent| pool.insert(extent));
         pool
     }
@@ -81,6 +92,19 @@ impl Pool {
 
     pub fn extents(&self) -> usize {
         self.space.len()
+    }
+
+    /// Whether the only large extents are the reserve's.
+    pub fn is_fragmented(&self) -> bool {
+        self.is_out_of_large && self.large_bytes < self.reserve + MIN_LOG_EXTENT
+    }
+
+    /// As for [`shoal_disk::Space::longest`].
+    pub fn longest_fragment(&self) -> Option<u64> {
+        let longest = |disk: &BTreeSet<(u64, DiskAddr)>| {
+            Some(disk.range(..(MIN_LOG_EXTENT, DiskAddr(0))).next_back()?.0)
+        };
+        self.is_fragmented().then(|| self.by_size.iter().filter_map(longest).max())?
     }
 
     pub fn insert(&mut self, extent: Extent) {
@@ -110,8 +134,11 @@ impl Pool {
             let mut fits = fits.map(|&(len, start)| Extent { start, len });
             fits.find(|&extent| least <= if is_large(extent) { most_of_large } else { most })
         };
-        let in_one_piece =
-            (!need.likes_crumbs()).then(|| smallest(self, least.max(MIN_LOG_EXTENT))).flatten();
+        // A file that stays keeps the extent around it in pieces for good.
+        let spares_large = need == Need::Data && self.is_out_of_large && 2 * self.large_bytes < self.bytes();
+        let in_one_piece = (!need.likes_crumbs() && !spares_large)
+            .then(|| smallest(self, least.max(MIN_LOG_EXTENT)))
+            .flatten();
         let whole = in_one_piece.or_else(|| smallest(self, least))?;
         self.turn = whole.start.disk() + 1;
         let taken =

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
 use shoal_env::{Outbox, Signal};
+use shoal_format::free::is_large;
 use shoal_format::limits::MIN_LOG_EXTENT;
 use shoal_format::work::{FromHelper, SPACE_CLASSES};
 use shoal_format::{Extent, ExtentSet, Settings};
@@ -57,6 +58,7 @@ impl Stock {
     pub fn receive(&self, space: &ExtentSet) {
         let shelf = &mut *self.shelf.lock();
         space.iter().for_each(|extent| shelf.pool.insert(extent));
+        shelf.pool.is_out_of_large = !space.iter().any(is_large);
         shelf.refusals = if space.is_empty() { shelf.refusals + 1 } else { 0 };
         (shelf.is_asking, shelf.answers) = (false, shelf.answers + 1);
         self.received.raise();
@@ -125,5 +127,9 @@ impl Space for Borrowed {
         self.taken.lock().remove(extent);
         shelf.pool.insert(extent);
         shelf.bytes_taken = shelf.bytes_taken.saturating_sub(extent.len);
+    }
+
+    fn longest(&self) -> Option<u64> {
+        self.stock.shelf.lock().pool.longest_fragment()
     }
 }

@@ -12,6 +12,7 @@ mod failover;
 mod fencing;
 mod followers;
 mod foresight;
+mod fragments;
 mod helpers;
 mod leases;
 mod listings;

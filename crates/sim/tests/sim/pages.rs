@@ -7,6 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use shoal_node::{Attr, Cached, OuterCache, Revocation};
 use shoal_server::Work;
+use shoal_sim::model::Op;
 
 use super::*;
 
@@ -85,5 +86,81 @@ fn a_write_back_that_a_recall_waits_for_passes_the_backlog_and_a_late_one_is_ref
         cluster.promptly("the read", reading).await.unwrap();
         assert_eq!(mapper.node.accept_write_back(ino).err(), Some(Error::Stale));
         cluster.hold(Work::Merging, false);
+    });
+}
+
+/// The model knows nothing of mappings, so the stores leave every byte as it was.
+#[test]
+fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fault() {
+    play(0..2, Shape { settings: Settings::default(), ..small() }, async |cluster, [mapper, filler]| {
+        let (contents, zeros) =
+            (Blob::noise(&mut cluster.world.random(), MIB as usize), vec![0; MIB as usize]);
+        let (_kernel, ino) = Kernel::with_page(&mapper).await;
+        mapper.write(ino, 0, contents.clone()).await.unwrap();
+        mapper.call(Op::Resize { ino, size: 8 * MIB }).await.unwrap();
+        mapper.sync().await.unwrap();
+        for mebibyte in 0..5 {
+            mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true).await.unwrap();
+        }
+        let tiny = tagged_file(&mapper, "in its inode").await;
+        mapper.node.add_writable(tiny);
+        let last = tagged_file(&mapper, "last").await;
+        let mut round = 0;
+        let mut fill_up = async || {
+            for node in [&filler, &mapper] {
+                round += 1;
+                cluster.judge.model.lock().may_be_full = true;
+                while let Ok(ino) = node.create(Ino::ROOT, &hashed(round), FileType::Regular).await {
+                    round += 1;
+                    if node.write(ino, 0, Blob(vec![7; 64 << 10].into())).await.is_err() {
+                        break;
+                    }
+                }
+                cluster.judge.model.lock().may_be_full = false;
+            }
+        };
+        let write_back = async |offset, data| {
+            mapper.node.write_back(mapper.node.accept_write_back(ino).unwrap(), offset, data).await.unwrap();
+            mapper.sync().await.unwrap();
+        };
+        fill_up().await;
+        assert_eq!(mapper.node.read_parts(ino, 5 * MIB, MIB as usize, true).await, Err(Error::NoSpace));
+        // To the last sector.
+        cluster.judge.model.lock().may_be_full = true;
+        let mut size = 0;
+        while mapper.write(last, size, Blob(vec![7; 4096].into())).await.is_ok() {
+            size += 4096;
+        }
+        cluster.judge.model.lock().may_be_full = false;
+        mapper.node.read_parts(tiny, 0, 4096, true).await.unwrap();
+        // More than the whole reserve, while others take all that they can get.
+        for _ in 0..12 {
+            write_back(0, contents.0.clone()).await;
+            fill_up().await;
+        }
+        for mebibyte in 1..5 {
+            write_back(mebibyte * MIB, zeros.clone().into()).await;
+            fill_up().await;
+        }
+        filler.call(Op::Unlink((Ino::ROOT, hashed(1)))).await.unwrap();
+        filler.sync().await.unwrap();
+    });
+}
+
+#[test]
+fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
+    play(0..1, small(), async |cluster, [mapper]| {
+        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        mapper.call(Op::Resize { ino, size: 100 * MIB }).await.unwrap();
+        for mebibyte in 0..100 {
+            let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true));
+            if let Ok(read) = clock.timeout(SECOND, &mut reading).await {
+                read.unwrap();
+            } else {
+                kernel.drop_pages();
+                cluster.promptly("the read", reading).await.unwrap();
+            }
+        }
+        assert!(state(cluster).await.accounts.granted.bytes() < 24 * MIB);
     });
 }

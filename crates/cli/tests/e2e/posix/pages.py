@@ -20,8 +20,8 @@ class Pages:
     """A shared mapping, through node 0, of a file that node 1 wrote. Python would keep its other threads from
     running during a fault, so those that may wait are left to C."""
 
-    def __init__(self, count):
-        write(f"{M[1]}/mapped", b"o" * count * mmap.PAGESIZE)
+    def __init__(self, count, tail=b""):
+        write(f"{M[1]}/mapped", b"o" * count * mmap.PAGESIZE + tail)
         self.theirs = os.open(f"{M[1]}/mapped", os.O_RDWR)
         os.fsync(self.theirs)
         self.ours = os.open(f"{M[0]}/mapped", os.O_RDWR)
@@ -45,7 +45,7 @@ class Pages:
             os.pwrite(self.theirs, b"n", page * mmap.PAGESIZE)
 
     def cached(self, pages):
-        found = ctypes.create_string_buffer(len(self.mapping) // mmap.PAGESIZE)
+        found = ctypes.create_string_buffer(len(self.mapping) // mmap.PAGESIZE + 1)
         checked(libc.mincore(self.at(0), len(self.mapping), found))
         return [page for page in pages if found[page][0] & 1]
 
@@ -172,20 +172,56 @@ def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
         os.fsync(pages.ours)
 
 
-def stores_that_were_held_and_found_no_room_fail_the_sync():
-    node, pages = pid_of("node-0"), Pages(1000)
-    fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, 1000 * mmap.PAGESIZE), os.fsync(pages.theirs)
-    with fails("ENOSPC"), open(f"{M[0]}/filler", "wb", buffering=0) as filler:
+def fill(mount):
+    with fails("ENOSPC"), open(f"{mount}/filler", "ab", buffering=0) as filler:
         while True:
             filler.write(os.urandom(MiB))
+    with fails("ENOSPC"), open(f"{mount}/filler", "ab", buffering=0) as filler:
+        while True:
+            filler.write(os.urandom(4096))
+
+
+def stores_that_were_held_on_a_full_volume_are_kept():
+    node, pages = pid_of("node-0"), Pages(2000)
+    fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, 1000 * mmap.PAGESIZE), os.fsync(pages.theirs)
+    same([pages.read(page) for page in range(2000)], [b"\0"] * 1000 + [b"o"] * 1000)
+    fill(M[0]), os.fsync(pages.ours)
+    with cut_off(node):
+        pages.store(range(2000))
+        eventually(lambda: not pages.cached(range(2000)))
+    os.fsync(pages.ours), checked(libc.syncfs(pages.ours))
+    same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"d" * 2000)
+
+
+def on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept():
+    pages = Pages(5000)
+    fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, mmap.PAGESIZE), os.fsync(pages.theirs)
+    fill(M[1]), fill(M[0])
+    if (child := os.fork()) == 0:
+        pages.store([0]), os._exit(0)
+    same(os.WTERMSIG(os.waitpid(child, 0)[1]), signal.SIGBUS)
+    pages.store(range(1, 5000))
+    for file in pages.ours, pages.theirs:
+        same(os.pread(file, 5000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], b"\0" + b"d" * 4999)
     os.fsync(pages.ours)
-    same({pages.read(page) for page in range(1000)}, {b"\0"})
+
+
+def stores_that_were_held_and_failed_fail_the_sync():
+    """To write back a part of a sector the node must read the rest, which is damaged meanwhile."""
+    node, pages = pid_of("node-0"), Pages(999, mark := os.urandom(100))
+    # The others push it out of the node's cache.
+    same([pages.read(page) for page in range(999, -1, -1)], [mark[:1]] + [b"o"] * 999)
+    disk = os.open("D/store/0/chunk-0000", os.O_RDWR)
+    at = read("D/store/0/chunk-0000").index(mark + bytes(100))
+    os.pwrite(disk, bytes(100), at)
+    same(pages.cached(range(1000)), list(range(1000)))
     with cut_off(node):
         pages.store(range(1000))
         eventually(lambda: not pages.cached(range(1000)))
     for call in os.fsync, os.fsync, lambda file: checked(libc.syncfs(file)), os.close:
-        with fails("ENOSPC"):
+        with fails("EIO"):
             call(pages.ours)
+    os.pwrite(disk, mark, at)
 
 
 def a_write_waits_until_another_nodes_stores_are_committed():

@@ -73,6 +73,9 @@ impl Promises {
 impl State {
     /// True if the kernel may be given so many more bytes of pages. If not, it has been asked to drop enough.
     pub fn make_room_for_pages(&mut self, bytes: u64) -> bool {
+        if self.promises.is_attached() && !self.make_room_for_holes() {
+            return false;
+        }
         let bound = LEAST_BYTES.max((self.lease().as_secs_f64() * BYTES_PER_SECOND) as u64);
         let allowed = bound.saturating_sub(FILE_BYTES + bytes);
         if self.promises.load.total > allowed {

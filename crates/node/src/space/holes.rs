@@ -1,0 +1,89 @@
+//! The space that is set aside for stores to mapped holes.
+//!
+//! The kernel doesn't say when a page is stored to, and by its write-back it is too late to refuse. So a page that
+//! could be stored to, and has no sector yet, is given out only with one set aside. Any other page frees a sector for
+//! the one that it takes, and so may borrow from the volume's reserve.
+//!
+//! Invariant: the data space at hand is at least what is set aside.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use shoal_format::limits::SECTOR;
+use shoal_format::{Ino, Key, Kind};
+
+use crate::state::State;
+use crate::txn::{Effect, Step};
+
+/// A node sets aside about this share of the free space at most, since a program may only be reading the holes.
+const SHARE: u64 = 64;
+/// But one instruction must have room for all the pages that it touches, and for those that are read ahead.
+const LEAST_BYTES: u64 = 8 << 20;
+
+/// The numbers of each file's sectors.
+#[derive(Default)]
+pub struct Holes {
+    files: BTreeMap<Ino, RangeSet<u64>>,
+    count: u64,
+}
+
+impl Holes {
+    pub fn bytes(&self) -> u64 {
+        self.count * SECTOR
+    }
+
+    pub fn count_within(&self, ino: Ino, numbers: &Range<u64>) -> u64 {
+        let overlapping = self.files.get(&ino).into_iter().flat_map(|holes| holes.overlapping(numbers));
+        overlapping.map(|hole| hole.end.min(numbers.end) - hole.start.max(numbers.start)).sum()
+    }
+}
+
+impl State {
+    /// For pages that the kernel is about to get, and could store to.
+    pub fn set_aside_for_holes(&mut self, ino: Ino, numbers: &[u64]) -> Step<()> {
+        let known = self.purse.holes.files.get(&ino);
+        if numbers.iter().any(|number| known.is_none_or(|known| !known.contains(number))) {
+            // Room for those that are known too, since the check may forget them.
+            self.check_data_space(numbers.len() as u64 * SECTOR, Effect::Adds, 0)?;
+        }
+        let holes = &mut self.purse.holes;
+        for &number in numbers {
+            holes.count += 1 - holes.count_within(ino, &(number..number + 1));
+            holes.files.entry(ino).or_default().insert(number..number + 1);
+        }
+        Ok(())
+    }
+
+    /// These sectors have been written back.
+    pub fn fill_holes(&mut self, ino: Ino, numbers: Range<u64>) {
+        let holes = &mut self.purse.holes;
+        holes.count -= holes.count_within(ino, &numbers);
+        holes.files.get_mut(&ino).into_iter().for_each(|holes| holes.remove(numbers.clone()));
+        self.purse.borrowed = self.purse.borrowed.min(self.purse.spare_data(Effect::Deletes, 0));
+    }
+
+    /// Those of files whose pages have gone.
+    pub(super) fn forget_unmapped_holes(&mut self) {
+        let Holes { files, count } = &mut self.purse.holes;
+        for (_, gone) in files.extract_if(.., |ino, _| !self.promises.may_be_dirty(*ino)) {
+            *count -= gone.iter().map(|hole| hole.end - hole.start).sum::<u64>();
+        }
+    }
+
+    /// True if more may be set aside. If not, the kernel has been asked to drop the pages.
+    pub fn make_room_for_holes(&mut self) -> bool {
+        let bound = LEAST_BYTES.max(self.news.free_bytes / SHARE);
+        if self.purse.holes.bytes() > bound {
+            self.forget_unmapped_holes();
+        }
+        let has_room = self.purse.holes.bytes() <= bound;
+        if !has_room {
+            let with_holes = self.purse.holes.files.iter().filter(|(_, holes)| !holes.is_empty());
+            for ino in Vec::from_iter(with_holes.map(|(ino, _)| *ino)) {
+                self.revoke(&Key::first(ino, Kind::Span).only());
+            }
+        }
+        has_room
+    }
+}
