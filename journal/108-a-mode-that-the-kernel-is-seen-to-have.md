@@ -58,7 +58,7 @@ Going through the limits, we found one that no document had. The kernel starts a
 | Keep the lock until the caller has run | It needs a record or a revocation for every answer. And a paused node keeps no lock, so the gap stays |
 | Deadlines in the protocol, instead of timeouts | A change to Linux |
 
-**It is not mended.** A daemon that gave no timeouts could prevent it, so it is listed as ours. `kernel_cache_time=0s` does just that.
+We left it then. [113](113-a-timeout-that-starts-late.md) takes the second option, with a record for each thread instead of each answer.
 
 ## A seek in a directory
 

@@ -11,6 +11,8 @@ use shoal_node::Aim;
 /// The caller may not have gone to sleep yet. On a crowded machine that can take this many naps.
 const NAPS: u32 = 50_000;
 const NAP: Duration = Duration::from_micros(20);
+/// Of processor time, for a caller to take in an answer.
+const ENOUGH: Duration = Duration::from_millis(1);
 /// For a caller to take in an answer, on a kernel that doesn't say how long a thread has run.
 const UNCOUNTED_TIME: Duration = Duration::from_millis(250);
 /// The least size of a page, and the most of a path.
@@ -114,13 +116,43 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
 /// The answer woke it, and it doesn't sleep again before it is done, which takes microseconds. So it is done once it is
 /// no longer runnable, or has had a processor for a millisecond.
 pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) {
-    let time_run = || Some(Duration::from_nanos(read(thread, "schedstat")?.split(' ').next()?.parse().ok()?));
-    let (enough, began) = (time_run().map(|time| time + Duration::from_millis(1)), RealHost::now());
-    let has_had_time =
-        || if enough.is_some() { time_run() >= enough } else { RealHost::now() - began > UNCOUNTED_TIME };
+    let (enough, began) = (time_run(thread).map(|time| time + ENOUGH), RealHost::now());
+    let has_had_time = || {
+        if enough.is_some() { time_run(thread) >= enough } else { RealHost::now() - began > UNCOUNTED_TIME }
+    };
     while is_awaited() && is_runnable(thread) && !has_had_time() {
         std::thread::sleep(10 * NAP);
     }
+}
+
+/// How much processor time a thread had had when we first looked, after its answer was sent.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Progress(Option<Duration>);
+
+impl Progress {
+    /// One look, for a thread that has been given a name or attributes. `None` once it has started their timeouts.
+    pub fn until_done(thread: u32, first: Option<Self>) -> Option<Self> {
+        let status = read(thread, "status")?;
+        // Between the two timeouts it can wait for memory or for a page. Only root may see that.
+        let is_inside =
+            |stack: String| stack.contains("fuse_iget") || stack.contains("fuse_change_attributes");
+        if status.contains("\nState:\tD") && read(thread, "stack").is_some_and(is_inside) {
+            return Some(first.unwrap_or(Self(None)));
+        }
+        // It may have been woken while we read its stack.
+        let can_run = status.contains("\nState:\tR") || status.contains("\nState:\tD") && is_runnable(thread);
+        if !can_run {
+            return None;
+        }
+        match (first.and_then(|first| first.0), time_run(thread)) {
+            (Some(then), Some(now)) if now >= then + ENOUGH => None,
+            (then, now) => Some(Self(then.or(now))),
+        }
+    }
+}
+
+fn time_run(thread: u32) -> Option<Duration> {
+    Some(Duration::from_nanos(read(thread, "schedstat")?.split(' ').next()?.parse().ok()?))
 }
 
 pub fn is_runnable(thread: u32) -> bool {

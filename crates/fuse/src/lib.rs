@@ -6,6 +6,7 @@
 //! (`revoker`). It caches no file data except for mappings, so reads and writes are coherent across
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
 
+mod answers;
 mod attach;
 mod callers;
 mod control;

@@ -20,8 +20,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
-use shoal_node::{Attr, Cached, OuterCache, Revocation};
+use shoal_node::{Attr, Cached, LateTimeouts, OuterCache, Revocation};
 
+use crate::answers::Answers;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
 use crate::outside;
@@ -41,6 +42,7 @@ pub struct Revoker {
     at: Arc<Path>,
     /// The mount's, from before its first request.
     pub device: Arc<OnceLock<(u32, u32)>>,
+    pub answers: Arc<Answers>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
     pub setters: Arc<Setters>,
@@ -62,6 +64,7 @@ impl Revoker {
             env: env.clone(),
             at: at.into(),
             device: Arc::default(),
+            answers: Arc::new(Answers::new(env)),
             kept_sizes: Arc::default(),
             setters: Arc::new(Setters::new(open_files.clone(), at)),
             open_files,
@@ -93,7 +96,7 @@ impl Revoker {
         };
         std::thread::Builder::new().name("prune".into()).spawn(prune)?;
         *self.prunings.lock() = Some(prunings);
-        Ok(())
+        self.answers.start()
     }
 
     /// Ends the threads.
@@ -183,6 +186,10 @@ impl Revoker {
 impl OuterCache for Revoker {
     fn revoke(&self, revocation: Revocation) {
         self.send(Job { what: revocation.what(), revocation: Some(revocation), tries: 0 });
+    }
+
+    fn late_timeouts(&self) -> LateTimeouts {
+        self.answers.late_timeouts()
     }
 
     /// Left alone, the kernel would keep every file ever made until memory ran out, and long before

@@ -44,7 +44,7 @@ pub use crate::fs::{
     Attr, Caller, Covered, Existing, Listing, New, Owner, Place, Rename, SetAttr, SetTime, Turn, Usage,
     Whence, WriteBack, Written,
 };
-pub use crate::locks::{Cached, OuterCache, Revocation};
+pub use crate::locks::{Cached, LateAnswer, LateTimeouts, OuterCache, Revocation, SLACK};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};

@@ -26,14 +26,20 @@ const INODE_BYTES: u64 = 128;
 
 impl Mounted {
     /// Calls `send` with how long the kernel may keep `attr` and its name.
-    fn promise(&self, attr: &Attr, place: Option<(Ino, &[u8])>, send: impl FnOnce(&Duration, &Duration)) {
+    fn promise(
+        &self,
+        thread: u32,
+        attr: &Attr,
+        place: Option<(Ino, &[u8])>,
+        send: impl FnOnce(&Duration, &Duration),
+    ) {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
         self.kept_modes.offer(attr);
         let now = self.node.env().now();
-        send(&(attr.keep_until - now), &(attr.keep_name_until - now));
-        // We may have been paused between those two lines.
+        self.revoker.answers.send(thread, attr, send);
+        // We may have been paused in there, and have lost the lease.
         if self.node.env().now() - now > LATE {
             self.revoker.drop_late(Cached::Attributes(attr.ino));
             if let Some((dir, name)) = place.filter(|_| attr.file_type != FileType::Directory) {
@@ -42,39 +48,47 @@ impl Mounted {
         }
     }
 
-    pub fn attr(&self, reply: ReplyAttr, attr: &Attr) {
-        self.attr_as(reply, attr, &convert::attr(attr));
+    pub fn attr(&self, reply: ReplyAttr, thread: u32, attr: &Attr) {
+        self.attr_as(reply, thread, attr, &convert::attr(attr));
     }
 
-    pub(super) fn attr_as(&self, reply: ReplyAttr, attr: &Attr, shown: &FileAttr) {
+    pub(super) fn attr_as(&self, reply: ReplyAttr, thread: u32, attr: &Attr, shown: &FileAttr) {
         self.known.update(attr);
-        self.promise(attr, None, |time, _| reply.attr(time, shown));
+        self.promise(thread, attr, None, |time, _| reply.attr(time, shown));
     }
 
-    pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {
-        self.entry_as(reply, dir, name, attr, &convert::attr(attr));
+    pub fn entry(&self, reply: ReplyEntry, thread: u32, dir: Ino, name: &[u8], attr: &Attr) {
+        self.entry_as(reply, thread, dir, name, attr, &convert::attr(attr));
     }
 
-    pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
+    pub(super) fn entry_as(
+        &self,
+        reply: ReplyEntry,
+        thread: u32,
+        dir: Ino,
+        name: &[u8],
+        attr: &Attr,
+        shown: &FileAttr,
+    ) {
         self.known.found(dir, name, attr);
         let send = |time: &_, name_time: &_| reply.entry_with_ttls(time, name_time, shown, GENERATION);
-        self.promise(attr, Some((dir, name)), send);
+        self.promise(thread, attr, Some((dir, name)), send);
     }
 
     /// No other node can change such a file yet.
-    pub fn created_unnamed(&self, reply: ReplyCreate, attr: &Attr, flags: i32) {
+    pub fn created_unnamed(&self, reply: ReplyCreate, thread: u32, attr: &Attr, flags: i32) {
         let (handle, _) = self.new_handle(attr.ino, flags);
-        self.created_as(reply, None, attr, &convert::attr(attr), handle, flags);
+        self.created_as(reply, thread, None, attr, &convert::attr(attr), (handle, flags));
     }
 
     pub(super) fn created_as(
         &self,
         reply: ReplyCreate,
+        thread: u32,
         place: Option<(Ino, &[u8])>,
         attr: &Attr,
         shown: &FileAttr,
-        handle: FileHandle,
-        flags: i32,
+        (handle, flags): (FileHandle, i32),
     ) {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
@@ -84,7 +98,7 @@ impl Mounted {
         } else {
             UNCACHED
         };
-        self.promise(attr, place, |time, name_time| {
+        self.promise(thread, attr, place, |time, name_time| {
             reply.created_with_ttls(time, name_time, shown, GENERATION, handle, how);
         });
     }

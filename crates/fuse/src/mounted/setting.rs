@@ -47,10 +47,11 @@ impl Mounted {
     }
 
     pub async fn changed_attr(&self, reply: ReplyAttr, turn: Turn, attr: Attr, is_resized: bool) {
+        let thread = turn.thread();
         let send = |reply, attr: &Attr, shown| {
             self.kept_sizes.set(attr.ino, attr.size);
             self.kept_modes.set(attr);
-            self.attr_as(reply, attr, &shown);
+            self.attr_as(reply, thread, attr, &shown);
         };
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, is_resized, reply, send).await {
             reply.error(errno);
@@ -59,9 +60,9 @@ impl Mounted {
 
     /// A revocation that came before the caller ran wouldn't end this answer's timeout. So it has none.
     pub async fn linked(&self, reply: ReplyEntry, turn: Turn, (dir, name): (Ino, &[u8]), attr: Attr) {
-        let ino = attr.ino;
+        let (ino, thread) = (attr.ino, turn.thread());
         let send = |reply, attr: &Attr, shown| {
-            self.entry_as(reply, dir, name, &Attr { keep_until: Default::default(), ..*attr }, &shown)
+            self.entry_as(reply, thread, dir, name, &Attr { keep_until: Default::default(), ..*attr }, &shown)
         };
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
             self.withhold(ino);
@@ -72,7 +73,7 @@ impl Mounted {
     /// For a file that was made without being opened.
     pub async fn made(&self, reply: ReplyEntry, setter: Setter, (dir, name): (Ino, &[u8]), attr: Attr) {
         if attr.file_type != FileType::Regular {
-            return self.entry(reply, dir, name, &attr);
+            return self.entry(reply, setter.thread, dir, name, &attr);
         }
         let turn = self.take_turn(attr.ino, setter, Proof::None);
         let attr = self.read_again(&attr, false).await.unwrap_or(attr);
@@ -96,8 +97,9 @@ impl Mounted {
         if self.node.has_shared(ino) {
             turn.spoil();
         }
-        let send =
-            |reply, attr: &Attr, shown| self.created_as(reply, Some(place), attr, &shown, handle, flags);
+        let send = |reply, attr: &Attr, shown| {
+            self.created_as(reply, setter.thread, Some(place), attr, &shown, (handle, flags))
+        };
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
             self.close(ino, handle);
             self.withhold(ino);

@@ -72,7 +72,7 @@ impl Filesystem for Requests {
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| fs.lookup(asker, dir, &name).await,
-            |attr| fs.entry(reply, dir, &name, &attr));
+            |attr| fs.entry(reply, asker.thread, dir, &name, &attr));
     }
 
     fn forget(&self, _: &Request, file: INodeNo, count: u64) {
@@ -88,7 +88,7 @@ impl Filesystem for Requests {
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await,
             None => fs.get_mode(asker, ino(file)).await,
-        }, |attr| fs.attr(reply, &attr));
+        }, |attr| fs.attr(reply, asker.thread, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
@@ -126,14 +126,14 @@ impl Filesystem for Requests {
     }
 
     fn symlink(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
+        &self, request: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
         self.mounted.node.names_shown(ino(dir));
-        let (dir, name) = (ino(dir), own(name));
+        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
         answer!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
-            |attr| fs.entry(reply, dir, &name, &attr));
+            |attr| fs.entry(reply, asker.thread, dir, &name, &attr));
     }
 
     fn create(
@@ -149,13 +149,13 @@ impl Filesystem for Requests {
     }
 
     fn tmpfile(
-        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
+        &self, request: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let new = convert::new(FileType::RegularFile, mode, umask, owner);
+        let (thread, new) = (request.pid(), convert::new(FileType::RegularFile, mode, umask, owner));
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.create_unnamed(ino(dir), new, flags).await,
-            |attr| fs.created_unnamed(reply, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
+            |attr| fs.created_unnamed(reply, thread, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {

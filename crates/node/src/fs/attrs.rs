@@ -72,7 +72,12 @@ impl File {
             (self.mtime, self.ctime, self.nlink, Instant::default())
         } else {
             let time = txn.state.settings.kernel_cache_time;
-            (self.mtime, self.ctime, self.nlink, txn.state.promise(Key::inode(self.ino), time, txn.now))
+            (
+                self.mtime,
+                self.ctime,
+                self.nlink,
+                txn.state.promise(Key::inode(self.ino), self.ino, time, txn.now),
+            )
         };
         Attr { mtime, ctime, nlink, keep_until, ..self.unpromised_attr() }
     }
@@ -102,7 +107,7 @@ impl File {
         // A file's name is wanted for the few calls that follow; a directory's, by every path through it.
         let time = txn.state.settings.kernel_cache_time / if self.is_dir() { 1 } else { 10 };
         self.count_lookup(txn);
-        Attr { keep_name_until: txn.state.promise(entry, time, txn.now), ..self.attr(txn) }
+        Attr { keep_name_until: txn.state.promise(entry, self.ino, time, txn.now), ..self.attr(txn) }
     }
 
     /// The kernel is about to be handed this file.

@@ -31,7 +31,9 @@ pub use self::growth::Growth;
 pub use self::notices::Notices;
 pub use self::owners::Owners;
 use self::pending::PendingRecalls;
-pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
+pub use self::promises::{
+    BusyPages, Cached, LateAnswer, LateTimeouts, OuterCache, PageUse, Promises, Revocation, SLACK,
+};
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
 use self::wishes::Wishes;

@@ -173,7 +173,7 @@ def unheard_umount():
 
 
 def late_timeout():
-    """Not the platform's alone ("Wrong answers that remain"). A lookup's caller gets no processor for three seconds."""
+    """A lookup's caller gets no processor for eight seconds, and its daemon is paused soon after it has answered."""
 
     def child(priority, call):
         if (pid := os.fork()) == 0:
@@ -182,7 +182,7 @@ def late_timeout():
         return pid
 
     def hog():
-        until = time.monotonic() + 3
+        until = time.monotonic() + 8
         while time.monotonic() < until:
             pass
         return 0
@@ -195,8 +195,12 @@ def late_timeout():
         time.sleep(0.1)
         hogging = child(2, hog)
         time.sleep(0.1)
-    time.sleep(0.5), os.fchmod(theirs, 0o600)
-    was_in_time = os.waitpid(hogging, os.WNOHANG)[0] == 0
+    time.sleep(0.5)
+    with suspended(PID_A):
+        os.fchmod(theirs, 0o600)
+        was_in_time = os.waitpid(hogging, os.WNOHANG)[0] == 0
+        # A caller that asks the daemon again is still waiting after this.
+        was_in_time and os.waitpid(hogging, 0), time.sleep(0.5)
     return bool(os.waitpid(caller, 0)[1]) and was_in_time
 
 

@@ -11,7 +11,7 @@ use crate::harness::Scratch;
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
         "caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "setters", "sizes",
-        "space",
+        "space", "timeouts",
     ]
     .contains(&module);
     if module == "pages" {
@@ -78,6 +78,10 @@ scenarios! {
         a_new_mode_reaches_a_mount_that_is_left_only_in_another_namespace: "--nodes 2 --servers 1",
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1 --set kernel_cache_time=100ms",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
+    }
+    timeouts {
+        a_starved_lookup_keeps_no_former_attributes: "--nodes 2 --servers 1",
+        a_starved_lookup_keeps_no_former_name: "--nodes 2 --servers 1",
     }
     mappings {
         a_lock_shows_what_its_last_holder_stored_behind_many_dirty_pages: "--nodes 2",

@@ -2,12 +2,16 @@
 //!
 //! The kernel answers from its cache even while we are paused, so a promise is made only under a
 //! lock and never outlasts the lease. To give up the lock sooner we revoke the promise (`revoking`).
+//!
+//! The kernel starts a timeout only when its caller runs. So no promise is taken to be over without asking the cache
+//! whether that may have been late ([`Promise::end`]).
 
 mod cache;
 mod load;
 mod pages;
 mod revoking;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
 use std::time::Duration;
 
@@ -17,16 +21,16 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-pub use self::cache::{Cached, OuterCache};
+pub use self::cache::{Cached, LateAnswer, LateTimeouts, OuterCache};
 use self::load::Load;
 use self::pages::Pages;
 pub use self::pages::{BusyPages, PageUse};
 pub use self::revoking::Revocation;
 use crate::state::State;
 
-/// The kernel starts its clock when the caller next runs, which on a busy machine is well after we
-/// answered. We wait this much longer than we promised, and still revoke until `MEMORY` after.
-const SLACK: Duration = Duration::from_millis(50);
+/// We wait this much longer than we promised, so an answer that is taken in within it needs no record.
+pub const SLACK: Duration = Duration::from_millis(50);
+/// A promise is forgotten this long after its end.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A directory in which a name had to be revoked gets no promises for this long. Where nodes
 /// rename one another's files, waiting for promises to run out would be most of what they did.
@@ -36,6 +40,8 @@ const RESTLESS: Duration = Duration::from_secs(30);
 struct Promise {
     /// ACLs and pages have no end until they are revoked.
     until: Option<Instant>,
+    /// The file that the kernel was told of, and the one that had this name before a rename.
+    files: [Option<Ino>; 2],
     revoking: Option<u64>,
     outdated: Outdated,
     /// The kernel has let these pages go, but we have yet to make some of their write-backs.
@@ -53,8 +59,30 @@ enum Outdated {
 
 impl Promise {
     fn new(until: Option<Instant>) -> Self {
-        Self { until, revoking: None, outdated: Outdated::No, is_dropped: false }
+        Self { until, files: [None; 2], revoking: None, outdated: Outdated::No, is_dropped: false }
     }
+
+    /// When it runs out, as far as that matters `now`.
+    fn end(
+        &self,
+        kind: Kind,
+        now: Instant,
+        late: &LazyCell<LateTimeouts, impl FnOnce() -> LateTimeouts>,
+    ) -> Option<Instant> {
+        let until = self.until?;
+        let files = self.files.iter().flatten().filter(|_| until + SLACK <= now);
+        // Later answers are no part of it, and could keep it from ever ending.
+        let answers = files.filter_map(|ino| late.get(ino)).flatten().filter(|answer| answer.given < until);
+        let ends = answers.map(|it| if kind == Kind::Entry { it.name_end } else { it.attributes_end });
+        Some(ends.fold(until, Instant::max))
+    }
+}
+
+/// Asks the cache only if some promise looks to be over.
+fn late_timeouts(
+    cache: &Option<Box<dyn OuterCache>>,
+) -> LazyCell<LateTimeouts, impl FnOnce() -> LateTimeouts> {
+    LazyCell::new(|| cache.as_ref().map(|cache| cache.late_timeouts()).unwrap_or_default())
 }
 
 #[derive(Default)]
@@ -121,8 +149,11 @@ impl Promises {
     }
 
     pub fn expire(&mut self, now: Instant, opens: &BTreeMap<Ino, u32>) {
-        let expired =
-            self.made.extract_if(.., |_, promise| promise.until.is_some_and(|until| until + MEMORY <= now));
+        let late = late_timeouts(&self.cache);
+        let expired = self.made.extract_if(.., |key, promise| {
+            let is_old = |end: Option<Instant>| end.is_some_and(|end| end + MEMORY <= now);
+            is_old(promise.until) && is_old(promise.end(key.kind, now, &late))
+        });
         let inos = expired.filter(|(key, _)| key.kind == Kind::Inode).map(|(key, _)| key.ino);
         let useless: Vec<Ino> = inos.filter(|ino| !opens.contains_key(ino)).collect();
         if let Some(cache) = self.cache.as_ref().filter(|_| !useless.is_empty()) {
@@ -168,18 +199,19 @@ impl Promises {
     }
 
     /// The kernel moves a cached name along with the file, and keeps its timeout.
-    pub fn carry_over(&mut self, from: &Key, to: Key) {
-        if let Some(until) = self.made.get(from).map(|promise| promise.until) {
-            let until = self.made.get(&to).map_or(until, |other| other.until.max(until));
-            self.made.insert(to, Promise::new(until));
-        }
+    pub fn carry_over(&mut self, old: &Key, new: &Key) {
+        let both = [old, new].map(|key| self.made.get(key).copied());
+        let Some(until) = both.iter().flatten().map(|promise| promise.until).max() else { return };
+        let [moved, replaced] = both.map(|promise| promise?.files[0]);
+        self.made.insert(old.clone(), Promise { files: [replaced, moved], ..Promise::new(until) });
+        self.made.insert(new.clone(), Promise { files: [moved, replaced], ..Promise::new(until) });
     }
 }
 
 impl State {
-    /// Lets the kernel cache the inode or entry at `key`, which is locked, for up to `time`. Gives
+    /// Lets the kernel cache `file`'s inode or entry at `key`, which is locked, for up to `time`. Gives
     /// until when, which may be the past.
-    pub fn promise(&mut self, key: Key, time: Duration, now: Instant) -> Instant {
+    pub fn promise(&mut self, key: Key, file: Ino, time: Duration, now: Instant) -> Instant {
         let is_restless = key.kind == Kind::Entry && self.promises.restless.contains_key(&key.ino);
         if self.promises.cache.is_none()
             || is_restless
@@ -191,6 +223,7 @@ impl State {
         let until = now + time.min((self.lease_until - now).saturating_sub(SLACK));
         let promise = self.promises.made.entry(key).or_insert(Promise::new(Some(until)));
         (promise.until, promise.revoking) = (promise.until.max(Some(until)), None);
+        promise.files[0] = Some(file);
         until
     }
 
@@ -225,5 +258,27 @@ impl State {
             let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new(None));
             promises.acls.extend(before.is_none_or(|before| before.revoking.is_some()).then_some((now, ino)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_promise_is_lengthened_only_by_its_own_answers_and_timeouts() {
+        let (at, file) = (|seconds| Instant::default() + Duration::from_secs(seconds), Ino(7));
+        let answer = |given, attributes, name| LateAnswer {
+            given: at(given),
+            attributes_end: at(attributes),
+            name_end: at(name),
+        };
+        let late =
+            LazyCell::new(|| LateTimeouts::from([(file, vec![answer(9, 30, 20), answer(11, 50, 40)])]));
+        let promise = Promise { files: [None, Some(file)], ..Promise::new(Some(at(10))) };
+        assert_eq!(
+            [Kind::Inode, Kind::Entry].map(|kind| promise.end(kind, at(12), &late)),
+            [Some(at(30)), Some(at(20))]
+        );
     }
 }

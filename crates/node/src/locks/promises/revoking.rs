@@ -15,7 +15,7 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Cached, Outdated, PageUse, Promise, Promises, SLACK};
+use super::{Cached, Outdated, PageUse, Promise, Promises, SLACK, late_timeouts};
 use crate::state::{Core, State};
 
 /// Dropping a name that no file can have drops nothing, but waits for the calls in its directory to end.
@@ -100,9 +100,11 @@ impl State {
         let now = self.env.now();
         let (has_lease, promises) = (self.has_lease(now), &mut self.promises);
         let Some(cache) = &promises.cache else { return true };
-        let mut waiting = false;
+        // Once we are fenced the locks are gone, and nobody waits for us.
+        let (late, mut waiting) =
+            (late_timeouts(if self.life.is_some() { &promises.cache } else { &None }), false);
         for (key, promise) in promises.made.range_mut(&keys.start..&keys.end) {
-            let deadline = promise.until.unwrap_or(now + self.settings.lease) + SLACK;
+            let deadline = promise.end(key.kind, now, &late).unwrap_or(now + self.settings.lease) + SLACK;
             let are_pages = key.kind == Kind::Span;
             waiting |= now < deadline;
             if are_pages && has_lease && promises.pages.has(key.ino, &PageUse::Turn) {
@@ -156,7 +158,7 @@ impl State {
         let (Some(cache), Some(promise)) = (&promises.cache, promises.made.get_mut(&key)) else {
             return true;
         };
-        let deadline = promise.until.unwrap_or(now) + SLACK;
+        let deadline = promise.end(key.kind, now, &late_timeouts(&promises.cache)).unwrap_or(now) + SLACK;
         if now >= deadline {
             return true;
         }

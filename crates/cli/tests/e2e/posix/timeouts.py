@@ -1,0 +1,58 @@
+"""The kernel starts an answer's timeout only when its caller runs."""
+
+import mmap
+
+from cluster import *
+from modes import spare_a_core
+
+A, B = M[:2]
+# `kernel_cache_time` is a second, and a node remembers a promise for one more.
+STARVED_FOR, CHANGED_AFTER = 3, 2.5
+
+
+def after_a_late_lookup(name, change, ask, cores_left):
+    """Looks `name` up on one node, by a thread that is then starved while the other node makes a `change`.
+    Gives what `ask` says once both are done. It leaves the last few cores to tests that run beside it."""
+
+    def call():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        held = os.open(f"{A}/dir/{name}", os.O_PATH)
+        eventually(lambda: is_changed[0])
+        return ask(held)
+
+    def hog():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(2))
+        is_hogging[0], end = 1, time.monotonic() + STARVED_FOR
+        while time.monotonic() < end:
+            pass
+
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[: max(2, len(cores) - cores_left)])
+    core, node, is_changed, is_hogging = spare_a_core(), pid_of("node-0"), mmap.mmap(-1, 1), mmap.mmap(-1, 1)
+    # So that the directories are at rest, and the lookup is the only request.
+    os.fsync(os.open(B, os.O_RDONLY)), time.sleep(3), os.stat(f"{A}/dir/."), pause(node)
+    caller = Child(call)
+    eventually(lambda: b"fuse_lookup_name" in read(f"/proc/{caller.pid}/stack"))
+    hogging = Child(hog)
+    eventually(lambda: is_hogging[0]), os.kill(node, signal.SIGCONT)
+    eventually(lambda: b"State:\tR" in read(f"/proc/{caller.pid}/status"))
+    time.sleep(CHANGED_AFTER), change()
+    is_changed[0] = 1
+    hogging.result()
+    return caller.result()
+
+
+def a_starved_lookup_keeps_no_former_attributes():
+    os.mkdir(f"{B}/dir"), write(f"{B}/dir/file")
+    found = after_a_late_lookup("file", lambda: os.utime(f"{B}/dir/file", (7, 7)), os.stat, 1)
+    same(found.st_mtime, 7)
+
+
+def a_starved_lookup_keeps_no_former_name():
+    def is_there(_):
+        with contextlib.suppress(FileNotFoundError):
+            return bool(os.open(f"{A}/dir/old", os.O_PATH))
+        return False
+
+    os.makedirs(f"{B}/dir/old")
+    same(after_a_late_lookup("old", lambda: os.rename(f"{B}/dir/old", f"{B}/dir/new"), is_there, 2), False)
