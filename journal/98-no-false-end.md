@@ -49,7 +49,7 @@ Three cases were left, all found by reading. [107](107-an-answer-that-comes-late
 ## An append that hasn't returned
 
 A read that overlaps an append may be ordered before it, so stopping at the old end is right by itself. It is wrong only if some call has shown the new end, and returned, before the read began. Then no order explains both.
-That can happen, since the writer gives up its lock while its notice is under way, and its own node reads under that lock. **It is not mended.** The design that would mend it:
+That can happen, since the writer gives up its lock while its notice is under way, and its own node reads under that lock. It was mended later, in [106](106-no-size-is-shown-untold.md), by this design:
 
 1. Nothing shows a size that is untold. The lock stays until the notice is answered, and the writer's own node holds its answers back. Its own kernel is told like any other.
 2. So a follower must answer without the lock. A look can't: it waits for a last page that is being read, which waits for the lock. Answering early gave zeros ([67](67-one-rule-for-mapped-pages.md#a-wrong-guess)).

@@ -138,6 +138,8 @@ pub enum Mark {
     SectorsReadAhead,
     SectorsReadAround,
     OwnerNoticeSpared,
+    /// An operation waited to read a file until kernels had been told of its size.
+    UntoldSizeAwaited,
     AppendsKeptLock,
     ViewRefreshed,
     WriterPaced,

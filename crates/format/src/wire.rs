@@ -234,11 +234,10 @@ pub enum ToNode {
 pub enum Notice {
     /// For every node.
     Owner,
-    /// The file is longer. For the nodes that may have it open.
+    /// The file has grown to this size. For the nodes that may have it open.
     ///
-    /// With its inode, committed or not, they needn't take the lock to look. That is passed on only at once, from
-    /// a node that holds the lock. So it arrives before any later version can, and after all earlier ones.
-    Size(Option<Arc<[u8]>>),
+    /// They answer without taking the lock, which the sender keeps until then. It may come late, or twice.
+    Size(u64),
 }
 
 /// Some of the 64 files whose numbers differ from a given file's only in their last six bits.
@@ -273,15 +272,6 @@ impl Neighbours {
     #[must_use]
     pub fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
-    }
-}
-
-impl Notice {
-    /// For sending at some later time.
-    pub fn make_timeless(&mut self) {
-        if let Notice::Size(inode) = self {
-            *inode = None;
-        }
     }
 }
 

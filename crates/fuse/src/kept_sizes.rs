@@ -54,6 +54,8 @@ struct File {
     former: Option<Box<Sizes>>,
     /// From answers to `CREATE` for a file that may have been there already, until their handles are used.
     created: Vec<(FileHandle, u64)>,
+    /// Those that are being forced on the kernel. They may land after anything that would strike them off.
+    coming: Vec<u64>,
     /// A long write comes in pieces, and the kernel raises the size only after the last. This may be yet to come.
     last_end: u64,
     /// Handles that can write, and how many there have ever been.
@@ -77,10 +79,24 @@ pub struct Recount {
     opens: u32,
 }
 
+/// See [`KeptSizes::expect`].
+pub struct Coming<'a>(&'a KeptSizes, Ino, u64);
+
+impl Drop for Coming<'_> {
+    fn drop(&mut self) {
+        let Coming(kept, ino, size) = *self;
+        kept.change(ino, |file| {
+            file.coming.iter().position(|coming| *coming == size).map(|at| file.coming.swap_remove(at));
+            file.sizes.add((size, size));
+        });
+    }
+}
+
 impl KeptSizes {
     pub fn may_be(&self, ino: Ino, size: u64) -> bool {
         let has = |file: &File| {
             file.sizes.contains(size)
+                || file.coming.contains(&size)
                 || file.former.as_ref().is_some_and(|former| former.contains(size))
                 || file.created.iter().any(|(_, created)| *created == size)
         };
@@ -90,6 +106,15 @@ impl KeptSizes {
     /// The kernel is about to be sent this size, and may or may not take it in.
     pub fn offer(&self, ino: Ino, size: u64) {
         self.0.lock().entry(ino).or_default().sizes.add((size, size));
+    }
+
+    /// The same, for a size that the kernel can't disregard. It may land until the result is dropped.
+    pub fn expect(&self, ino: Ino, size: u64) -> Coming<'_> {
+        self.change(ino, |file| {
+            file.sizes.add((size, size));
+            file.coming.push(size);
+        });
+        Coming(self, ino, size)
     }
 
     /// The same, in the answer to a `CREATE` that may have found the file there.

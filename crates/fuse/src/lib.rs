@@ -28,6 +28,7 @@ mod open_files;
 mod outside;
 mod owners;
 mod probe;
+mod raising;
 mod reach;
 mod requests;
 mod retries;

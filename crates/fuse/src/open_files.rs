@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::MemfdFlags;
 use shoal_format::Ino;
 
-use crate::revoker::raise_size;
+use crate::raising::raise_size;
 use crate::setters::Setter;
 
 pub const ENDLESS: u64 = 1 << 62;
@@ -99,6 +99,10 @@ impl OpenFiles {
             self.write(file.place, [0; 3]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
+    }
+
+    pub fn has_readers(&self, ino: Ino) -> bool {
+        self.handles.lock().of_files.contains_key(&ino)
     }
 
     pub fn inodes(&self) -> Vec<Ino> {

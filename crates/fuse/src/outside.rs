@@ -22,7 +22,7 @@ use crate::open_files::ENDLESS;
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
 const LOOKS: usize = 64;
 
-/// The threads that are in a [`call`], and those of them that may be answered from a notice.
+/// The threads that are in a [`call`], and those of them that only want the kernel to look.
 static CALLERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
@@ -102,18 +102,11 @@ fn as_looker(at: &Path, look: impl FnOnce() + Send) {
     });
 }
 
-pub struct Kept {
-    pub size: u64,
-    pub owner: (u32, u32),
-}
-
-/// What the kernel has for a file, which it doesn't ask us for. Only root can find out.
-pub fn kept(at: &Path, ino: Ino) -> Option<Kept> {
+/// The size that the kernel has for a file, which it doesn't ask us for. Only root can find out.
+pub fn kept_size(at: &Path, ino: Ino) -> Option<u64> {
     call_within(at, || {
-        let file = open_by_number(ino)?;
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let kept = statx(file, "", how, StatxFlags::SIZE | StatxFlags::UID | StatxFlags::GID).ok()?;
-        Some(Kept { size: kept.stx_size, owner: (kept.stx_uid, kept.stx_gid) })
+        Some(statx(open_by_number(ino)?, "", how, StatxFlags::SIZE).ok()?.stx_size)
     })?
 }
 

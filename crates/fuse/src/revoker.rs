@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
@@ -20,19 +20,17 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
-use shoal_node::{Attr, Cached, LateTimeouts, OuterCache, Revocation};
+use shoal_node::{Cached, LateTimeouts, OuterCache, Revocation};
 
 use crate::answers::Answers;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
-use crate::outside;
 use crate::requests::Requests;
 use crate::setters::Setters;
+use crate::{outside, raising};
 
 /// How soon to look again for an inode that the kernel doesn't have yet.
 const RETRY: Duration = Duration::from_millis(2);
-/// The kernel takes a size in at once, but then waits for the last page, which may be waiting for us.
-const PUSH_TIME: Duration = Duration::from_millis(250);
 /// As an offset to drop pages from.
 pub const NO_PAGES: i64 = -1;
 
@@ -133,13 +131,12 @@ impl Revoker {
         let _ = self.env.blocking(move || notifier.inval_inode(INodeNo(ino.0), from as i64, 0)).await;
     }
 
-    /// Has the kernel take a file to be so long at least. False if we can't be sure yet that it does.
+    /// Has the kernel take a file to be so long at least. False if it doesn't have the file.
     pub async fn push_size(&self, ino: Ino, size: u64) -> bool {
         let Some(connection) = self.connection.lock().clone() else { return false };
-        self.kept_sizes.offer(ino, size);
+        let _coming = self.kept_sizes.expect(ino, size);
         self.drop_attributes(ino);
-        let raising = self.env.blocking(move || raise_size(&connection, ino, size));
-        self.env.timeout(PUSH_TIME, raising).await.unwrap_or(false)
+        raising::raise(&self.env, connection, ino, size).await
     }
 
     fn send(&self, job: Job) {
@@ -236,14 +233,13 @@ impl OuterCache for Revoker {
         async move { env.blocking(forget).await }.boxed()
     }
 
-    fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool> {
-        let (env, at, setters) = (self.env.clone(), self.at.clone(), self.setters.clone());
-        let is_same = move |kept: outside::Kept| kept.owner == (attr.uid, attr.gid) && kept.size == attr.size;
-        let find_out = move || {
-            setters.wait_for(attr.ino);
-            outside::kept(&at, attr.ino).is_some_and(is_same)
-        };
-        async move { env.blocking(find_out).await }.boxed()
+    fn has_readers(&self, ino: Ino) -> bool {
+        self.open_files.has_readers(ino)
+    }
+
+    fn drop_tail(&self, ino: Ino, from: u64) -> BoxFuture<'static, ()> {
+        let revoker = self.clone();
+        async move { revoker.drop_tail(ino, from).await }.boxed()
     }
 }
 
@@ -263,21 +259,4 @@ pub fn invalidate(mut device: &File, ino: Ino, offset: i64, len: i64) -> io::Res
     const NOTIFY_INVAL_INODE: u32 = 2;
     let header = [&40u32.to_ne_bytes()[..], &NOTIFY_INVAL_INODE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
     device.write_all(&[&header[..], &ino.0.to_ne_bytes(), &offset.to_ne_bytes(), &len.to_ne_bytes()].concat())
-}
-
-/// Raises the kernel's size for a file, and says whether it has the file. It needs no privilege.
-///
-/// `NOTIFY_STORE` does that before it copies its data into the last page. We have nothing to put there, so
-/// we point at no memory for the one byte that it needs, and the copy fails.
-pub fn raise_size(device: &File, ino: Ino, size: u64) -> bool {
-    const NOTIFY_STORE: u32 = 4;
-    let Some(last) = size.checked_sub(1) else { return true };
-    let header = [&41u32.to_ne_bytes()[..], &NOTIFY_STORE.to_ne_bytes(), &0u64.to_ne_bytes()].concat();
-    let store =
-        [&header[..], &ino.0.to_ne_bytes(), &last.to_ne_bytes(), &1u32.to_ne_bytes(), &[0; 4]].concat();
-    let parts = [(store.as_ptr(), store.len()), (std::ptr::null(), 1)];
-    let parts = parts.map(|(base, iov_len)| libc::iovec { iov_base: base.cast_mut().cast(), iov_len });
-    // SAFETY: the kernel only reads, and checks the addresses itself.
-    let written = unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
-    written < 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }

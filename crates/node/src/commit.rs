@@ -112,6 +112,7 @@ impl State {
 
     fn freeze(&mut self) -> Frozen {
         self.end_file_leases();
+        self.announce_all_sizes();
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;

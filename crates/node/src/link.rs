@@ -66,10 +66,7 @@ impl Link {
             !matches!(pending.message, ToServer::Call { call: Call::Heartbeat { .. }, .. })
                 || !pending.answer.is_canceled()
         });
-        for pending in self.pending.values_mut().chain(self.awaiting_close.values_mut()) {
-            if let ToServer::Call { call: Call::Announce(_, notice), .. } = &mut pending.message {
-                notice.make_timeless();
-            }
+        for pending in self.pending.values().chain(self.awaiting_close.values()) {
             outbox.send(&pending.message);
         }
         (self.outbox, self.seen, self.last_heard) = (Some(outbox), 0, now);
@@ -250,7 +247,7 @@ impl State {
                 self.owner_announced(ino, &reply)
             }
             (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
-                self.size_announced(ino, &reply)
+                self.size_announced(ino, id, &reply)
             }
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
                 self.file_locks.held.apply(&call)

@@ -20,7 +20,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Growth, Locks, Notices, Owners, Promises, Sizes, Tails};
+use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Promises, Sizes, Tails};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -97,6 +97,8 @@ pub struct State {
     pub sizes: Sizes,
     pub tails: Tails,
     pub growth: Growth,
+    pub own_kernel: OwnKernel,
+    pub onlookers: Onlookers,
     pub owners: Owners,
     pub items: Items,
     pub commits: Commits,
@@ -147,6 +149,8 @@ impl Core {
                 sizes: Sizes::default(),
                 tails: Tails::default(),
                 growth: Growth::default(),
+                own_kernel: OwnKernel::default(),
+                onlookers: Onlookers::default(),
                 owners: Owners::default(),
                 items: Items::default(),
                 commits: Commits::default(),

@@ -145,10 +145,6 @@ impl OuterCache for Kernel {
     fn refresh(&self, _: Vec<Ino>) -> futures::future::BoxFuture<'static, bool> {
         self.env.sleep(Duration::from_millis(1)).map(|()| true).boxed()
     }
-
-    fn has_taken_in(&self, _: shoal_node::Attr) -> futures::future::BoxFuture<'static, bool> {
-        futures::future::ready(false).boxed()
-    }
 }
 
 /// Short forms, for scenarios.

@@ -20,11 +20,7 @@ impl Mounted {
             return Ok(Rings::ticket(asker, ino));
         }
         self.spare_mark(ino).await;
-        if outside::is_looking(asker.thread)
-            && let Some(attr) = self.node.last_heard(ino)
-        {
-            return Ok(attr);
-        }
+        self.node.note_caller(ino, asker.thread);
         self.settle_moves(asker).await;
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }

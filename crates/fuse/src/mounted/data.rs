@@ -9,8 +9,16 @@ use super::Mounted;
 use crate::owners::Asker;
 
 impl Mounted {
-    pub async fn read(&self, ino: Ino, offset: u64, len: usize, for_pages: bool) -> Result<Vec<Bytes>> {
+    pub async fn read(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+        for_pages: bool,
+    ) -> Result<Vec<Bytes>> {
         if !for_pages {
+            self.node.note_caller(ino, asker.thread);
             return self.node.read_parts(ino, offset, len, false).await;
         }
         let bytes = offset..offset + len as u64;
@@ -45,6 +53,10 @@ impl Mounted {
             self.node.sync().await?;
         }
         self.kept_sizes.raise(ino, end);
+        // Threads that we can't see are all 0.
+        if asker.thread != 0 && self.revoker.open_files.has_readers(ino) {
+            self.node.note_writer(ino, asker.thread);
+        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::select;
 use shoal_env::Lane;
 use shoal_format::Ino;
@@ -26,11 +27,13 @@ const NAP: Duration = Duration::from_micros(250);
 const TRIES: u32 = 64;
 /// How long other nodes are kept waiting while the kernel is set right.
 const LONGEST_TURN: Duration = Duration::from_millis(50);
+/// The same, while it takes in a smaller size.
+const LONGEST_LOWERING: Duration = Duration::from_millis(500);
 
 impl Mounted {
     /// After a short read the kernel lowers its size by itself, but not if anything was revoked meanwhile.
     pub(super) async fn read_pages(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
-        let node = &self.node;
+        let (node, mut turn) = (&self.node, None::<oneshot::Sender<()>>);
         for tries in 0..TRIES {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
@@ -43,9 +46,26 @@ impl Mounted {
             if found == len || node.may_give_tail(ino, offset + found as u64) {
                 return Ok(parts);
             }
-            node.before_reading_pages(ino, offset..offset + len as u64, self.lower_size(ino, tries)).await;
+            let lowering = async {
+                if tries > 0 && turn.as_ref().is_none_or(|turn| turn.is_canceled()) {
+                    turn = self.keep_size_still(ino).await.ok();
+                }
+                self.lower_size(ino, tries).await
+            };
+            node.before_reading_pages(ino, offset..offset + len as u64, lowering).await;
         }
         Err(Error::Retry)
+    }
+
+    /// Until the result is dropped, or is cancelled. Otherwise a node that appends and truncates could raise it for ever.
+    async fn keep_size_still(&self, ino: Ino) -> Result<oneshot::Sender<()>> {
+        let ((_, turn), (keeping, is_over)) = (self.node.take_turn(ino).await?, oneshot::channel());
+        let env = self.node.env().clone();
+        self.node.env().detach(Lane::Prompt, async move {
+            let _ = env.timeout(LONGEST_LOWERING, is_over).await;
+            drop(turn)
+        });
+        Ok(keeping)
     }
 
     /// The first try only finds out whether it is too large.
@@ -59,7 +79,7 @@ impl Mounted {
         let (_alone, at) = (self.measuring.lock().await, self.at.clone());
         let kept = async {
             self.revoker.drop_attributes(ino);
-            env.blocking(move || outside::kept(&at, ino).map_or(0, |kept| kept.size)).await
+            env.blocking(move || outside::kept_size(&at, ino).unwrap_or(0)).await
         };
         self.node.measure_kept_size(ino, kept).await;
     }
@@ -119,8 +139,8 @@ impl Mounted {
         let Some(recount) = self.kept_sizes.begin_recount(ino, is_opening) else { return };
         self.revoker.drop_attributes(ino);
         let at = self.at.clone();
-        let found = match self.node.env().blocking(move || outside::kept(&at, ino)).await {
-            Some(kept) => Found::Exactly(kept.size),
+        let found = match self.node.env().blocking(move || outside::kept_size(&at, ino)).await {
+            Some(kept) => Found::Exactly(kept),
             None => Found::AtLeast(if self.push_size(ino, size).await { size } else { 0 }),
         };
         self.kept_sizes.end_recount(recount, found);

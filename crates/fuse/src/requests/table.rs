@@ -251,13 +251,13 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
         // A read on behalf of no process is the page cache's.
-        let (len, for_pages) = (len as usize, by.is_none());
+        let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
         let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt }).ahead_if(for_pages);
-        answer!(requests, reply, |fs| fs.read(ino(file), offset, len, for_pages).await,
+        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
             |parts| send_parts(reply, &parts));
     }
 

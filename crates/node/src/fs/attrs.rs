@@ -135,6 +135,7 @@ impl State {
                 self.overtaken.closed(ino);
                 self.sizes.closed(ino);
                 self.tails.closed(ino);
+                self.own_kernel.closed(ino);
                 self.orphans.closed(ino);
                 self.look_at_orphan(ino);
                 self.answer_recalls_of([&range::whole(ino)]);
@@ -175,7 +176,11 @@ impl Node {
 
     /// [`Node::glance`], as a step of [`Node::while_truncating`].
     pub async fn glance_for_truncation(&self, ino: Ino) -> Result<Attr> {
-        let glance = |txn: &mut Txn| Ok(File::load(txn, ino, Intent::Pass)?.attr(txn));
+        let glance = |txn: &mut Txn| {
+            // The kernel truncates between a refused write and its next try.
+            txn.join_turn(ino);
+            Ok(File::load(txn, ino, Intent::Pass)?.attr(txn))
+        };
         self.core.transact_for(Some(ino), Effect::Reads, glance).await
     }
 

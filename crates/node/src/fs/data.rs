@@ -10,7 +10,6 @@ use shoal_format::{Ino, Key, Kind};
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, streak};
 use crate::locks::{BusyPages, PageUse};
-use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -86,9 +85,7 @@ impl Node {
                     Some(change(txn, &mut file)?)
                 };
                 file.store(txn)?;
-                if file.size > size {
-                    txn.afterwards(State::grown, ino);
-                }
+                txn.resize(ino, size, file.size)?;
                 Ok(output)
             });
             match changing.await? {

@@ -48,6 +48,9 @@ impl File {
             return Ok(None);
         }
         let is_joint = txn.lock(range::body(ino), intent)? == Mode::Joint;
+        if matches!(intent, Intent::Pass | Intent::Read) {
+            txn.show_size(ino)?;
+        }
         let Some(inode) = txn.decode(&Key::inode(ino), Inode::decode)? else { return Ok(None) };
         let mut file = File { is_joint, ..File::new(ino, inode) };
         // Storing an inode deletes its stamps, and nobody can add one until that is committed.

@@ -205,9 +205,12 @@ impl Node {
             let (mut due, mut turn) = (None, None);
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
-                if is_kept && txn.state.promises.needs_exclusive(ino) {
+                txn.fills_pages = is_kept;
+                if is_kept {
                     // One instruction may touch several pages, and must have them all in one turn.
                     txn.join_turn(ino);
+                }
+                if is_kept && txn.state.promises.needs_exclusive(ino) {
                     txn.lock(range::body(ino), Intent::Write)?;
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;

@@ -1,7 +1,7 @@
-//! Tells the nodes that follow a file (`sizes`) when we have made it longer.
+//! Tells the nodes that follow a file (`sizes`) when we have made it longer. We keep its lock until they have answered.
 //!
 //! Most files have no follower, and we know that without asking each time: nobody can open a file
-//! without taking its lock from us. A file has one notice under way at most, and the next tells of all
+//! without taking its lock from us. A file has one notice that we wait for, and the next tells of all
 //! that was added meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,16 +26,23 @@ pub struct Growth {
 }
 
 struct Untold {
-    /// The first change that the notice under way tells of, and the first that it doesn't.
+    /// The request of the notice that we wait for.
+    request: u64,
+    /// The first change that it tells of, and the first that it doesn't.
     first: u64,
     next: Option<u64>,
-    /// We have held the file exclusively since it was sent.
+    size: u64,
+    /// We have held the file exclusively since it was sent. Only a fence ends that.
     is_ours: bool,
 }
 
 impl Growth {
     pub fn is_telling(&self, ino: Ino) -> bool {
         self.untold.contains_key(&ino)
+    }
+
+    pub(super) fn being_told(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Ino> {
+        self.untold.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino)
     }
 
     /// From now on other nodes may open the files in `keys`.
@@ -49,27 +56,40 @@ impl Growth {
 
 impl State {
     /// For a file that we hold exclusively.
-    pub fn grown(&mut self, ino: Ino) {
-        if self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
+    pub fn resized(&mut self, ino: Ino, from: u64, to: u64) {
+        self.resize_own(ino, from, to);
+        if let Some(untold) = self.growth.untold.get_mut(&ino) {
+            untold.size = to;
+        }
+        if to < from || self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
             return;
         }
         self.growth.last += 1;
         match self.growth.untold.get_mut(&ino) {
             Some(untold) => _ = untold.next.get_or_insert(self.growth.last),
-            None => self.announce_size(ino, self.growth.last),
+            None => self.announce_size(ino, self.growth.last, to),
         }
     }
 
-    fn announce_size(&mut self, ino: Ino, first: u64) {
-        let key = Key::inode(ino);
-        let is_ours = self.locks.is_exclusive(&key);
-        let inode = is_ours.then(|| self.items.get(&key).ok()?).flatten();
-        self.growth.untold.insert(ino, Untold { first, next: None, is_ours });
-        drop(self.link.call(Call::Announce(ino, Notice::Size(inode)), self.env.now()));
+    fn announce_size(&mut self, ino: Ino, first: u64, size: u64) {
+        let is_ours = self.locks.is_exclusive(&Key::inode(ino));
+        drop(self.link.call(Call::Announce(ino, Notice::Size(size)), self.env.now()));
+        let request = self.link.last_id();
+        self.growth.untold.insert(ino, Untold { request, first, next: None, size, is_ours });
     }
 
-    pub fn size_announced(&mut self, ino: Ino, reply: &Reply) {
+    /// Comes before a commit. If we died after it, nobody would tell of the sizes that are waiting for their turn.
+    pub fn announce_all_sizes(&mut self) {
+        for (ino, untold) in self.growth.untold.iter().filter(|(_, untold)| untold.next.is_some()) {
+            drop(self.link.call(Call::Announce(*ino, Notice::Size(untold.size)), self.env.now()));
+        }
+    }
+
+    pub fn size_announced(&mut self, ino: Ino, request: u64, reply: &Reply) {
         let Growth { untold, unfollowed, .. } = &mut self.growth;
+        if untold.get(&ino).is_none_or(|untold| untold.request != request) {
+            return;
+        }
         match untold.remove(&ino) {
             Some(Untold { is_ours: true, .. }) if matches!(reply, Reply::Unheeded) => {
                 if unfollowed.len() >= MAX_UNFOLLOWED {
@@ -77,10 +97,10 @@ impl State {
                 }
                 unfollowed.insert(ino);
             }
-            Some(Untold { next: Some(next), .. }) => self.announce_size(ino, next),
+            Some(Untold { next: Some(next), size, .. }) => self.announce_size(ino, next, size),
             _ => {}
         }
-        self.signals.progress.raise();
+        self.note_told(ino);
     }
 }
 

@@ -6,12 +6,14 @@
 mod counters;
 mod growth;
 mod notices;
+mod own_kernel;
 mod owners;
 mod pending;
 mod promises;
 mod recall;
 mod sizes;
 mod tails;
+mod untold;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +31,7 @@ use smallvec::SmallVec;
 use self::counters::Counters;
 pub use self::growth::Growth;
 pub use self::notices::Notices;
+pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;
 use self::pending::PendingRecalls;
 pub use self::promises::{
@@ -36,6 +39,7 @@ pub use self::promises::{
 };
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
+pub use self::untold::{Onlookers, Untold};
 use self::wishes::Wishes;
 use crate::state::State;
 
@@ -274,7 +278,6 @@ impl State {
         let now = self.env.now();
         for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
             self.end_leases(&keys);
-            self.sizes.forget_heard(keys.start.ino..=keys.end.ino);
             if is_vacant {
                 self.items.know(keys.clone());
             }

@@ -1,7 +1,7 @@
 //! Giving up a range that another node needs.
 //!
 //! From the moment of the recall no new operation may use the range. It goes once those that pinned
-//! it have run, its changes are committed, and the kernel has let go. That commit is the heart of the
+//! it have run, its changes are committed, its sizes are told (`untold`), and the kernel has let go. That commit is the heart of the
 //! design: it makes commit order the order of versions, for every key.
 //!
 //! With the range goes as much around it as the other node wished for and we aren't using. The cut is
@@ -109,7 +109,10 @@ impl State {
         // The commit and the kernel's part go on side by side.
         if is_held_up
             || !self.drain_pages(&keys)
-            || !(self.commit_range(&keys) & revoke(self, &keys) & self.settle_names(&keys))
+            || !(self.commit_range(&keys)
+                & revoke(self, &keys)
+                & self.settle_names(&keys)
+                & self.tell_sizes(&keys))
         {
             return;
         }
@@ -153,6 +156,8 @@ impl State {
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
         }
+        let (elsewhere, here) = self.untold_within(keys);
+        in_use.extend(ends(elsewhere).chain(ends(here)));
         if keep_shared {
             in_use.extend(ends(self.promises.outdated_within(keys)));
         } else {

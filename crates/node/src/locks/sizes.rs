@@ -2,30 +2,31 @@
 //!
 //! `copy_file_range`, `sendfile`, page faults and asynchronous reads stop at the size that the kernel last
 //! saw, without asking us, and `RWF_APPEND` writes there. Revoking doesn't erase that size: the kernel must
-//! be made to look again. So a node *follows* the files that it has open, and a call that makes a file
-//! longer returns only once the followers' kernels have looked (`growth`).
+//! be given a new one. So a node *follows* the files that it has open, and a call that makes a file
+//! longer returns only once the followers' kernels have its size (`growth`).
 //!
-//! The notice carries the inode, and that look is answered from it. To take the lock instead would
-//! cost the writer a commit for each append.
+//! The writer keeps the lock until then (`untold`), so a follower must do without. It can't have its kernel look, since a
+//! look waits for the pages that are being read, and those wait for the lock. It raises the size to that in the notice.
+//! A size that comes late may be too large, which only makes those calls ask, once its last page is guarded (`tails`).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::sync::Weak;
 
-use futures::future::OptionFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use shoal_env::Lane;
 use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Key, KeyRange};
+use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
-use crate::{Attr, Node, Result};
+use crate::{Node, Result};
 
 #[derive(Default)]
 pub struct Sizes {
-    /// From the last notice, and so newer than anything that the kernel has, until we get the lock.
-    heard: BTreeMap<Ino, Attr>,
     /// How many of a file's handles can only append. They have no use for its size.
     appenders: BTreeMap<Ino, u32>,
     /// Open files whose lock we have been without. A write may be on its way with an old end in it.
@@ -44,22 +45,6 @@ impl Sizes {
 
     pub fn closed(&mut self, ino: Ino) {
         self.shared.remove(&ino);
-        self.heard.remove(&ino);
-    }
-
-    pub(super) fn heard(&self, ino: Ino) -> Option<Attr> {
-        self.heard.get(&ino).cloned()
-    }
-
-    pub(super) fn hear(&mut self, ino: Ino, inode: Option<Inode>) {
-        match inode {
-            Some(inode) => self.heard.insert(ino, File::new(ino, inode).unpromised_attr()),
-            None => self.heard.remove(&ino),
-        };
-    }
-
-    pub(super) fn forget_heard(&mut self, inos: RangeInclusive<Ino>) {
-        self.heard.extract_if(inos, |_, _| true).for_each(drop);
     }
 
     pub fn revoked(&mut self, ino: Ino, serial: u64) {
@@ -77,16 +62,25 @@ impl State {
         self.promises.has(ino) && self.opens.get(&ino) > self.sizes.appenders.get(&ino)
     }
 
+    /// Has the kernel take a file to be so long at least. The result must be run to its end.
+    pub(super) fn raise_size(&mut self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {
+        self.tails.expect(ino, size);
+        let (core, raising) =
+            (self.core.clone(), self.promises.cache().map(|cache| cache.raise_size(ino, size)));
+        let landed = move |state: &mut State| state.tails.landed(ino, size, state.opens.contains_key(&ino));
+        OptionFuture::from(raising).map(move |_| _ = core.upgrade().map(|core| core.with(landed))).boxed()
+    }
+
     /// For when a lease comes after a time without one.
     pub fn note_lapse(&mut self) {
         self.sizes.lapses += 1;
-        self.sizes.heard.clear();
         self.reopen_soon();
     }
 
     /// From now on other nodes may open the files in `keys` and, unless we keep them shared, resize them.
     pub fn let_sizes_go(&mut self, keys: &KeyRange, keep_shared: bool) {
         self.growth.let_go(keys);
+        self.own_kernel.let_go(keys);
         if !keep_shared {
             let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
             for ino in open.filter(|ino| range::overlap(keys, &range::body(*ino))) {
@@ -103,7 +97,46 @@ impl State {
     }
 }
 
+/// For a notice of this size.
+pub(super) async fn take_size(core: Weak<Core>, ino: Ino, mut size: u64) {
+    let Some(core) = core.upgrade() else { return };
+    OptionFuture::from(core.with(|state| state.promises.cache().map(|cache| cache.settle(vec![ino])))).await;
+    let has_pages = |state: &State| state.promises.covers(&Key::first(ino, Kind::Span));
+    let raising = loop {
+        if let Some(raising) = core.with(|state| (!has_pages(state)).then(|| state.raise_size(ino, size))) {
+            break raising;
+        }
+        // Pages are under a lock, so the notice is late, and the file may be shorter. If that lock is going, so are they.
+        let clipping = core.transact(Effect::Reads, |txn| {
+            size = size.min(File::load(txn, ino, Intent::Pass)?.size);
+            Ok(txn.state.raise_size(ino, size))
+        });
+        match core.env.timeout(core.settings.heartbeat / 16, clipping).await {
+            Ok(Ok(raising)) => break raising,
+            Ok(Err(_)) => return,
+            Err(_) => {}
+        }
+    };
+    raising.await;
+}
+
 impl Core {
+    /// For a kernel that can't be made to look, or disregards what it sees, as during a call that may resize the file.
+    /// A size that is too large does far less harm, and can't be lowered so.
+    pub(super) async fn raise_to_true_size(&self, ino: Ino) {
+        if !self.with(|state| state.follows(ino)) {
+            return;
+        }
+        let raising = self.transact(Effect::Reads, |txn| {
+            let size = File::load(txn, ino, Intent::Pass)?.size;
+            // It goes on even if we are given up on.
+            let raising = txn.state.raise_size(ino, size).shared();
+            self.env.detach(Lane::Prompt, raising.clone());
+            Ok(raising)
+        });
+        OptionFuture::from(raising.await.ok()).await;
+    }
+
     /// Makes sure that the leader knows which files we have open, and then has the kernel look at them.
     pub async fn reopen(&self) -> Result<()> {
         let (lapses, open) =
@@ -135,8 +168,14 @@ impl Node {
             })
         });
         if let Some((before, looking)) = doubt {
-            Box::pin(looking).await;
+            if !Box::pin(looking).await {
+                Box::pin(self.core.raise_to_true_size(ino)).await;
+            }
             self.core.with(|state| (revoked(state) == before).then(|| state.sizes.revoked.remove(&ino)));
+        }
+        // With no reader, a size of our own may have been shown untold.
+        if self.core.with(|state| state.is_behind_here(ino)) {
+            let _ = Box::pin(self.core.transact(Effect::Reads, |txn| txn.show_size(ino))).await;
         }
     }
 
@@ -146,11 +185,6 @@ impl Node {
             state.sizes.made_up_for < state.sizes.lapses || !state.has_lease(state.env.now())
         };
         if self.core.with(is_behind) { Box::pin(self.core.reopen()).await } else { Ok(()) }
-    }
-
-    /// For the look that [`crate::OuterCache::refresh`] causes, and for no program: it may be out of date.
-    pub fn last_heard(&self, ino: Ino) -> Option<Attr> {
-        self.core.with(|state| state.sizes.heard(ino))
     }
 
     pub fn follows(&self, ino: Ino) -> bool {

@@ -10,9 +10,13 @@ use shoal_format::Ino;
 
 use crate::Node;
 
-/// Of open files.
 #[derive(Default)]
-pub struct Tails(BTreeMap<Ino, Largest>);
+pub struct Tails {
+    /// Of open files.
+    largest: BTreeMap<Ino, Largest>,
+    /// Sizes that are being forced on the kernel. No measurement rules one out, since it may land afterwards.
+    coming: Vec<(Ino, u64)>,
+}
 
 /// The most that the kernel can take a file's size to be, if that is more than it is.
 #[derive(Default)]
@@ -24,19 +28,35 @@ struct Largest {
 
 impl Tails {
     pub(super) fn may_keep(&mut self, ino: Ino, size: u64) {
-        let Largest { ever, lately } = self.0.entry(ino).or_default();
+        let Largest { ever, lately } = self.largest.entry(ino).or_default();
         (*ever, *lately) = (size.max(*ever), size.max(*lately));
     }
 
+    pub(super) fn expect(&mut self, ino: Ino, size: u64) {
+        self.coming.push((ino, size));
+    }
+
+    pub(super) fn landed(&mut self, ino: Ino, size: u64, is_open: bool) {
+        let at = self.coming.iter().position(|coming| *coming == (ino, size));
+        self.coming.swap_remove(at.expect("a size is expected before it lands"));
+        if is_open {
+            self.may_keep(ino, size);
+        }
+    }
+
     pub fn closed(&mut self, ino: Ino) {
-        self.0.remove(&ino);
+        self.largest.remove(&ino);
     }
 }
 
 impl Node {
     /// Whether the kernel may be told that this file ends at `end`, by a short read of pages.
     pub fn may_give_tail(&self, ino: Ino, end: u64) -> bool {
-        self.core.with(|state| state.tails.0.get(&ino).is_none_or(|largest| largest.ever <= end))
+        self.core.with(|state| {
+            let Tails { largest, coming } = &state.tails;
+            largest.get(&ino).is_none_or(|largest| largest.ever <= end)
+                && coming.iter().all(|(file, size)| *file != ino || *size <= end)
+        })
     }
 
     /// The kernel is about to take this size for a file's, in the middle of a write.
@@ -47,9 +67,10 @@ impl Node {
     /// `kept` must have the kernel disregard the answers that are on their way, and then give the size
     /// that it has. One call at a time.
     pub async fn measure_kept_size(&self, ino: Ino, kept: impl Future<Output = u64>) {
-        self.core.with(|state| state.tails.0.get_mut(&ino).map(|largest| largest.lately = 0));
+        self.core.with(|state| state.tails.largest.get_mut(&ino).map(|largest| largest.lately = 0));
         let kept = kept.await;
-        self.core
-            .with(|state| state.tails.0.get_mut(&ino).map(|largest| largest.ever = kept.max(largest.lately)));
+        self.core.with(|state| {
+            state.tails.largest.get_mut(&ino).map(|largest| largest.ever = kept.max(largest.lately))
+        });
     }
 }

@@ -32,6 +32,8 @@ impl<'a> Txn<'a> {
             inodes: 0,
             passes_recall,
             reshapes: false,
+            fills_pages: false,
+            resized: None,
             sequels,
             leased: None,
         }
@@ -60,6 +62,9 @@ impl<'a> Txn<'a> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
             self.apply(effect)?;
+        }
+        if let Some((ino, from, to)) = self.resized {
+            self.state.resized(ino, from, to);
         }
         self.sequels.drain(..).for_each(|(sequel, ino)| sequel(self.state, ino));
         self.state.meters.operations += 1;

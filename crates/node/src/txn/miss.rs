@@ -7,6 +7,7 @@ use shoal_format::{KeyRange, Ptr};
 use shoal_tree::Reach;
 
 use crate::Error;
+use crate::locks::Untold;
 use crate::meters::Cause;
 use crate::space::Shortfall;
 use crate::state::State;
@@ -28,6 +29,7 @@ pub enum Miss {
     /// The open set is full, or the backlog is at its hard limit.
     Room,
     Pace(Instant),
+    Untold(Untold),
 }
 
 pub type Step<T> = std::result::Result<T, Stop>;
@@ -46,7 +48,7 @@ impl Miss {
     pub(super) fn cause(&self, state: &State) -> Cause {
         match self {
             Miss::Lease => Cause::Lease,
-            Miss::Locks(_) => Cause::Lock,
+            Miss::Locks(_) | Miss::Untold(_) => Cause::Lock,
             Miss::Items(..) | Miss::Sector(_) => Cause::Read,
             Miss::Space(_) | Miss::Inodes => Cause::Space,
             Miss::Room if state.news.pressure < News::STOP => Cause::Commit,

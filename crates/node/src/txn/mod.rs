@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 pub use self::miss::{Miss, Step, Stop};
 use self::op::Op;
 use crate::items::{Unknown, Value};
-use crate::locks::{PageUse, Pins};
+use crate::locks::{PageUse, Pins, Untold};
 use crate::state::State;
 
 /// What an operation does to the volume, which decides what may hold it back.
@@ -61,6 +61,10 @@ pub struct Txn<'a> {
     passes_recall: Option<Ino>,
     /// See [`crate::changes::Changes::reshapes`].
     pub reshapes: bool,
+    /// What it reads is for the kernel's cache of pages.
+    pub fills_pages: bool,
+    /// A file, and its old and new sizes.
+    resized: Option<(Ino, u64, u64)>,
     sequels: SmallVec<[(Sequel, Ino); 4]>,
     /// For calls that came through a ring: the inode that was lent, and when they were made.
     leased: Option<(Ino, Timestamp)>,
@@ -81,6 +85,23 @@ impl Txn<'_> {
         if self.state.promises.pages.has(ino, &PageUse::Turn) {
             self.passes_recall = Some(ino);
         }
+    }
+
+    /// Makes sure that this file's size may be shown (`locks/untold.rs`). A truncation needn't: the kernel has finished
+    /// its earlier writes, and telling it may wait for dirty pages, which wait for the truncation.
+    pub fn show_size(&mut self, ino: Ino) -> Step<()> {
+        self.wait_for(ino, if self.fills_pages { Untold::Elsewhere(ino) } else { Untold::Anywhere(ino) })
+    }
+
+    /// Notes what has become of a file's size.
+    pub fn resize(&mut self, ino: Ino, from: u64, to: u64) -> Step<()> {
+        self.resized = (from != to).then_some((ino, from, to));
+        if to > from { self.wait_for(ino, Untold::Unseen(ino)) } else { Ok(()) }
+    }
+
+    fn wait_for(&mut self, ino: Ino, untold: Untold) -> Step<()> {
+        let is_spared = self.op.pages_of == Some(ino) || self.leased.is_some();
+        if !is_spared && self.state.must_wait(untold) { Miss::Untold(untold).stop() } else { Ok(()) }
     }
 
     /// Whether an earlier run of this operation stopped to wait for a lock.

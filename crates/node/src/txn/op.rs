@@ -1,11 +1,14 @@
 //! Runs an operation until it lacks nothing, and waits in between.
 //!
 //! While it waits it *pins* locks, so that they aren't recalled before it runs again. Waiting for a
-//! lock, it pins only locks on lower inodes, which rules out deadlock. Waiting for space or the
+//! lock, it pins only locks on lower inodes, which rules out deadlock, and
+//! those for a lease at most: the lock may be kept for a follower that needs one of them to reach its own mount.
+//! Waiting for space or the
 //! backlog, it pins none, so giving up a lock never waits for those. The exception is a file with dirty
 //! pages, whose write-backs need space (`locks/promises/pages.rs`).
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
 use bytes::Bytes;
 use shoal_env::Instant;
@@ -16,7 +19,7 @@ use shoal_tree::Reach;
 use super::{Effect, Miss, Step, Stop, Txn};
 use crate::fill::Fill;
 use crate::link::Answer;
-use crate::locks::{OpId, Pins};
+use crate::locks::{OpId, Pins, Untold};
 use crate::meters::Cause;
 use crate::rings::Shut;
 use crate::space::Shortfall;
@@ -38,6 +41,10 @@ pub struct Op<'a> {
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
     fills: u32,
+    /// The rank of the lock that it is waiting for, if it pins lower ones.
+    pins_below: Option<(Ino, bool)>,
+    /// What it waited for last, if that was a size.
+    untold: Option<Untold>,
     /// How often it has waited for each inode's locks.
     waited: BTreeMap<Ino, u32>,
     /// What it is waiting for, and since when.
@@ -47,7 +54,10 @@ pub struct Op<'a> {
 impl Drop for Op<'_> {
     fn drop(&mut self) {
         if let Some(id) = self.id {
-            self.core.with(|state| state.unpin(id));
+            self.core.with(|state| {
+                self.untold.inspect(|untold| state.end_waiting(*untold));
+                state.unpin(id)
+            });
         }
     }
 }
@@ -64,6 +74,7 @@ enum Wait {
     Inodes,
     Room,
     Until(Instant),
+    Told(Untold),
 }
 
 impl Core {
@@ -86,6 +97,7 @@ impl Core {
         loop {
             let (wait, outbox) = {
                 let state = &mut *Shut::new(self.state.lock());
+                op.untold.take().inspect(|untold| state.end_waiting(*untold));
                 let mut txn = Txn::new(state, &op);
                 match txn.run(effect, &mut body) {
                     Ok(output) => return Ok(output),
@@ -123,6 +135,8 @@ impl<'a> Op<'a> {
             damaged: None,
             looked_at: None,
             fills: 0,
+            pins_below: None,
+            untold: None,
             waited: BTreeMap::new(),
             waiting: None,
         }
@@ -155,6 +169,7 @@ impl<'a> Op<'a> {
                     }
                 }
                 used.retain(|(keys, _)| rank_of(keys) < rank);
+                self.pins_below = (!used.is_empty()).then_some(rank);
                 let now = state.env.now();
                 let need = |(range, intent)| state.locks.need(range, intent, now);
                 let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
@@ -179,6 +194,10 @@ impl<'a> Op<'a> {
             Miss::Inodes => Wait::Inodes,
             Miss::Room => Wait::Room,
             Miss::Pace(until) => Wait::Until(until),
+            Miss::Untold(untold) => {
+                state.begin_waiting(*self.untold.insert(untold));
+                Wait::Told(untold)
+            }
         };
         let keeps_locks = matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_));
         state.pin(id, if keeps_locks { used } else { Pins::new() });
@@ -191,6 +210,21 @@ impl<'a> Op<'a> {
     }
 
     async fn wait(&mut self, wait: Wait, effect: Effect) -> Result<()> {
+        let (core, id, pins_below) = (self.core, self.id, self.pins_below.take());
+        let mut waiting = pin!(self.make_good(wait, effect));
+        if let (Some(id), Some(rank)) = (id, pins_below) {
+            if let Ok(outcome) = core.env.timeout(core.settings.lease, &mut waiting).await {
+                return outcome;
+            }
+            core.with(|state| {
+                let granted = state.locks.pins_of(id).iter().filter(|(keys, _)| rank_of(keys) >= rank);
+                state.pin(id, granted.cloned().collect());
+            });
+        }
+        waiting.await
+    }
+
+    async fn make_good(&mut self, wait: Wait, effect: Effect) -> Result<()> {
         let core = self.core;
         match wait {
             Wait::Lease => {
@@ -226,6 +260,7 @@ impl<'a> Op<'a> {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);
                 core.wait(|state| (state.life.is_none() || may_go(state)).then_some(())).await
             }
+            Wait::Told(untold) => core.wait(|state| (!state.must_wait(untold)).then_some(())).await,
             Wait::Until(time) => {
                 core.env.sleep_until(time).await;
                 Ok(())

@@ -74,7 +74,6 @@ impl Posted {
         let mut posted =
             Self { members: members.clone(), by, ticket, notice, told, answers, awaited, lapsed };
         posted.tell(roster);
-        posted.notice.make_timeless();
         posted
     }
 

@@ -25,6 +25,7 @@ mod pruning;
 mod rings;
 mod searches;
 mod seeds;
+mod sizes;
 mod space;
 mod stores;
 mod streams;

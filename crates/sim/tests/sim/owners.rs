@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use shoal_env::Mark;
-use shoal_node::{Attr, OuterCache, Revocation};
+use shoal_node::{OuterCache, Revocation};
 use shoal_sim::model::Op;
 
 use super::*;
@@ -23,10 +23,6 @@ impl OuterCache for Kernel {
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
         self.0.lock().unwrap().extend(inos);
         ready(true).boxed()
-    }
-
-    fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {
-        ready(false).boxed()
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use shoal_node::{Attr, Cached, OuterCache, Revocation};
+use shoal_node::{Cached, OuterCache, Revocation};
 use shoal_server::Work;
 use shoal_sim::model::Op;
 
@@ -26,10 +26,6 @@ impl OuterCache for Kernel {
 
     fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, bool> {
         ready(true).boxed()
-    }
-
-    fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {
-        ready(false).boxed()
     }
 }
 

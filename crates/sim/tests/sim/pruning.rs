@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use shoal_env::{Lane, Mark};
-use shoal_node::{Attr, Node, OuterCache, Revocation};
+use shoal_node::{Node, OuterCache, Revocation};
 
 use super::*;
 
@@ -24,10 +24,6 @@ impl OuterCache for Kernel {
 
     fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, bool> {
         ready(true).boxed()
-    }
-
-    fn has_taken_in(&self, _: Attr) -> BoxFuture<'static, bool> {
-        ready(false).boxed()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::harness::Scratch;
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
         "caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "setters", "sizes",
-        "space", "timeouts",
+        "space", "timeouts", "untold",
     ]
     .contains(&module);
     if module == "pages" {
@@ -124,6 +124,11 @@ scenarios! {
         a_starved_caller_gives_a_dead_mount_no_false_end: "--nodes 2",
         a_starved_caller_gives_a_node_without_a_lease_no_false_end: "--nodes 2",
         an_answer_that_is_sent_after_the_lease_gives_no_false_end: "--nodes 2",
+    }
+    untold {
+        no_call_shows_an_end_that_a_paused_follower_lacks: "--nodes 3 --set lease=60s",
+        no_call_shows_an_end_that_the_writers_own_kernel_lacks: "--nodes 2 --set lease=60s",
+        a_follower_answers_while_its_last_page_waits_for_the_writer: "--nodes 2",
     }
     users {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",

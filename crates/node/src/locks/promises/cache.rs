@@ -8,7 +8,6 @@ use shoal_env::Instant;
 use shoal_format::Ino;
 
 use super::Revocation;
-use crate::Attr;
 
 /// An answer about a file, whose timeouts may have started late.
 #[derive(Clone, Copy)]
@@ -36,7 +35,7 @@ pub trait OuterCache: Send {
     fn prune(&self, inos: Vec<Ino>);
 
     /// Resolves once no answer from before this call can still undo what it is told next about these inodes.
-    /// That waits for programs to get a processor, and never for a node, so it needs no time limit.
+    /// That waits for programs to get a processor, and at most for the root directory's lock, so it needs no time limit.
     fn settle(&self, _: Vec<Ino>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
@@ -45,15 +44,22 @@ pub trait OuterCache: Send {
     /// False if it won't take them in just now.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
 
-    /// Whether it has this owner and size for the file. It must not ask the node.
-    fn has_taken_in(&self, attr: Attr) -> BoxFuture<'static, bool>;
-
     /// If not, [`OuterCache::raise_size`] is the best that it can do.
     fn can_refresh(&self) -> bool {
         true
     }
 
-    /// Resolves once it takes this file to be so long at least.
+    /// Whether a program has this file open for reading through it.
+    fn has_readers(&self, _: Ino) -> bool {
+        false
+    }
+
+    /// Resolves once the pages from the one that holds this offset have gone.
+    fn drop_tail(&self, _: Ino, _: u64) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// Resolves once it takes this file to be so long at least. That must wait for no request to be answered.
     fn raise_size(&self, _: Ino, _: u64) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
