@@ -42,8 +42,10 @@ const RETRY_TIME: Duration = Duration::from_secs(120);
 /// The scan passes its hits on in batches, so that the node's memory doesn't grow with them.
 const SCAN_BATCH: usize = 4096;
 
-/// What a search cost, and whether it was for two tags.
-type Counted = (Cost, bool);
+/// Whether the search of this number is for a survey and an instrument, and not for a station.
+fn is_and(number: u32) -> bool {
+    number.is_multiple_of(10)
+}
 
 pub struct Prober<'a, C: Client> {
     worker: &'a Worker<C>,
@@ -75,8 +77,11 @@ impl<'a, C: Client> Prober<'a, C> {
                     or_fail(if is_read {
                         self.timed_read(rng, due, clock)
                     } else {
+                        let is_and = is_and(number);
                         self.search(self.pick_for_search(rng), number, clock).and_then(
-                            |(returned, hits, cost)| say(&Event::Searched { due, returned, hits, cost }),
+                            |(returned, hits, cost)| {
+                                say(&Event::Searched { due, returned, hits, is_and, cost })
+                            },
                         )
                     });
                 });
@@ -153,9 +158,9 @@ impl<'a, C: Client> Prober<'a, C> {
         (earlier, file): (Option<usize>, FileId),
         number: u32,
         clock: Clock,
-    ) -> Result<(Duration, u64, Option<Counted>)> {
+    ) -> Result<(Duration, u64, Option<Cost>)> {
         let (workload, _) = self.worker.run(earlier);
-        let query = if number.is_multiple_of(10) {
+        let query = if is_and(number) {
             Query {
                 labels: vec![workload.survey(file), workload.instrument(file, None)],
                 limit: Some(AND_LIMIT),
@@ -177,7 +182,7 @@ impl<'a, C: Client> Prober<'a, C> {
                 answer: Answer { query: query.clone(), hits, complete, bounds },
             })?;
             if complete {
-                return Ok((returned, count, cost.map(|cost| (cost, query.labels.len() > 1))));
+                return Ok((returned, count, cost));
             }
             ensure!(returned - began < RETRY_TIME, "a search was refused for {RETRY_TIME:?}");
             thread::sleep(RETRY_PAUSE);

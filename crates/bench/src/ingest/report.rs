@@ -59,6 +59,11 @@ pub struct Report {
     search_p50_ms: Option<f64>,
     search_p99_ms: Option<f64>,
     search_max_ms: Option<f64>,
+    /// Of the nine searches in ten that are for a station, and of the one that is for a survey and an instrument.
+    station_search_p50_ms: Option<f64>,
+    station_search_p99_ms: Option<f64>,
+    and_search_p50_ms: Option<f64>,
+    and_search_p99_ms: Option<f64>,
     search_retries: u64,
     hits_per_search: f64,
     /// By library only.
@@ -174,6 +179,10 @@ impl Report {
             search_p50_ms: tally.searches.quantile_ms(0.5),
             search_p99_ms: tally.searches.quantile_ms(0.99),
             search_max_ms: tally.searches.quantile_ms(1.0),
+            station_search_p50_ms: tally.searches_by_kind[0].quantile_ms(0.5),
+            station_search_p99_ms: tally.searches_by_kind[0].quantile_ms(0.99),
+            and_search_p50_ms: tally.searches_by_kind[1].quantile_ms(0.5),
+            and_search_p99_ms: tally.searches_by_kind[1].quantile_ms(0.99),
             search_retries: tally.retries,
             hits_per_search: tally.search_hits as f64 / tally.searches.count().max(1) as f64,
             station_search_cost: SearchCost::of(&tally.search_costs[0]),
@@ -269,8 +278,15 @@ impl fmt::Display for Report {
         line("Syncs", spread(self.sync_p50_ms, self.sync_p99_ms))?;
         let searches = |spread| format!("{spread}; {} made, {} retries", self.searches, self.search_retries);
         line("Searches", spread(self.search_p50_ms, self.search_p99_ms).map(searches))?;
-        line(" station", self.station_search_cost.as_ref().map(SearchCost::to_string))?;
-        line(" AND", self.and_search_cost.as_ref().map(SearchCost::to_string))?;
+        let kind = |p50, p99, cost: &Option<SearchCost>| {
+            let cost = cost.as_ref().map(|cost| format!("; {cost}")).unwrap_or_default();
+            spread(p50, p99).map(|spread| spread + &cost)
+        };
+        line(
+            " station",
+            kind(self.station_search_p50_ms, self.station_search_p99_ms, &self.station_search_cost),
+        )?;
+        line(" AND", kind(self.and_search_p50_ms, self.and_search_p99_ms, &self.and_search_cost))?;
         line("Scan", (self.scans > 0).then(|| format!("{:.0} paths a second", self.scan_hits_per_s)))?;
         line("Reads", spread(self.read_p50_ms, self.read_p99_ms))?;
         line("Longest", self.longest())?;

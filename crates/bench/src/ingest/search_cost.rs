@@ -15,6 +15,7 @@ pub struct SearchCost {
     message_bytes: f64,
     reads: f64,
     bytes_read: f64,
+    bytes_read_p99: u64,
     syncs: f64,
 }
 
@@ -24,6 +25,8 @@ impl SearchCost {
         let mean = |sum: u64| sum as f64 / costs.len() as f64;
         let mut round_trips: Vec<_> = costs.iter().map(|cost| cost.round_trips).collect();
         round_trips.sort_unstable();
+        let mut bytes_read: Vec<_> = costs.iter().map(|cost| cost.bytes_read).collect();
+        bytes_read.sort_unstable();
         Some(Self {
             round_trips: mean(total.round_trips),
             round_trips_p50: round_trips[costs.len() / 2],
@@ -32,6 +35,7 @@ impl SearchCost {
             message_bytes: mean(total.message_bytes),
             reads: mean(total.reads),
             bytes_read: mean(total.bytes_read),
+            bytes_read_p99: bytes_read[costs.len() * 99 / 100],
             syncs: mean(total.syncs),
         })
     }
@@ -45,6 +49,7 @@ impl fmt::Display for SearchCost {
             f,
             "round trips in a row p50 {p50}, p99 {p99}; on average {messages:.1} messages of {sent:.0} KB, "
         )?;
-        write!(f, "{reads:.0} reads of {read:.0} KB, {syncs:.2} syncs")
+        let most = self.bytes_read_p99 / 1000;
+        write!(f, "{reads:.0} reads of {read:.0} KB (p99 {most}), {syncs:.2} syncs")
     }
 }

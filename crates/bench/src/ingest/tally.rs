@@ -104,6 +104,7 @@ pub struct Tally {
     pub spent: Spent,
     pub search_hits: u64,
     /// Of the searches for one tag, and of those for two.
+    pub searches_by_kind: [Latencies; 2],
     pub search_costs: [Vec<Cost>; 2],
     /// Of searches and scans.
     pub retries: u64,
@@ -134,15 +135,14 @@ impl Tally {
                     self.changes += changes;
                 }
             }
-            Event::Searched { due, returned, hits, cost } => {
+            Event::Searched { due, returned, hits, is_and, cost } => {
                 let second = self.second(due).expect("searches are due in the window");
                 second.slowest_search_ms = second.slowest_search_ms.max((returned - due).as_millis() as u64);
                 second.search_ms.add(returned - due);
                 self.searches.record(due, returned);
                 self.search_hits += hits;
-                if let Some((cost, has_two_tags)) = cost {
-                    self.search_costs[usize::from(has_two_tags)].push(cost);
-                }
+                self.searches_by_kind[usize::from(is_and)].record(due, returned);
+                self.search_costs[usize::from(is_and)].extend(cost);
             }
             Event::Read { due, returned } => self.reads.record(due, returned),
             Event::Spent(ref spent) => self.spent.add(spent),

@@ -59,8 +59,10 @@ pub enum Event {
         due: Duration,
         returned: Duration,
         hits: u64,
-        /// Of the last try, and whether the search was for two tags.
-        cost: Option<(Cost, bool)>,
+        /// Whether it was for two tags.
+        is_and: bool,
+        /// Of the last try.
+        cost: Option<Cost>,
     },
     /// A read of the timed run.
     Read {
