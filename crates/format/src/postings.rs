@@ -76,6 +76,11 @@ pub fn encode(list: &[Posting], value: &mut Vec<u8>) {
     bits.finish();
 }
 
+/// How many entries a list has, without decoding them.
+pub fn count(mut value: &[u8]) -> usize {
+    varint::take(&mut value).map_or(1, |header| (header / 2 + 1).min(MAX_LIST))
+}
+
 /// Replaces `list` with the entries of the item whose key ends in `last`, in ascending order.
 pub fn decode(last: Ino, mut value: &[u8], list: &mut Vec<Posting>) -> Result<(), Malformed> {
     list.clear();

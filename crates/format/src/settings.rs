@@ -119,6 +119,8 @@ settings! {
     /// Above this many searches a second, the leader has the standbys answer them. That costs a search one or two
     /// more round trips. 0: always.
     leader_searches_per_s: u64 = 500,
+    /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
+    leader_commits_per_s: u64 = 100,
 
     /// The server's cache of pages. The leader's cache of directories takes up to a quarter as much again.
     server_cache_bytes: u64 = 1024 * MIB,

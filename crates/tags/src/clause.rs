@@ -6,8 +6,10 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use shoal_disk::{Result, Volume};
 use shoal_format::catalog::Position;
 use shoal_format::filter::Condition;
@@ -116,31 +118,54 @@ impl Stream {
         Ok(())
     }
 
-    /// The next few inodes that it has entries for.
-    pub fn upcoming(&self, most: usize) -> Vec<Ino> {
-        let entries = self.bodies.iter().flat_map(|body| body.entries().iter().take(most));
-        let mut inos: Vec<Ino> = entries.map(|(ino, _)| *ino).collect();
-        inos.sort();
-        inos.truncate(most);
-        inos
+    /// About how far its next `count` entries reach, and how many it is known to have. Only once it is filled.
+    pub fn reach(&self, count: usize) -> (Ino, usize) {
+        let (mut lengths, mut known) = (Vec::new(), Ino(u64::MAX));
+        for body in &self.bodies {
+            if body.lengths(&mut lengths) || matches!(self.feed, Feed::Sweep(_)) {
+                known = lengths.last().map_or(known, |(last, _)| known.min(*last));
+            }
+        }
+        lengths.sort_unstable();
+        let mut entries = 0;
+        for (last, length) in lengths.into_iter().take_while(|(last, _)| *last <= known) {
+            entries += length;
+            if entries >= count {
+                return (last, entries);
+            }
+        }
+        // What lies in further leaves is taken to be as dense.
+        let first = self.least().unwrap_or(self.from).min(known);
+        let further = match self.feed {
+            Feed::Tag(_) => {
+                u128::from(known.0 - first.0) * (count - entries) as u128 / entries.max(1) as u128
+            }
+            _ => 0,
+        };
+        (Ino(known.0.saturating_add(further.try_into().unwrap_or(u64::MAX))), entries)
     }
 
-    /// Where its next few lists end. That takes no decoding, and so sees much further than [`Stream::upcoming`].
-    pub fn landmarks(&self, most: usize) -> Vec<Ino> {
-        let mut ends: Vec<Ino> = self.bodies.iter().flat_map(|body| body.ends(most)).collect();
-        ends.sort();
-        ends.truncate(most);
-        ends
+    /// Shows `see` each body's next entries up to `to`, but not many more than `most`. Only once it is filled.
+    pub async fn preview(&self, to: Ino, most: usize, see: impl FnMut(&[Posting])) {
+        let see = &Mutex::new(see);
+        let previews = self.bodies.iter().map(|body| body.preview(to, most, |entries| see.lock()(entries)));
+        join_all(previews.collect::<Vec<_>>()).await;
     }
 
-    /// Caches what asking about these sorted inodes will need. Where they all lie within a list's
-    /// reach, the body is being read straight through, and its cursor reads ahead by itself.
-    pub async fn warm(&self, inos: &[Ino]) {
-        let Feed::Tag(tag) = &self.feed else { return };
-        let reach = inos.last().map_or(0, |last| last.0 - self.from.0);
-        let positions: Vec<_> = inos.iter().map(|&ino| Position::of(tag, ino).0.into()).collect();
-        let leaping = self.bodies.iter().filter(|body| body.span() < reach);
-        join_all(leaping.map(|body| body.warm(&positions)).collect::<Vec<_>>()).await;
+    /// Caches, all at once, the first `most` leaves that asking about these stretches will need. They are sorted and
+    /// apart. Gives the first inode that this leaves out, if any.
+    pub async fn warm(&self, stretches: &[RangeInclusive<Ino>], most: usize) -> Option<Ino> {
+        let Feed::Tag(tag) = &self.feed else { return None };
+        let key = |ino: &Ino| Position::of(tag, *ino).0.into();
+        let ranges: Vec<_> = stretches.iter().map(|it| key(it.start())..=key(it.end())).collect();
+        let leaves = self.bodies.iter().map(|body| body.leaves_over(&ranges, most + 1));
+        let mut leaves = join_all(leaves.collect::<Vec<_>>()).await.concat();
+        leaves.sort_unstable();
+        let ptrs: Vec<_> = leaves.iter().take(most).map(|(_, leaf)| *leaf).collect();
+        let _ = shoal_tree::fetch_pages(&self.volume, &ptrs).await;
+        // A bound between leaves is any bytes after the tag's.
+        let bytes = leaves.get(most)?.0.iter().skip(tag.as_bytes().len()).chain([&0; 8]).take(8);
+        Some(Ino(bytes.fold(0, |ino, byte| ino << 8 | u64::from(*byte))))
     }
 
     /// Only once it is filled.

@@ -11,6 +11,7 @@ mod clause;
 mod compact;
 mod lists;
 mod matches;
+mod scout;
 mod sources;
 mod sweep;
 mod terms;

@@ -2,14 +2,18 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use futures::future::join_all;
 use shoal_disk::{Caching, Result, Volume};
 use shoal_format::catalog::Part;
 use shoal_format::postings::{self, Posting};
-use shoal_format::{Ino, Malformed, Tag};
+use shoal_format::{Ino, Malformed, Ptr, Tag};
 use shoal_tree::Cursor;
 
+use crate::clause::up_to;
+
+#[derive(Clone)]
 pub enum Scope {
     /// One tag's entries, through the cache.
     Tag(Tag),
@@ -86,38 +90,57 @@ impl Lists {
         self.load(&[]).await
     }
 
-    /// Brings into the cache, all at once, the leaves that seeking these sorted positions will need.
-    /// It is only a hint: what fails here will fail again when it matters.
-    pub async fn warm(&self, positions: &[Vec<u8>]) {
-        let positions = &positions[positions.iter().take_while(|position| self.is_near(position)).count()..];
-        let reads = self.parts.iter().map(|part| {
-            let start = positions.partition_point(|position| part.first.0 > position[..]);
-            let count = positions[start..].partition_point(|position| part.last.0 >= position[..]);
-            shoal_tree::get_many(&self.volume, part.root, &positions[start..start + count], Caching::Keep)
+    /// The first `most` leaves of each part that hold any of `ranges`, but for the one at hand. See [`shoal_tree::leaves_over`].
+    pub async fn leaves_over(&self, ranges: &[RangeInclusive<Vec<u8>>], most: usize) -> Vec<(Vec<u8>, Ptr)> {
+        let leaf_end = match &self.cursor {
+            Some(cursor) => cursor.leaf_end(),
+            None => Some(Vec::new()),
+        };
+        let leaves = self.parts.iter().enumerate().filter_map(|(place, part)| {
+            let unread = if place == 0 { leaf_end.as_deref()? } else { &[] };
+            let ranges =
+                &ranges[ranges.partition_point(|range| &range.end()[..] < unread.max(&part.first.0))..];
+            let ranges = &ranges[..ranges.partition_point(|range| part.last.0 >= range.start()[..])];
+            (!ranges.is_empty()).then(|| shoal_tree::leaves_over(&self.volume, part.root, ranges, most))
         });
-        join_all(reads.collect::<Vec<_>>()).await;
+        let leaves = leaves.take(most).collect::<Vec<_>>();
+        join_all(leaves).await.into_iter().flatten().flatten().collect()
     }
 
-    /// The last inodes of the present list and of those after it, up to `most`, as far as the leaf at hand tells.
-    pub fn ends(&self, most: usize) -> Vec<Ino> {
-        let (mut ends, Some(mut leaf)) = (Vec::new(), self.cursor.as_ref().map(Cursor::peek)) else {
-            return Vec::new();
-        };
-        while let Some(Ok((tag, last))) = leaf.key().map(postings::decode_key)
-            && tag == self.tag
-            && ends.len() < most
+    /// Adds the last inode and the length of what is left of the present list, and of each list after it in the leaf at
+    /// hand. That takes no decoding. Says whether more may follow those.
+    pub fn lengths(&self, lengths: &mut Vec<(Ino, usize)>) -> bool {
+        lengths.extend(self.entries().last().map(|(last, _)| (*last, self.entries().len())));
+        let Some(mut leaf) = self.cursor.as_ref().map(Cursor::peek) else { return false };
+        while leaf.advance().is_ok()
+            && let Some((key, value)) = leaf.item()
         {
-            ends.push(last);
-            if leaf.advance().is_err() {
-                break;
+            match postings::decode_key(key) {
+                Ok((tag, last)) if tag == self.tag => lengths.push((last, value.map_or(0, postings::count))),
+                _ => return false,
             }
         }
-        ends
+        self.parts.back().is_some_and(|part| part.last.0 > leaf.latest_key())
     }
 
-    /// How many inode numbers the present list reaches across.
-    pub fn span(&self) -> u64 {
-        self.list.first().zip(self.list.last()).map_or(0, |(first, last)| last.0.0 - first.0.0)
+    /// Shows `see` the next entries up to `to`, until those are `most` or more, and stays where it is. It stops at any trouble.
+    pub async fn preview(&self, to: Ino, most: usize, mut see: impl FnMut(&[Posting])) {
+        let (mut copy, mut seen) = (None::<Box<Self>>, 0);
+        loop {
+            let entries = copy.as_deref().unwrap_or(self).entries();
+            see(up_to(entries, to));
+            seen += entries.len();
+            if seen >= most || entries.last().is_none_or(|(last, _)| *last >= to) || self.parts.is_empty() {
+                return;
+            }
+            let copy = copy.get_or_insert_with(|| {
+                let lists = Self::new(&self.volume, self.parts.clone(), self.scope.clone());
+                Box::new(Self { cursor: self.cursor.clone(), ..lists })
+            });
+            if copy.next_list().await.is_err() {
+                return;
+            }
+        }
     }
 
     fn leave_part(&mut self) {

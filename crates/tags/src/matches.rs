@@ -3,24 +3,20 @@
 //! The clauses leapfrog. All skip to the least inode that could match next, without
 //! decoding or reading what they pass, and the stretch from there to the nearest horizon is then
 //! settled at once. So a rare tag AND a huge one costs a list of the huge one for each rare file.
-//! Those lists are fetched many at a time, since the rare tag knows where it will land. A tag whose files come in
-//! bursts knows that only for the present burst, but the ends of its next lists are landmarks in the later ones.
+//! Those lists are fetched many at a time, since the rare tag knows where it will land: see [`Scout`].
 //!
 //! `not` only ever strikes files off. Where nothing else names the candidates, every inode number is one.
 
 use std::collections::VecDeque;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use shoal_disk::{Error, Result, Volume};
 use shoal_format::filter::Condition;
 use shoal_format::{Filter, Ino};
 
 use crate::clause::{Clause, Stream};
+use crate::scout::Scout;
 
-/// For how many of the leading clause's files the others are read ahead.
-const LOOK_AHEAD: usize = 64;
-/// And for how many of its landmarks: twice as many each time, so that a short answer wastes few reads.
-const LANDMARKS: std::ops::RangeInclusive<usize> = 4..=64;
 /// The steps after which a caller gets control back, with or without matches. They take some 10 ms.
 const TURN: u64 = 2048;
 /// How many inode numbers are settled at once, when all are candidates.
@@ -47,10 +43,7 @@ pub struct Matches {
     from: Option<Ino>,
     /// Found, and not yet given.
     ready: VecDeque<Ino>,
-    /// Leaves are cached for the leading clause's files up to here.
-    warm: Ino,
-    /// Likewise for its landmarks, and how many of those are taken next.
-    scouted: (Ino, usize),
+    scout: Scout,
     steps: u64,
     /// Given once all that was found before it has been.
     failure: Option<Error>,
@@ -73,8 +66,7 @@ impl Matches {
             end,
             from,
             ready: VecDeque::new(),
-            warm: after,
-            scouted: (after, *LANDMARKS.start()),
+            scout: Scout::default(),
             steps: 0,
             failure: None,
         };
@@ -102,15 +94,16 @@ impl Matches {
     /// none rather than compute for long.
     pub async fn gather(&mut self, most: usize, mut is_patient: impl FnMut() -> bool) -> Result<Vec<Ino>> {
         while let Some(from) = self.from.filter(|_| self.ready.len() < most && self.failure.is_none()) {
-            if from > self.warm && self.streams.iter().any(Stream::must_read) {
-                if !self.ready.is_empty() && !is_patient() {
-                    break;
-                }
-                self.read_ahead().await;
+            if !self.ready.is_empty()
+                && from >= self.scout.warm
+                && self.streams.iter().any(Stream::must_read)
+                && !is_patient()
+            {
+                break;
             }
             // Set first, since a step that is dropped half way leaves the streams in no state to go on.
             self.failure = Some(Error::Volume("a search was resumed after it was abandoned".into()));
-            self.failure = self.step(from).await.err();
+            self.failure = self.step(from, most, &mut is_patient).await.err();
             self.steps += 1;
             if self.steps.is_multiple_of(TURN) {
                 break;
@@ -135,7 +128,7 @@ impl Matches {
         self.ready.front().copied().or(self.from).map_or(Ino(u64::MAX), |next| Ino(next.0 - 1))
     }
 
-    async fn step(&mut self, from: Ino) -> Result<()> {
+    async fn step(&mut self, from: Ino, most: usize, is_patient: &mut impl FnMut() -> bool) -> Result<()> {
         try_join_all(self.streams.iter_mut().map(Stream::fill).collect::<Vec<_>>()).await?;
         let mut to = self.streams.iter().map(Stream::horizon).min().unwrap_or(Ino(u64::MAX));
         let files = if let Some(end) = self.end {
@@ -144,6 +137,15 @@ impl Matches {
         } else {
             self.files(&self.filter, to)?
         };
+        let wanted = most.saturating_sub(self.ready.len() + files.len());
+        if wanted > 0
+            && self.streams.len() > 1
+            && (self.scout.warm..Ino(u64::MAX)).contains(&to)
+            && (self.ready.is_empty() || is_patient())
+        {
+            self.scout.read_ahead(&self.filter, &self.streams, (from, to), wanted).await;
+        }
+        self.scout.count(&self.streams, to, files.len());
         self.ready.extend(files);
         self.from = to.0.checked_add(1).map(Ino);
         self.leap();
@@ -211,50 +213,6 @@ impl Matches {
         if let Some(from) = self.from {
             self.streams.iter_mut().for_each(|stream| stream.skip_to(from));
         }
-    }
-
-    /// The next few inodes that a filter's lists hold, if its next files are known to be among those.
-    fn upcoming(&self, filter: &Filter<usize>) -> Option<Vec<Ino>> {
-        match filter {
-            Filter::Is(stream) => Some(&self.streams[*stream])
-                .filter(|stream| !stream.must_read())
-                .map(|s| s.upcoming(LOOK_AHEAD)),
-            Filter::All(all) => {
-                all.iter().filter_map(|filter| self.upcoming(filter)).max_by_key(|inos| inos.last().copied())
-            }
-            Filter::Any(any) => {
-                let all: Option<Vec<_>> = any.iter().map(|filter| self.upcoming(filter)).collect();
-                let mut inos = union(all?.into_iter().map(Ok)).ok()?;
-                inos.truncate(LOOK_AHEAD);
-                Some(inos)
-            }
-            Filter::Not(_) => None,
-        }
-    }
-
-    /// Those of the conjunct that reaches furthest with so many lists, once the last ones are passed.
-    fn next_landmarks(&mut self) -> Vec<Ino> {
-        let (passed, count) = self.scouted;
-        let Filter::All(all) = &self.filter else { return Vec::new() };
-        if self.from.is_none_or(|from| from <= passed) {
-            return Vec::new();
-        }
-        let of = |filter: &Filter<usize>| match filter {
-            Filter::Is(stream) => Some(self.streams[*stream].landmarks(count)),
-            _ => None,
-        };
-        let landmarks = all.iter().filter_map(of).max_by_key(|ends| ends.last().copied()).unwrap_or_default();
-        self.scouted = (landmarks.last().copied().unwrap_or(passed), (2 * count).min(*LANDMARKS.end()));
-        landmarks
-    }
-
-    async fn read_ahead(&mut self) {
-        let Some(mut inos) = self.upcoming(&self.filter) else { return };
-        let Some(&last) = inos.last() else { return };
-        self.warm = last;
-        inos.extend(self.next_landmarks().into_iter().filter(|landmark| *landmark > last));
-        let behind = self.streams.iter().filter(|stream| stream.must_read());
-        join_all(behind.map(|stream| stream.warm(&inos)).collect::<Vec<_>>()).await;
     }
 }
 

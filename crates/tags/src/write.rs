@@ -63,7 +63,7 @@ impl<'a> SegmentWriter<'a> {
         let most =
             if writer.has_place_for(settings.list_entries * MAX_POSTING) { u64::MAX } else { FRAGMENT_LIST };
         Self {
-            tree: Builder::new(writer, settings.page_bytes, Caching::Skip),
+            tree: Builder::new(writer, settings.page_bytes, Caching::Skip).with_tight_bounds(),
             list_entries: settings.list_entries.min(most) as usize,
             tag: Vec::new(),
             list: Vec::new(),

@@ -79,6 +79,14 @@ impl<'a> Builder<'a> {
         Self { has_digests: true, ..self }
     }
 
+    /// Each leaf's bound is just above the key before it, rather than as short as can be. So a seek finds its item
+    /// in the first leaf that it reads, and the inner pages alone say which leaf that is.
+    #[must_use]
+    pub fn with_tight_bounds(mut self) -> Self {
+        self.levels[0].has_tight_bounds = true;
+        self
+    }
+
     /// One that caches the pages that the next change is likely to need, and no others.
     pub(crate) fn for_rewriting(
         writer: &'a mut BlockWriter,

@@ -20,11 +20,13 @@ use crate::pages;
 const READ_AHEAD: usize = 32;
 
 /// After an error, or a call that was dropped half way, a cursor is of no further use.
+#[derive(Clone)]
 pub struct Cursor {
     path: Path,
     leaf: Reader,
 }
 
+#[derive(Clone)]
 struct Path {
     volume: Volume,
     caching: Caching,

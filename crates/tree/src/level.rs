@@ -7,6 +7,7 @@
 use std::mem::take;
 
 use shoal_format::Malformed;
+use shoal_format::limits::MAX_KEY;
 use shoal_format::page::{Page, PageWriter, shared_prefix};
 
 /// Whether an entry is new to the tree, or was carried over from a page that is being replaced.
@@ -69,12 +70,23 @@ pub struct Level {
     low: Option<Vec<u8>>,
     new_end: usize,
     has_old: bool,
+    /// See [`Builder::with_tight_bounds`](crate::Builder::with_tight_bounds).
+    pub has_tight_bounds: bool,
 }
 
 impl Level {
     pub fn new(number: u8, page_bytes: usize) -> Self {
         let open = PageWriter::default();
-        Self { number, page_bytes, held: None, open, low: None, new_end: 0, has_old: false }
+        Self {
+            number,
+            page_bytes,
+            held: None,
+            open,
+            low: None,
+            new_end: 0,
+            has_old: false,
+            has_tight_bounds: false,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -169,9 +181,13 @@ impl Level {
         let last = self.open.last_key();
         assert!(last < key, "keys out of order");
         // A child's bound can't be shortened: there are keys above `last` under the child before.
-        let low = if self.number == 0 { &key[..=shared_prefix(last, key)] } else { key };
+        let low = match self.number {
+            0 if self.has_tight_bounds && last.len() < MAX_KEY => [last, &[0]].concat(),
+            0 => key[..=shared_prefix(last, key)].to_vec(),
+            _ => key.to_vec(),
+        };
         let cut = self.finish_open();
-        self.low = Some(low.to_vec());
+        self.low = Some(low);
         self.held.replace(cut)
     }
 

@@ -6,6 +6,7 @@
 //! build another from the items of the leaves that change and, between those, whole subtrees of the
 //! old one. [`update`] does that in one task, and [`merge`] in many.
 
+mod ahead;
 mod builder;
 mod changes;
 mod cursor;
@@ -20,6 +21,7 @@ mod rewrite;
 mod scan;
 mod trails;
 
+pub use ahead::{fetch_inner, leaves_over};
 pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach};

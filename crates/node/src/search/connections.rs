@@ -65,7 +65,10 @@ pub fn disks(core: &Core) -> &Volume {
     disks.get().unwrap_or_else(|| {
         let (env, volume, disks, pause) =
             (core.env.clone(), core.volume.clone(), disks.clone(), core.settings.lease);
+        let delay = core.settings.heartbeat;
         let open = async move {
+            // The handshakes would share a thread with the search that is waiting now.
+            env.sleep(delay).await;
             loop {
                 match volume.open_all_beside(Access::Observer).await {
                     Ok(opened) => return drop(disks.set(opened)),

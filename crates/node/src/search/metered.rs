@@ -41,7 +41,7 @@ impl Metered {
     /// The term of the latest leader, as of some moment after the call.
     pub async fn term(&self) -> Result<Term> {
         let cost = |_: &_| Cost { messages: 2, ..Cost::ROUND_TRIP };
-        Ok(self.meter.count(self.core.volume.arbiter().lead(), cost).await?.term)
+        Ok(self.meter.count(self.volume.arbiter().lead(), cost).await?.term)
     }
 
     pub fn cost(&self) -> Cost {

@@ -1,6 +1,7 @@
 //! The leader's end of the standbys that [follow](super::following) it: when they are needed, and who searches where.
 //!
-//! While searches are few the standbys rest, since the leader answers a round trip sooner.
+//! While searches and commits are few the standbys rest, since the leader answers a round trip sooner. A leader that takes
+//! many commits has queues on its link, which a search there would meet at each of its calls and reads.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,9 +11,9 @@ use std::time::Duration;
 use futures::future::try_join;
 use parking_lot::Mutex;
 use shoal_env::{FrameReader, Instant, Lane, Outbox, Signal};
-use shoal_format::Incarnation;
 use shoal_format::follow::{CatchUp, Update};
 use shoal_format::record::Record;
+use shoal_format::{CommitNo, Incarnation};
 
 use super::directories::Noted;
 use super::{Role, Searches};
@@ -34,17 +35,26 @@ struct Demand {
     second_ends: Instant,
     searches: u64,
     is_high_until: Instant,
+    /// As the second began, and whether there were many in the one before.
+    last_commit: CommitNo,
+    is_busy: bool,
 }
 
 impl Followers {
     /// Counts searches, whoever answered them.
-    pub fn count(&self, Searches { env, settings, .. }: &Searches, searches: u64) {
+    pub fn count(&self, Searches { env, settings, published, .. }: &Searches, searches: u64) {
+        let last_commit = published.read().state.accounts.last_commit;
         let (now, demand) = (env.now(), &mut *self.demand.lock());
         if now >= demand.second_ends {
+            let commits =
+                last_commit.0.saturating_sub(std::mem::replace(&mut demand.last_commit, last_commit).0);
+            demand.is_busy = commits >= settings.leader_commits_per_s
+                && demand.second_ends != Instant::default()
+                && now < demand.second_ends + Duration::from_secs(1);
             (demand.second_ends, demand.searches) = (now + Duration::from_secs(1), 0);
         }
         demand.searches = demand.searches.saturating_add(searches);
-        if demand.searches >= settings.leader_searches_per_s {
+        if demand.searches >= settings.leader_searches_per_s || demand.is_busy && searches > 0 {
             demand.is_high_until = now + LINGER;
         }
     }

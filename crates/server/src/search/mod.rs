@@ -3,7 +3,7 @@
 //! All of it runs on threads of its own, with their own connections to the disks, and mostly on a connection from the
 //! node that is kept for it. So it waits for no lock, commit or merge, and delays none.
 //!
-//! When searches are many, the leader sends the nodes to standbys, which run the same code on a copy of its state.
+//! When searches are many or the leader is busy, it sends the nodes to standbys, which run the same code on a copy of its state.
 
 mod connection;
 mod directories;
@@ -12,6 +12,7 @@ mod following;
 mod matching;
 mod recent;
 mod snapshot;
+mod upper;
 
 use std::io;
 use std::sync::Arc;
@@ -34,11 +35,12 @@ pub use self::followers::feed;
 use self::following::Freshness;
 pub use self::following::stand_by;
 use self::recent::Recent;
+use self::upper::UpperPages;
 use crate::view;
 
 /// So many searches at once may have us read the main tree, whose pages later ones will want too. The others get only
 /// what is cached, and their nodes read the rest. That bounds what searches of a vast, cold volume cost us.
-const READERS: usize = 4;
+const READERS: usize = 16;
 
 pub struct Searches {
     env: Env,
@@ -48,6 +50,7 @@ pub struct Searches {
     pub threads: SearchThreads,
     published: view::Reader,
     recent: Mutex<Recent>,
+    upper: Mutex<UpperPages>,
     pub directories: Directories,
 }
 
@@ -78,9 +81,9 @@ impl Searches {
         published: view::Reader,
         directories_after: CommitNo,
     ) -> Arc<Self> {
-        let (env, settings, recent) = (env.clone(), settings.clone(), Mutex::default());
+        let (env, settings, (recent, upper)) = (env.clone(), settings.clone(), Default::default());
         let directories = Directories::new(settings.server_cache_bytes / 4, directories_after);
-        Arc::new(Self { env, settings, term, role, threads, published, recent, directories })
+        Arc::new(Self { env, settings, term, role, threads, published, recent, upper, directories })
     }
 
     /// A node lays its unsynced changes over our answers. Once it is fenced, those are changes that never happened.
@@ -130,6 +133,10 @@ pub async fn answer(
         (Role::Follower(freshness), _) => freshness.catch_up(count, &meter).await,
     }
     who.map_or(Ok(()), |who| searches.check_member(who))?;
+    if count > 0 {
+        let published = searches.published.read();
+        searches.upper.lock().fetch(&searches.env, &searches.threads.volumes[place], &published);
+    }
     let mut reply = match call {
         Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS => {
             snapshot::take(searches, volume, &meter, &sought).await?

@@ -185,3 +185,24 @@ fn standbys_are_called_in_by_many_searches_and_rest_when_those_are_over() {
         assert!(!answered_by_standby(SECOND / 10, 50).await);
     });
 }
+
+#[test]
+fn standbys_take_even_a_few_searches_from_a_leader_that_has_many_commits() {
+    let mut shape = small();
+    shape.settings.leader_commits_per_s = 10;
+    play(0..2, shape, async |cluster, [writer, reader]| {
+        let mut expected = Vec::new();
+        for (commits_per_s, goes_to_standby) in [(2, false), (20, true)] {
+            for _ in 0..5 {
+                for _ in 0..commits_per_s {
+                    expected.push(format!("f{}", expected.len()));
+                    tagged_file(&writer, &expected[expected.len() - 1]).await;
+                    writer.sync().await.unwrap();
+                    cluster.world.sleep(SECOND / commits_per_s).await;
+                }
+                assert_eq!(paths(&reader).await, expected);
+            }
+            assert_eq!(answers(cluster) > 0, goes_to_standby);
+        }
+    });
+}

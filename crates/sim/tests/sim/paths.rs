@@ -206,3 +206,27 @@ fn matches_from_a_deposed_leaders_cache_are_not_believed() {
         assert_eq!((count, reader.process.count(Mark::SearchMatchedByDeposed)), (0, 1));
     });
 }
+
+#[test]
+fn after_its_first_search_a_cold_server_reads_only_the_lowest_pages_of_deep_trees() {
+    play(0..2, Shape { servers: 1, ..small() }, async |cluster, [writer, reader]| {
+        for i in 0..2000 {
+            file_in(&writer, Ino::ROOT, &format!("f{i}"), &format!("{i:04}")).await;
+        }
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+        cluster.leader().await.strike(Blow::Kill);
+        cluster.start(Machine::Server(0));
+        cluster.world.sleep(20 * SECOND).await;
+
+        let mut round_trips = Vec::new();
+        for i in (0..2000).step_by(333) {
+            let mut search = reader.node.search(Query::tags([tag(&format!("a={i:04}"))]));
+            assert_eq!(paths(search.next().await.map(Option::unwrap)), [format!("f{i}")]);
+            round_trips.push(search.cost().await.round_trips);
+            cluster.world.sleep(SECOND).await;
+        }
+        // Two calls, a leaf of the index, and the file's leaf with the page above it.
+        assert!(round_trips[0] > 5 && round_trips[1..].iter().all(|count| *count <= 5), "{round_trips:?}");
+    });
+}

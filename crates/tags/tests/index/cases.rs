@@ -127,7 +127,7 @@ fn a_tag_that_comes_in_bursts_does_not_wait_for_a_huge_one_at_each() {
 
         let found = drain(subject.search(&[&huge, &bursts], Ino(0)).await, usize::MAX).await.unwrap();
         assert_eq!(found.len(), 60 * 50);
-        assert!(meter.total().round_trips < 30, "{:?}", meter.total());
+        assert!(meter.total().round_trips < 15, "{:?}", meter.total());
     });
 }
 
@@ -164,5 +164,32 @@ fn a_value_that_one_file_in_a_thousand_has_takes_a_byte_and_a_half() {
         let tag = tag("a=1");
         subject.toggle((0..200_000).map(|_| (tag.clone(), rng.random_range(1..200_000_000)))).await;
         assert!(subject.space().bytes() <= 300_000, "{} bytes", subject.space().bytes());
+    });
+}
+
+/// Like a rare survey and a rare instrument: 300 bursts far apart, in six sorted files, and four files of each match.
+#[test]
+fn the_first_matches_of_two_rare_tags_take_a_few_round_trips_wherever_they_lie() {
+    block_on(async {
+        let settings = Settings { page_bytes: 1024, list_entries: 128, ..Settings::default() };
+        let (mut subject, even, bursts) = (Subject::new(settings).await, tag("a=even"), tag("b=bursts"));
+        for file in 0..6 {
+            let starts = (50 * file..50 * (file + 1)).map(|burst| 1 + burst * 500_000);
+            let evenly = starts.clone().flat_map(|start| (start..start + 500_000).step_by(250));
+            let in_bursts = starts.flat_map(|start| start..start + 1000);
+            subject
+                .toggle(
+                    evenly.map(|ino| (even.clone(), ino)).chain(in_bursts.map(|ino| (bursts.clone(), ino))),
+                )
+                .await;
+            while !subject.slice(file as usize..file as usize + 1).await.unwrap() {}
+        }
+        subject.rig.empty_cache(16 << 20);
+        let meter = Default::default();
+        subject.rig.volume = subject.rig.volume.metered(&meter);
+
+        let found = subject.search(&[&even, &bursts], Ino(0)).await.gather(1000, || true).await.unwrap();
+        assert!(found.into_iter().eq((0..1000).map(|hit| Ino(1 + hit / 4 * 500_000 + hit % 4 * 250))));
+        assert!(meter.total().round_trips < 20, "{:?}", meter.total());
     });
 }
