@@ -91,7 +91,8 @@ hooks! {
     inotify_add_watch => |a| at::pass(CWD, a[1]);
 
     // What hands descriptors to another process or program.
-    fork __fork _Fork vfork clone daemon forkpty posix_spawn posix_spawnp system popen wordexp
+    vfork __vfork clone __clone => |_| start_child();
+    fork __fork _Fork daemon forkpty posix_spawn posix_spawnp system popen wordexp
     execve execveat fexecve execv execvp execvpe execl execle execlp sendmsg sendmmsg => |_| all_real();
 
     // What changes how the kernel would judge a call.
@@ -101,6 +102,11 @@ hooks! {
     setuid setgid seteuid setegid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups initgroups
     capset unshare setns chroot => |_| process::turn_off();
     prctl => |a| confine(a[0]);
+}
+
+fn start_child() -> Answer {
+    process::share_memory();
+    all_real()
 }
 
 fn confine(option: usize) -> Answer {
@@ -113,6 +119,7 @@ fn raw_call(args: &Args) -> Answer {
     use libc::*;
     match args[0] as i64 {
         SYS_futex | SYS_gettid | SYS_getrandom | SYS_clock_gettime => None,
+        SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
         SYS_prctl => confine(args[1]),
         SYS_setuid
         | SYS_setgid

@@ -3,6 +3,7 @@
 //! So the kernel is asked about each page first, by a call on the signal mask that does nothing else.
 
 use std::ffi::CStr;
+use std::mem::MaybeUninit;
 
 use rustix::io::Errno;
 
@@ -69,21 +70,26 @@ pub fn write<T>(at: usize, value: T) -> Option<()> {
 /// A path that is put together on the stack. One that doesn't fit is left to the mount.
 pub struct Path {
     len: usize,
-    bytes: [u8; 1024],
+    /// Written up to a NUL at `len`.
+    bytes: [MaybeUninit<u8>; 1024],
 }
 
 impl Path {
+    #[inline(always)]
     pub fn of(parts: &[&[u8]]) -> Option<Self> {
-        let mut path = Self { len: 0, bytes: [0; _] };
+        let mut path = Self { len: 0, bytes: [MaybeUninit::uninit(); _] };
         for part in parts {
-            path.bytes.get_mut(path.len..path.len + part.len())?.copy_from_slice(part);
+            path.bytes.get_mut(path.len..path.len + part.len())?.write_copy_of_slice(part);
             path.len += part.len();
         }
-        (path.len < path.bytes.len()).then_some(path)
+        path.bytes.get_mut(path.len)?.write(0);
+        Some(path)
     }
 
     pub fn get(&self) -> &CStr {
-        CStr::from_bytes_until_nul(&self.bytes[..=self.len]).expect("the last byte is never written")
+        // SAFETY: that much has been written.
+        CStr::from_bytes_until_nul(unsafe { self.bytes[..=self.len].assume_init_ref() })
+            .expect("it ends in NUL")
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Place<'a> {
     pub dir: Directory,
     pub name: &'a [u8],
     from: i32,
-    parent: Path,
+    parent: &'a [u8],
 }
 
 pub fn borrow<'a>(fd: i32) -> BorrowedFd<'a> {
@@ -59,11 +59,11 @@ impl<'a> Place<'a> {
     pub fn find(from: i32, path: &'a [u8]) -> Option<Self> {
         let (parent, name) = split(path);
         // To follow a dot the kernel would check the directory's mode, which it may not keep during a lease.
-        let parent = Path::of(&[if parent == b"./" { &[] } else { parent }])?;
+        let parent = if parent == b"./" { &[] } else { parent };
         if !Name::is_valid(name) || from < 0 && from != libc::AT_FDCWD {
             return None;
         }
-        let (device, dir, kind) = identify(borrow(from), parent.get(), AtFlags::empty())?;
+        let (device, dir, kind) = identify(borrow(from), Path::of(&[parent])?.get(), AtFlags::empty())?;
         (kind == FileType::Directory && !is_stranger(dir.mount)).then_some(Self {
             device,
             dir,
@@ -79,11 +79,11 @@ impl<'a> Place<'a> {
 
     /// An `O_PATH` descriptor of the directory, with the lowest free number.
     pub fn open_directory(&self, close_on_exec: bool) -> Option<OwnedFd> {
-        let (from, parent) = (borrow(self.from), self.parent.get());
+        let (from, parent) = (borrow(self.from), self.parent);
         let on_exec = if close_on_exec { OFlags::CLOEXEC } else { OFlags::empty() };
         let open = |path: &CStr| openat(from, path, OFlags::PATH | on_exec, Mode::empty());
         let opened = if !parent.is_empty() {
-            open(parent)
+            open(Path::of(&[parent])?.get())
         } else if is_filtered() {
             open(path_of(self.from)?.get())
         } else {

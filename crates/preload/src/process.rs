@@ -28,6 +28,8 @@ pub const DESCRIPTORS: usize = 4096;
 static HOME: AtomicPtr<Home> = AtomicPtr::new(null_mut());
 /// Its children inherit this, as they do what it stands for.
 static IS_OFF: AtomicBool = AtomicBool::new(false);
+/// A child may be running in our memory. Until then no call need ask the kernel whose it is.
+static MAY_BE_SHARED: AtomicBool = AtomicBool::new(false);
 
 /// What can be read without the lock, so that a call which is none of our business costs a few loads.
 pub struct Home {
@@ -88,8 +90,8 @@ impl Home {
 
     /// `None` in a child of `vfork`.
     pub fn with<T>(&'static self, work: impl FnOnce(&mut Process) -> Option<T>) -> Option<T> {
-        let pid = getpid().as_raw_nonzero().get();
-        if ![0, pid].contains(&self.pid.load(Relaxed)) {
+        let pid = || getpid().as_raw_nonzero().get();
+        if MAY_BE_SHARED.load(Relaxed) && ![0, pid()].contains(&self.pid.load(Relaxed)) {
             return None;
         }
         let (all, mut before) = (u64::MAX, 0u64);
@@ -104,7 +106,7 @@ impl Home {
             }
         }
         if self.pid.load(Relaxed) == 0 {
-            self.begin(pid);
+            self.begin(pid());
         }
         // SAFETY: we hold the lock, and it has been written.
         let outcome = work(unsafe { (*self.process.get()).assume_init_mut() });
@@ -133,6 +135,11 @@ impl Process {
     fn forget_leases(&mut self) {
         self.links.iter_mut().flatten().for_each(|link| link.writer.forget_leases());
     }
+}
+
+/// Comes before a call that may start a process in our memory.
+pub fn share_memory() {
+    MAY_BE_SHARED.store(true, SeqCst);
 }
 
 pub fn is_off() -> bool {

@@ -111,15 +111,18 @@ impl<'a> Record<'a> {
         let (kind, [first, second], name, data) = self.call.parts();
         let lengths = (name.len() as u64) << 16 | (data.len() as u64) << 32;
         let header = [kind | (self.slot as u64) << 8 | lengths, self.time as u64, first, second];
-        let padded = |bytes: &[u8]| {
-            let mut word = [0; 8];
-            word[..bytes.len()].copy_from_slice(bytes);
-            u64::from_le_bytes(word)
+        let mut at = position as usize;
+        let mut put = |word: u64| {
+            shared.words[at % RING_WORDS].store(word, Relaxed);
+            at += 1;
         };
-        let words = header.into_iter().chain(name.chunks(8).chain(data.chunks(8)).map(padded));
-        (position as usize..)
-            .zip(words)
-            .for_each(|(at, word)| shared.words[at % RING_WORDS].store(word, Relaxed));
+        header.into_iter().for_each(&mut put);
+        for (whole, rest) in [name.as_chunks(), data.as_chunks()] {
+            whole.iter().for_each(|word| put(u64::from_le_bytes(*word)));
+            if !rest.is_empty() {
+                put(rest.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)));
+            }
+        }
     }
 
     /// Copies words out of the ring, so that they can't change between being checked and being used.

@@ -20,13 +20,13 @@ pub use crate::shared::{Gate, LeaseSlot, Name, Shared, Terms, Wish};
 pub use crate::writer::{Clock, Directory, Refusal, Writer};
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.
-pub const VERSION: u64 = 1;
+pub const VERSION: u64 = 2;
 
 /// The room for calls, in words of eight bytes. The node applies all that it holds under its mutex.
 pub const RING_WORDS: usize = 32 << 10;
 
-/// The ranges of names that one program may hold: a hundred shared directories, and a few of its own.
-pub const LEASES: usize = 128;
+/// The ranges of names that one program may hold. Each of its threads may have its own in each directory.
+pub const LEASES: usize = 256;
 
 /// The files that one program may hold, open or lately closed.
 pub const FILES: usize = 16;

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use shoal_format::limits::MAX_NAME;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Cost, FILES, LEASES, Maker, RING_WORDS};
+use crate::{Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS};
 
 /// With [`crate::MAX_TAKEN`] names in it, one vacant name in 400 seems to be taken.
-const FILTER_WORDS: usize = 2048;
+const FILTER_WORDS: usize = MAX_TAKEN / NAMES_IN_A_WORD;
+const NAMES_IN_A_WORD: usize = 4;
 
 /// All zeros is a ring with no leases.
 #[repr(C)]
@@ -99,8 +100,8 @@ pub struct SharedCost([AtomicU64; 3]);
 
 impl SharedCost {
     pub fn get(&self) -> Cost {
-        let [files, bytes, sectors] = self.0.each_ref().map(|word| word.load(Relaxed));
-        Cost { files, bytes, sectors }
+        let [files, bytes, sectors] = &self.0;
+        Cost { files: files.load(Relaxed), bytes: bytes.load(Relaxed), sectors: sectors.load(Relaxed) }
     }
 
     pub fn set(&self, Cost { files, bytes, sectors }: Cost) {
@@ -209,6 +210,8 @@ pub struct LeaseSlot {
     dir: AtomicU64,
     /// The maker's user, group and whether it is root; the files' group; the umask.
     numbers: [AtomicU32; 5],
+    /// How much of `taken` is used. Memory that is never touched costs nothing.
+    words: AtomicU32,
     low: SharedName,
     high: SharedName,
     /// A Bloom filter of the names that may be taken. The node fills it, and the program adds its own.
@@ -223,14 +226,24 @@ impl LeaseSlot {
         Terms { dir: self.dir.load(Relaxed), low, high, maker, gid, umask: umask as u16 }
     }
 
-    /// Leaves no name taken.
-    pub fn offer(&self, Terms { dir, low, high, maker, gid, umask }: &Terms) {
+    /// Leaves no name taken, and room for so many.
+    pub fn offer(&self, Terms { dir, low, high, maker, gid, umask }: &Terms, room: usize) {
         let numbers = [maker.uid, maker.gid, maker.is_root.into(), *gid, (*umask).into()];
         self.numbers.iter().zip(numbers).for_each(|(word, number)| word.store(number, Relaxed));
         self.dir.store(*dir, Relaxed);
         self.low.set(low);
         self.high.set(high);
-        self.taken.iter().for_each(|word| word.store(0, Relaxed));
+        self.words.store(room.div_ceil(NAMES_IN_A_WORD).next_power_of_two() as u32, Relaxed);
+        self.filter().iter().for_each(|word| word.store(0, Relaxed));
+    }
+
+    fn filter(&self) -> &[AtomicU64] {
+        &self.taken[..(self.words.load(Relaxed) as usize).clamp(1, FILTER_WORDS)]
+    }
+
+    /// How many names the filter is meant for.
+    pub fn room(&self) -> usize {
+        self.filter().len() * NAMES_IN_A_WORD
     }
 
     pub fn take(&self, name: &[u8]) {
@@ -242,8 +255,8 @@ impl LeaseSlot {
     }
 
     fn bits_of(&self, name: &[u8]) -> impl Iterator<Item = (&AtomicU64, u64)> {
-        let hash = xxh3_64(name);
+        let (hash, filter) = (xxh3_64(name), self.filter());
         let bits = (0..4).map(move |i| (hash as u32).wrapping_add(((hash >> 32) as u32 | 1).wrapping_mul(i)));
-        bits.map(|bit| (&self.taken[bit as usize / 64 % FILTER_WORDS], 1 << (bit % 64)))
+        bits.map(|bit| (&filter[(bit as usize / 64) & (filter.len() - 1)], 1 << (bit % 64)))
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::fence;
 
-use crate::{Call, Cost, FILES, File, Gate, LEASES, MAX_TAKEN, RING_WORDS, Record, Shared, Terms, Wish};
+use crate::{Call, Cost, FILES, File, Gate, LEASES, RING_WORDS, Record, Shared, Terms, Wish};
 
 /// After this many wishes in a row that did no good, only one file in 2⁶ comes with a wish.
 const MOST_FAILURES: u8 = 6;
@@ -48,6 +48,8 @@ pub struct Writer {
     leases: [(Directory, u32); LEASES],
     /// How many names we have added to each slot's filter.
     added: [usize; LEASES],
+    /// The slot that is tried first.
+    last_used: usize,
     next_file: usize,
     next_lease: usize,
     last_serial: u32,
@@ -58,7 +60,7 @@ impl Default for Writer {
     fn default() -> Self {
         let (spent, files, next_file, next_lease, last_serial) = Default::default();
         let (leases, luck) = ([Default::default(); _], [Luck::default(); _]);
-        Self { spent, files, leases, added: [0; _], next_file, next_lease, last_serial, luck }
+        Self { spent, files, leases, added: [0; _], last_used: 0, next_file, next_lease, last_serial, luck }
     }
 }
 
@@ -78,8 +80,8 @@ impl Writer {
     }
 
     fn lease_on(&self, shared: &Shared, dir: Directory, name: &[u8]) -> Result<(usize, Terms), Refusal> {
-        let running =
-            (0..LEASES).filter(|lease| self.leases[*lease].0 == dir && self.is_running(shared, *lease));
+        let slots = [self.last_used].into_iter().chain(0..LEASES);
+        let running = slots.filter(|lease| self.leases[*lease].0 == dir && self.is_running(shared, *lease));
         let mut terms = running.map(|lease| (lease, shared.leases[lease].terms()));
         terms.find(|(_, terms)| terms.dir == dir.ino && terms.cover(name)).ok_or(Refusal::Mount)
     }
@@ -91,7 +93,7 @@ impl Writer {
 
     fn take(&mut self, shared: &Shared, lease: usize, name: &[u8]) {
         shared.leases[lease].take(name);
-        self.added[lease] += 1;
+        (self.added[lease], self.last_used) = (self.added[lease] + 1, lease);
     }
 
     /// Makes a file, and gives its slot.
@@ -237,7 +239,8 @@ impl Writer {
         let stale = shared.wishes.iter().filter(|wish| Wish(wish.load(SeqCst)).is_for(dir.ino, name));
         stale.for_each(|wish| wish.store(0, SeqCst));
         // A new lease would be no better, unless this one's filter has filled.
-        if self.lease_on(shared, dir, name).is_ok_and(|(lease, _)| self.added[lease] < MAX_TAKEN) {
+        let has_room = |(lease, _): (usize, _)| self.added[lease] < shared.leases[lease].room();
+        if self.lease_on(shared, dir, name).is_ok_and(has_room) {
             return;
         }
         let luck = self.luck_in(dir);

@@ -12,7 +12,7 @@ use shoal_format::limits::{INODE_GROUP, SECTOR};
 use shoal_format::lock::Intent;
 use shoal_ring::{Cost, Gate};
 
-use super::MOST_LOOKS;
+use super::{EVERYWHERE, MOST_LOOKS};
 use crate::state::State;
 use crate::txn::Effect;
 
@@ -27,10 +27,13 @@ const GREATEST_COST: u64 = 4800;
 impl State {
     pub(super) fn open_rings(&mut self) {
         let is_running = self.ending.is_none() && !self.leaving;
+        let is_in_the_way = std::mem::take(&mut self.rings.is_in_the_way);
         for at in 0..self.rings.all.len() {
             let ring = &mut self.rings.all[at];
-            ring.end_names(|lease| !is_running || lease.looks > MOST_LOOKS);
-            ring.end_files(|_| !is_running);
+            if !is_running || is_in_the_way {
+                ring.end_names(EVERYWHERE, |lease| !is_running || lease.looks > MOST_LOOKS);
+                ring.end_files(|_| !is_running);
+            }
             if !ring.has_leases() {
                 ring.shared.deadline.store(0, Relaxed);
             }

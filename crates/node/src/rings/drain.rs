@@ -82,7 +82,7 @@ impl State {
         let ring = &mut self.rings.all[at];
         let mut terms = None;
         if let Call::Create { lease, name, .. } | Call::Rename { lease, name } = *call {
-            let lease = ring.names.iter_mut().find(|it| it.slot == lease && it.terms.cover(name))?;
+            let lease = ring.names.in_slot(lease).filter(|it| it.terms.cover(name))?;
             let key = Key::entry(Ino(lease.terms.dir), name);
             (matches!(self.items.get(&key), Ok(None)) && !self.promises.covers(&key)).then_some(())?;
             (lease.used, lease.looks, terms) = (self.env.now(), 0, Some(&lease.terms));

@@ -42,19 +42,23 @@ impl Ring {
             for (other, ring) in state.rings.all.iter_mut().enumerate() {
                 // Two rings are read in no order, and the directory's times could then go back.
                 let clashes = |old: &NameLease| other != at || range::overlap(&old.keys, &lease.keys);
-                ring.end_names(|old| {
-                    old.terms.dir == dir.0 && clashes(old) || other == at && old.slot == lease.slot
-                });
+                ring.end_names(dir..=dir, clashes);
             }
             let ring = &mut state.rings.all[at];
+            if let Some(old) = ring.names.in_slot(lease.slot).map(|old| old.keys.start.ino) {
+                ring.end_names(old..=old, |old| old.slot == lease.slot);
+            }
             if !ring.shared.is_kept() {
                 return Ok(None);
             }
             let slot = &ring.shared.leases[lease.slot];
-            slot.offer(&lease.terms);
+            // A shared directory is one of many that get a name now and then.
+            let room = if lease.is_joint { taken.len() + NAMES_AHEAD } else { MAX_TAKEN };
+            slot.offer(&lease.terms, room);
             // The kernel may believe a name to be missing, or to be some file that has gone.
-            taken.into_iter().chain(state.promises.within(&lease.keys)).for_each(|key| slot.take(&key.rest));
-            ring.names.push(lease);
+            let taken = taken.into_iter().chain(state.promises.within(&lease.keys));
+            taken.for_each(|key| slot.take(&key.rest));
+            ring.names.add(lease);
             state.env.mark(Mark::NamesLeased);
             Ok(Some(Offer(wish)))
         });
@@ -64,8 +68,8 @@ impl Ring {
     /// Lets the program use a lease, unless that has ended meanwhile.
     pub fn confirm(&self, Offer(wish): Offer) {
         self.with(|state, at| {
-            let ring = &state.rings.all[at];
-            if ring.names.iter().any(|lease| (lease.slot, lease.serial) == (wish.slot(), wish.serial())) {
+            let ring = &mut state.rings.all[at];
+            if ring.names.in_slot(wish.slot()).is_some_and(|lease| lease.serial == wish.serial()) {
                 ring.shared.leases[wish.slot()].serial.store(wish.serial(), SeqCst);
             }
         });

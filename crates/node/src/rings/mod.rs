@@ -15,17 +15,19 @@
 mod credit;
 mod drain;
 mod grant;
+mod names;
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use shoal_env::{Instant, Mark};
+use shoal_env::Mark;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
-use shoal_ring::{Cost, FILES, Gate, Shared, Terms};
+use shoal_ring::{Cost, FILES, Gate, Shared};
 
 pub use self::grant::{Applicant, Offer};
+use self::names::{Directories, EVERYWHERE, NameLease, Names, directories};
 use crate::Node;
 use crate::state::State;
 
@@ -44,6 +46,8 @@ pub struct Rings {
     /// How many [`Shut`]s there are.
     shut: u32,
     last_id: u64,
+    /// Some lease has had more than [`MOST_LOOKS`].
+    is_in_the_way: bool,
 }
 
 /// One program's ring, with our own copy of all that we have told it.
@@ -59,19 +63,8 @@ struct Lessee {
     limit: Cost,
     /// Taken from the node's unused ones, for its next files.
     inos: Range<Ino>,
-    names: Vec<NameLease>,
+    names: Names,
     files: [Option<Box<LeasedFile>>; FILES],
-}
-
-struct NameLease {
-    slot: usize,
-    serial: u32,
-    terms: Terms,
-    keys: KeyRange,
-    is_joint: bool,
-    began: Instant,
-    used: Instant,
-    looks: u32,
 }
 
 struct LeasedFile {
@@ -79,17 +72,6 @@ struct LeasedFile {
     is_leased: bool,
     /// The node counts it as open. That may outlast the lease.
     is_open: bool,
-}
-
-impl NameLease {
-    fn ranges(&self) -> [KeyRange; 2] {
-        [range::body(self.keys.start.ino), self.keys.clone()]
-    }
-
-    fn overlaps(&self, keys: &KeyRange) -> bool {
-        (keys.start.ino..=keys.end.ino).contains(&self.keys.start.ino)
-            && self.ranges().iter().any(|leased| range::overlap(leased, keys))
-    }
 }
 
 impl LeasedFile {
@@ -103,10 +85,10 @@ impl Lessee {
         !self.inos.is_empty() && range::overlap(&range::inodes(self.inos.clone()), keys)
     }
 
-    fn end_names(&mut self, is_over: impl Fn(&NameLease) -> bool) {
-        for lease in self.names.extract_if(.., |lease| is_over(lease)) {
+    fn end_names(&mut self, dirs: Directories, is_over: impl Fn(&NameLease) -> bool) {
+        for slot in self.names.remove(dirs, is_over) {
             debug_assert!(!self.is_open);
-            self.shared.leases[lease.slot].serial.store(0, SeqCst);
+            self.shared.leases[slot].serial.store(0, SeqCst);
         }
     }
 
@@ -130,7 +112,7 @@ impl Rings {
     pub fn have_lent(&self, keys: &KeyRange) -> bool {
         self.all.iter().any(|ring| {
             ring.has_inos_in(keys)
-                || ring.names.iter().any(|lease| lease.overlaps(keys))
+                || ring.names.overlapping(keys).next().is_some()
                 || ring.files.iter().flatten().any(|file| file.overlaps(keys))
         })
     }
@@ -138,7 +120,7 @@ impl Rings {
     /// What is lent, at or near `keys`.
     pub fn lent_near<'a>(&'a self, keys: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
         self.all.iter().flat_map(move |ring| {
-            let names = ring.names.iter().filter(|lease| lease.overlaps(keys)).flat_map(NameLease::ranges);
+            let names = ring.names.overlapping(keys).flat_map(NameLease::ranges);
             let files = ring.files.iter().flatten().filter(|file| file.overlaps(keys));
             names
                 .chain(files.map(|leased| range::whole(Ino(leased.file.ino))))
@@ -154,15 +136,13 @@ impl Rings {
     ) {
         for ring in &mut self.all {
             ring.end_files(|file| used.clone().any(|keys| file.overlaps(keys)));
-            for NameLease { slot, keys, .. } in &ring.names {
-                let names = written.clone().filter(|key| key.ino == keys.start.ino && keys.contains(key));
-                names.for_each(|key| ring.shared.leases[*slot].take(&key.rest));
+            for key @ &Key { ino, kind, .. } in written.clone() {
+                let leases = ring.names.within(ino..=ino).filter(|lease| lease.keys.contains(key));
+                leases.for_each(|lease| ring.shared.leases[lease.slot].take(&key.rest));
+                // A transaction that changes a directory's names changes nothing else of it but its times and link count.
+                let changes_names = || written.clone().any(|key| (key.ino, key.kind) == (ino, Kind::Entry));
+                ring.end_names(ino..=ino, |_| kind == Kind::Xattr || kind == Kind::Inode && !changes_names());
             }
-            // A transaction that changes a directory's names changes nothing else of it but its times and link count.
-            ring.end_names(|NameLease { keys, .. }| {
-                let has = |kind| written.clone().any(|key| (key.ino, key.kind) == (keys.start.ino, kind));
-                has(Kind::Xattr) || has(Kind::Inode) && !has(Kind::Entry)
-            });
         }
     }
 
@@ -262,10 +242,11 @@ impl State {
         let ring = &mut self.rings.all[at];
         ring.end_files(|file| file.overlaps(keys));
         // Or it would be given the same numbers again.
-        let needs_numbers = ring.has_inos_in(keys);
-        ring.end_names(|lease| needs_numbers || lease.overlaps(keys));
-        if needs_numbers {
+        if ring.has_inos_in(keys) {
+            ring.end_names(EVERYWHERE, |_| true);
             self.take_back_inos(at);
+        } else {
+            ring.end_names(directories(keys), |lease| lease.overlaps(keys));
         }
     }
 
@@ -276,10 +257,11 @@ impl State {
 
     /// Whether a program may change this unseen, so that the kernel mustn't keep it.
     pub fn is_leased_from_kernel(&mut self, key: &Key) -> bool {
-        let leases = self.rings.all.iter_mut().flat_map(|ring| &mut ring.names);
-        leases.filter(|lease| lease.keys.start.ino == key.ino).any(|lease| match key.kind {
+        let mut leases = self.rings.all.iter_mut().flat_map(|ring| ring.names.within_mut(key.ino..=key.ino));
+        leases.any(|lease| match key.kind {
             Kind::Inode => {
                 lease.looks += u32::from(!lease.is_joint);
+                self.rings.is_in_the_way |= lease.looks > MOST_LOOKS;
                 true
             }
             _ => lease.keys.contains(key) && !matches!(self.items.get(key), Ok(Some(_))),
@@ -292,7 +274,7 @@ impl State {
         ring.shared.keeper.store(0, SeqCst);
         ring.shared.gate.fetch_or(Gate::SHUT, SeqCst);
         ring.is_open = false;
-        ring.end_names(|_| true);
+        ring.end_names(EVERYWHERE, |_| true);
         let open = std::mem::take(&mut ring.files).into_iter().flatten().filter(|leased| leased.is_open);
         self.take_back_inos(at);
         open.for_each(|leased| self.close(Ino(leased.file.ino)));
@@ -341,7 +323,7 @@ impl Ring {
         self.with(|state, at| {
             let now = state.env.now();
             state.count_opens(at);
-            state.rings.all[at].end_names(|lease| {
+            state.rings.all[at].end_names(EVERYWHERE, |lease| {
                 now - lease.began > LONGEST_LEASE || !lease.is_joint && now - lease.used > IDLE_LEASE
             });
         });
@@ -350,7 +332,7 @@ impl Ring {
     /// Its program's next calls go through the mount, where the kernel judges them.
     pub fn end_leases(&self) {
         self.with(|state, at| {
-            state.rings.all[at].end_names(|_| true);
+            state.rings.all[at].end_names(EVERYWHERE, |_| true);
             state.rings.all[at].end_files(|_| true);
         });
     }

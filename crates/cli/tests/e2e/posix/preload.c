@@ -129,6 +129,10 @@ static void unseen_calls(void) {
     if (!vfork()) close(fd), _exit(0);
     assert(wait(0) > 0 && write(fd, "v", 1) == 1 && !close(fd));
     holds(name, "v");
+    assert(!close(fast()) && next_name());
+    if (!vfork()) _exit(is_placeholder(open(name, O_CREAT | O_EXCL | O_WRONLY, 0644)));
+    int status;
+    assert(wait(&status) > 0 && !status);
 }
 
 static volatile int logged, handled;
