@@ -59,6 +59,8 @@ pub enum Mark {
     ListingOvertaken,
     /// Counts the names that were fetched ahead of the calls on them.
     NamesForeseen,
+    /// The same for directories, ahead of a walk through a tree.
+    DirectoriesForeseen,
     NameFilterBuilt,
     /// A name was granted along with the word that it doesn't exist.
     VacancyGranted,

@@ -17,7 +17,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
+use crate::fs::{Descent, Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Promises, Sizes, Tails};
@@ -114,6 +114,7 @@ pub struct State {
     pub overtaken: Overtaken,
     pub recent_walks: RecentWalks,
     pub listed: Listed,
+    pub descent: Descent,
     pub orphans: Orphans,
     pub meters: Meters,
     pub troubles: Troubles,
@@ -163,6 +164,7 @@ impl Core {
                 overtaken: Overtaken::default(),
                 recent_walks: RecentWalks::default(),
                 listed: Listed::default(),
+                descent: Descent::default(),
                 orphans: Orphans::default(),
                 meters: Meters::default(),
                 troubles: Troubles::default(),

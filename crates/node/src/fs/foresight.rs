@@ -94,7 +94,7 @@ fn fetch(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<()> {
 
 impl Core {
     /// Runs `calls` and drops their outcomes. The requests that they make at the same moment leave in one write.
-    async fn side_by_side(&self, calls: Vec<impl Future>) {
+    pub(super) async fn side_by_side(&self, calls: Vec<impl Future>) {
         let mut all = pin!(FuturesUnordered::from_iter(calls).count());
         let polling = poll_fn(|context| {
             let poll = Outbox::holding_writes(|| all.as_mut().poll(context));

@@ -77,7 +77,10 @@ impl Node {
         most: usize,
     ) -> Result<Names> {
         let names = self.next_names(listing, dir, after, most).await?;
-        self.core.with(|state| state.listed.note(dir, after, &names));
+        self.core.with(|state| {
+            state.listed.note(dir, after, &names);
+            state.look_beneath(dir, after.is_none(), &names);
+        });
         Ok(names)
     }
 

@@ -104,6 +104,8 @@ impl Node {
             let Entry { ino, file_type } = found.ok_or(Error::NotFound)?;
             if file_type == FileType::Directory {
                 txn.state.locks.expect_directory(ino);
+            } else {
+                txn.state.descent.note_file();
             }
             let file = File::load(txn, ino, Intent::Pass)?;
             if file.is_dir() {

@@ -73,3 +73,54 @@ fn lookups_that_follow_a_listing_seldom_wait_and_see_later_changes() {
         assert!(lister.process.count(Mark::NamesForeseen) > 300);
     });
 }
+
+/// Makes three levels of five directories beneath a new one, and gives that.
+async fn plant_tree(maker: &Client) -> Ino {
+    let top = maker.create(Ino::ROOT, "tree", FileType::Directory).await.unwrap();
+    let mut bare = vec![(top, 0)];
+    while let Some((dir, depth)) = bare.pop() {
+        maker.create(dir, "file", FileType::Regular).await.unwrap();
+        for nth in (0..5).filter(|_| depth < 3) {
+            bare.push((maker.create(dir, &format!("{nth}"), FileType::Directory).await.unwrap(), depth + 1));
+        }
+    }
+    top
+}
+
+/// The directories in `dir`, and whether the listing had to wait.
+async fn directories_in(lister: &Client, dir: Ino) -> (Vec<Ino>, bool) {
+    let (listing, has_waited) = watch(lister.node.list(&mut Default::default(), dir, None, 100)).await;
+    let dirs = listing.unwrap().into_iter().filter(|(_, entry)| entry.file_type == FileType::Directory);
+    (dirs.map(|(_, entry)| entry.ino).collect(), has_waited)
+}
+
+#[test]
+fn a_walk_through_a_tree_seldom_waits_and_sees_later_changes() {
+    play(0..3, small(), async |cluster, [walker, maker]: [Client; 2]| {
+        let (mut to_come, mut listed, mut waits) = (vec![plant_tree(&maker).await], 0, 0);
+        while let Some(dir) = to_come.pop() {
+            if listed % 40 == 20 {
+                // It has been fetched already.
+                maker.create(dir, "late", FileType::Directory).await.unwrap();
+            }
+            let (found, has_waited) = directories_in(&walker, dir).await;
+            to_come.extend(found.into_iter().rev());
+            (listed, waits) = (listed + 1, waits + u32::from(has_waited));
+            cluster.world.sleep(SECOND / 500).await;
+        }
+        assert_eq!(listed, 156 + 4);
+        assert!(waits < listed / 3, "{waits}");
+    });
+}
+
+#[test]
+fn a_walk_that_stays_on_one_level_takes_no_locks_beneath_it() {
+    play(0..3, small(), async |_, [walker, maker]: [Client; 2]| {
+        for dir in directories_in(&walker, plant_tree(&maker).await).await.0 {
+            for dir in directories_in(&walker, dir).await.0 {
+                directories_in(&walker, dir).await;
+            }
+        }
+        assert_eq!(walker.process.count(Mark::DirectoriesForeseen), 0);
+    });
+}
