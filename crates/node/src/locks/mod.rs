@@ -121,6 +121,10 @@ impl Locks {
         if self.recalls.forbid(keys, intent) && !has_pinned() {
             return None;
         }
+        self.use_despite_recalls(keys, intent, now)
+    }
+
+    fn use_despite_recalls(&mut self, keys: &KeyRange, intent: Intent, now: Instant) -> Option<Mode> {
         let (mut from, mut weakest) = (keys.start.clone(), Mode::Exclusive);
         loop {
             let (_, lock) = self.held.range_mut(..=&from).next_back()?;

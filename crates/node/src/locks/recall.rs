@@ -1,7 +1,7 @@
 //! Giving up a range that another node needs.
 //!
-//! From the moment of the recall no new operation may use the range. It goes once those that pinned
-//! it have run, its changes are committed, its sizes are told (`untold`), and the kernel has let go. That commit is the heart of the
+//! From the moment of the recall no new operation may use the range, unless the recall may be waiting for it. It goes once those
+//! that pinned it have run, its changes are committed, its sizes are told (`untold`), and the kernel has let go. That commit is the heart of the
 //! design: it makes commit order the order of versions, for every key.
 //!
 //! With the range goes as much around it as the other node wished for and we aren't using. The cut is
@@ -10,7 +10,7 @@
 
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
-use shoal_format::lock::{Mode, Recall};
+use shoal_format::lock::{Intent, Mode, Recall};
 use shoal_format::{Key, KeyRange, Kind};
 
 use tracing::debug;
@@ -140,6 +140,17 @@ impl State {
     /// the body may list those names from a view, and never recall them (`fs/listing.rs`).
     fn settle_names(&mut self, keys: &KeyRange) -> bool {
         keys.start.kind != Kind::Inode || self.revoke_outdated(&range::kind(keys.start.ino, Kind::Entry))
+    }
+
+    /// Lets a read of a directory's body pass its recall while [`Self::settle_names`] waits. The kernel can't show that
+    /// it is done while a call holds its lock on the directory, and that call may be the one that needs this read.
+    /// It can't starve the recall: no name changes meanwhile, and a request to change one ends the wait.
+    pub fn read_while_names_settle(&mut self, keys: &KeyRange, intent: Intent, now: Instant) -> Option<Mode> {
+        let body = range::body(keys.start.ino);
+        let may_pass = matches!(intent, Intent::Pass | Intent::Read)
+            && range::covers(&body, keys)
+            && self.promises.outdated_directories(&body).next().is_some();
+        may_pass.then(|| self.locks.use_despite_recalls(keys, intent, now))?
     }
 
     /// The keys in `keys` that say that we have a file open.

@@ -287,6 +287,28 @@ def a_kernel_never_hides_a_change_that_another_node_has_seen():
         same([look for look in looks if look[0] > look[1]], [])
 
 
+def a_directory_that_others_are_changing_is_given_up_without_waiting_for_names_to_run_out():
+    """Here none would run out. Each call holds its kernel's lock on the directory while it looks a name up."""
+
+    def churn(prefix):
+        for number in itertools.count():
+            os.mkdir(f"{prefix}-{number}"), os.rename(f"{prefix}-{number}", f"{prefix}-{number}x")
+            os.rmdir(f"{prefix}-{number}x")
+            rounds[0] = 1
+
+    os.mkdir(f"{A}/dir")
+    rounds = mmap.mmap(-1, 1)
+    children = [Child(churn, f"{B}/dir/{name}") for name in "ab"]
+    try:
+        for turn in range(100):
+            rounds[0] = 0
+            eventually(lambda: rounds[0])
+            os.chmod(f"{A}/dir", 0o700 + turn % 8)
+            same(os.stat(f"{B}/dir").st_mode & 0o777, 0o700 + turn % 8)
+    finally:
+        [child.kill() for child in children]
+
+
 def acls_follow_other_nodes():
     """The kernel keeps an ACL for longer than the attributes, so this waits until those have run out."""
     name = "system.posix_acl_access"

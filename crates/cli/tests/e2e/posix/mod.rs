@@ -66,6 +66,7 @@ scenarios! {
         a_new_owner_of_a_whole_tree_has_a_say_over_the_files_that_another_kernel_holds: "--nodes 2 --servers 1",
         a_listing_that_is_slow_to_be_taken_in_brings_no_deleted_file_back: "--nodes 3 --servers 1 --set lease=30s",
         a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2 --set kernel_cache_time=30s",
+        a_directory_that_others_are_changing_is_given_up_without_waiting_for_names_to_run_out: "--nodes 2 --servers 1 --set kernel_cache_time=1h --set lease=1h",
         acls_follow_other_nodes: "--nodes 2",
         mappings_see_writes_and_are_seen: "--nodes 2",
         a_mapping_under_page_faults_is_never_stale: "--nodes 2",
