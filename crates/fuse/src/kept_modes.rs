@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 use shoal_node::Attr;
 
-/// The mode, user and group.
+/// The mode, user and group. A notice of a `chown` is no proof, since its look may have found no way to the file.
 type Mode = (u16, u32, u32);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,9 +29,9 @@ struct File {
     changes: u32,
 }
 
+#[derive(Default)]
 pub struct KeptModes {
     files: Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>,
-    with_owners: bool,
 }
 
 /// The kernel may have an older mode for this file.
@@ -43,14 +43,9 @@ pub struct Doubt {
 }
 
 impl KeptModes {
-    /// `with_owners` makes a file's user and group part of its mode, for a mount that can't heed a notice of a `chown`.
-    pub fn new(with_owners: bool) -> Self {
-        Self { files: Mutex::default(), with_owners }
-    }
-
     /// Notes a mode that is about to be sent. `first` is its stage if we know nothing of the file.
     fn note<T>(&self, attr: &Attr, first: Stage, then: impl FnOnce(&mut File) -> T) -> T {
-        let mode = if self.with_owners { (attr.mode, attr.uid, attr.gid) } else { (attr.mode, 0, 0) };
+        let mode = (attr.mode, attr.uid, attr.gid);
         let files = &mut *self.files.lock();
         let file = files.entry(attr.ino).or_insert(File { mode, stage: first, changes: 0 });
         if file.mode != mode {

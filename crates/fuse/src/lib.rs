@@ -12,6 +12,7 @@ mod callers;
 mod control;
 mod convert;
 mod credentials;
+mod entrance;
 mod held;
 mod hurry;
 mod kept_modes;
@@ -127,6 +128,11 @@ impl Mount {
             );
             node.report_unsafe_sendfile();
         }
+        if is_root() && !outside::can_look() {
+            warn!(
+                "this process may not open files by handle, so the mount has the limits of one that root didn't make; give it CAP_DAC_READ_SEARCH (in Docker, `--cap-add DAC_READ_SEARCH`)"
+            );
+        }
         let open_files = Arc::new(OpenFiles::new()?);
         let (revoker, warden) = (Revoker::new(node.env(), &at, open_files.clone()), Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
@@ -154,7 +160,7 @@ impl Mount {
         });
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
-        revoker.device.get_or_init(|| identity.device);
+        revoker.entrance.device.get_or_init(|| identity.device);
         if let Err(error) = attach::limit_dirty_pages(identity) {
             debug!(%error, "can't limit the mount's dirty pages");
         }

@@ -6,18 +6,21 @@
 //! Waiting for the inode's lock would be simpler. But its next holder may be a write that waits for another node, whose
 //! append waits for us.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_format::Ino;
 use shoal_ring::BEST_IO_SIZE;
+use tracing::warn;
 
-use crate::outside;
+use crate::entrance::Entrance;
+use crate::outside::{self, Kept};
 
 /// It doubles so many times, which takes a quarter of a second.
 const NAP: Duration = Duration::from_micros(125);
 const DOUBLINGS: u32 = 10;
+/// With no way left into the mount, the caller gets ten seconds. To wait for ever would hang it, and other nodes' appends.
+const BLIND_NAPS: u32 = 80;
 
 /// A value for `st_blksize`.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,16 +32,27 @@ impl Mark {
         Self(last.map(|last| last.0).filter(|last| *last > BEST_IO_SIZE / 8).unwrap_or(BEST_IO_SIZE) / 2)
     }
 
-    /// Also returns if `is_awaited` says that it no longer matters, or if no look could reach the file either. It blocks.
-    pub fn wait_until_seen(self, at: &Arc<Path>, ino: Ino, holds_lock: bool, is_awaited: impl Fn() -> bool) {
-        for naps in 0u32.. {
-            if !is_awaited() || outside::kept_block_size(at, ino).is_none_or(|kept| kept == self.0) {
-                return;
+    /// Also returns if `is_awaited` says that it no longer matters. It blocks.
+    pub fn wait_until_seen(
+        self,
+        entrance: &Arc<Entrance>,
+        ino: Ino,
+        holds_lock: bool,
+        is_awaited: impl Fn() -> bool,
+    ) {
+        let mut blind_naps = 0;
+        for naps in (0u32..).take_while(|_| is_awaited()) {
+            match outside::kept(entrance, ino) {
+                Kept::Attributes(kept) if kept.stx_blksize != self.0 => {}
+                Kept::Attributes(_) | Kept::Nothing => return,
+                Kept::Unknown if blind_naps < BLIND_NAPS => blind_naps += 1,
+                Kept::Unknown => return warn!(?ino, "can't see whether the kernel has taken in an answer"),
             }
             // The kernel may have let the inode go, and made it anew for us. A request under its lock would settle that.
             if naps == DOUBLINGS && holds_lock {
-                let at = at.clone();
-                let _ = std::thread::Builder::new().spawn(move || outside::look_between_writes(&at, ino));
+                let entrance = entrance.clone();
+                let _ =
+                    std::thread::Builder::new().spawn(move || outside::look_between_writes(&entrance, ino));
             }
             std::thread::sleep(NAP * 2u32.pow(naps.min(DOUBLINGS)));
         }

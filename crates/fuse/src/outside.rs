@@ -9,14 +9,15 @@ use std::ffi::CString;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use rustix::fs::{
-    AtFlags, Mode, OFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat,
-};
+use rustix::fs::{AtFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
+use rustix::io::Errno;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_format::Ino;
 
+use crate::entrance::{Entrance, ONLY_PATH};
 use crate::open_files::ENDLESS;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
@@ -48,41 +49,46 @@ pub fn catch_up(at: &Path) {
     call(|| unsafe { libc::getxattr(at.as_ptr(), c"system.shoal".as_ptr(), std::ptr::null_mut(), 0) });
 }
 
-/// Has the kernel take in these files' present owners and sizes. Only root can. False if it kept disregarding them.
-pub fn look_at(at: &Path, inos: &[Ino]) -> bool {
+/// Whether this process may open a file by its number, which all looks but those of `reach` need.
+/// Root often may not in a container: it takes `CAP_DAC_READ_SEARCH` over the whole machine.
+pub fn can_look() -> bool {
+    static ANSWER: LazyLock<bool> = LazyLock::new(|| {
+        // The kernel checks the right first, and `/proc` then knows no number.
+        let try_one = || {
+            let proc = rustix::fs::open("/proc", ONLY_PATH, rustix::fs::Mode::empty()).ok()?;
+            within(&proc, || open_by_number(Ino::ROOT).err())?
+        };
+        crate::is_root() && call(try_one).flatten() == Some(Errno::STALE)
+    });
+    *ANSWER
+}
+
+/// Has the kernel take in these files' present owners and sizes. False if it kept disregarding them, or a look couldn't be made.
+pub fn look_at(entrance: &Entrance, inos: &[Ino]) -> bool {
     let mut is_all_in = true;
     let wanted = StatxFlags::UID | StatxFlags::GID | StatxFlags::SIZE;
     let is_taken_in = |file: &OwnedFd| {
-        let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted).ok();
+        let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted);
         let (present, kept) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
-        Some(
-            (kept.stx_uid, kept.stx_gid) == (present.stx_uid, present.stx_gid)
-                && (kept.stx_size == present.stx_size
-                    || (present.stx_size..ENDLESS).contains(&kept.stx_size)),
-        )
+        Ok((kept.stx_uid, kept.stx_gid) == (present.stx_uid, present.stx_gid)
+            && (kept.stx_size == present.stx_size || (present.stx_size..ENDLESS).contains(&kept.stx_size)))
     };
-    as_looker(at, || {
-        for file in inos.iter().filter_map(|ino| open_by_number(*ino)) {
-            is_all_in &= (0..LOOKS).any(|_| is_taken_in(&file) != Some(false));
-        }
-    });
-    is_all_in
+    let look = |file: &OwnedFd| {
+        let outcome = (0..LOOKS).map(|_| is_taken_in(file)).find(|outcome| *outcome != Ok(false));
+        is_all_in &= matches!(outcome, Some(Ok(true) | Err(Errno::STALE)));
+    };
+    as_looker(entrance, inos, look) && is_all_in
 }
 
 /// The same, at a moment when no write to the file is under way. Setting a time waits for that, and
 /// the mount knows not to set it.
-pub fn look_between_writes(at: &Path, ino: Ino) {
+pub fn look_between_writes(entrance: &Entrance, ino: Ino) {
     let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
     let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
-    as_looker(at, || _ = open_by_number(ino).map(|file| utimensat(file, "", &times, AtFlags::EMPTY_PATH)));
+    as_looker(entrance, &[ino], |file| _ = utimensat(file, "", &times, AtFlags::EMPTY_PATH));
 }
 
-/// As [`call`], with the mount for a working directory. Unlike opening it for reading, that takes no request.
-fn call_within<T: Send>(at: &Path, inside: impl FnOnce() -> T + Send) -> Option<T> {
-    call(|| within(&rustix::fs::open(at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?, inside))?
-}
-
-/// With `dir` for a working directory. Only within a [`call`].
+/// With `dir` for a working directory. Unlike opening it for reading, that takes no `OPENDIR`. Only within a [`call`].
 pub fn within<T>(dir: &OwnedFd, inside: impl FnOnce() -> T) -> Option<T> {
     // SAFETY: this gives the thread a working directory of its own, and touches no descriptor.
     unsafe { unshare_unsafe(UnshareFlags::FS) }.ok()?;
@@ -93,32 +99,38 @@ pub fn within<T>(dir: &OwnedFd, inside: impl FnOnce() -> T) -> Option<T> {
     Some(result)
 }
 
-fn as_looker(at: &Path, look: impl FnOnce() + Send) {
-    call_within(at, || {
+fn as_looker(entrance: &Entrance, inos: &[Ino], look: impl FnMut(&OwnedFd) + Send) -> bool {
+    let looking = || {
         let thread = nix::unistd::gettid().as_raw() as u32;
         LOOKERS.lock().insert(thread);
-        look();
+        let were_all_reached = entrance.open_each(inos, look);
         LOOKERS.lock().remove(&thread);
-    });
-}
-
-/// The size that the kernel has for a file, which it doesn't ask us for. Only root can find out.
-pub fn kept_size(at: &Path, ino: Ino) -> Option<u64> {
-    call_within(at, || {
-        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        Some(statx(open_by_number(ino)?, "", how, StatxFlags::SIZE).ok()?.stx_size)
-    })?
-}
-
-/// The same, of `st_blksize`. It sends no request about the file itself, unless the kernel has let it go.
-pub fn kept_block_size(at: &Path, ino: Ino) -> Option<u32> {
-    let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let kept = if ino == Ino::ROOT {
-        call(|| statx(rustix::fs::CWD, at, how, StatxFlags::SIZE).ok())
-    } else {
-        call_within(at, || statx(open_by_number(ino)?, "", how, StatxFlags::SIZE).ok())
+        were_all_reached
     };
-    Some(kept??.stx_blksize)
+    can_look() && call(looking) == Some(true)
+}
+
+/// What the kernel has for a file.
+pub enum Kept {
+    Attributes(Box<Statx>),
+    /// The file has been deleted.
+    Nothing,
+    /// We can't find out.
+    Unknown,
+}
+
+/// It sends no request about the file itself, unless the kernel has let it go.
+pub fn kept(entrance: &Entrance, ino: Ino) -> Kept {
+    let mut kept = Kept::Nothing;
+    let look = |file: &OwnedFd| {
+        let found = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        kept = found.map_or(Kept::Unknown, |found| Kept::Attributes(found.into()));
+    };
+    if as_looker(entrance, &[ino], look) { kept } else { Kept::Unknown }
+}
+
+pub fn kept_size(entrance: &Entrance, ino: Ino) -> Option<u64> {
+    if let Kept::Attributes(kept) = kept(entrance, ino) { Some(kept.stx_size) } else { None }
 }
 
 /// Has the kernel take in a file's present mode and owner, and says whether it has. Only within a [`call`].
@@ -141,7 +153,7 @@ pub fn is_looking(thread: u32) -> bool {
 }
 
 /// On the mount of the working directory.
-pub fn open_by_number(ino: Ino) -> Option<OwnedFd> {
+pub fn open_by_number(ino: Ino) -> Result<OwnedFd, Errno> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, then the number's halves and its generation.
     let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
@@ -149,6 +161,7 @@ pub fn open_by_number(ino: Ino) -> Option<OwnedFd> {
     unsafe {
         let flags = libc::O_PATH | libc::O_CLOEXEC;
         let fd = libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_ptr(), flags);
-        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))
+        let failure = || Errno::from_raw_os_error(nix::errno::Errno::last_raw());
+        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32)).ok_or_else(failure)
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
@@ -23,6 +23,7 @@ use shoal_format::Ino;
 use shoal_node::{Cached, LateTimeouts, OuterCache, Revocation};
 
 use crate::answers::Answers;
+use crate::entrance::Entrance;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
 use crate::requests::Requests;
@@ -37,9 +38,7 @@ pub const NO_PAGES: i64 = -1;
 #[derive(Clone)]
 pub struct Revoker {
     env: Env,
-    at: Arc<Path>,
-    /// The mount's, from before its first request.
-    pub device: Arc<OnceLock<(u32, u32)>>,
+    pub entrance: Arc<Entrance>,
     pub answers: Arc<Answers>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
@@ -58,13 +57,13 @@ struct Job {
 
 impl Revoker {
     pub fn new(env: &Env, at: &Path, open_files: Arc<OpenFiles>) -> Self {
+        let entrance = Arc::new(Entrance::new(at));
         Self {
             env: env.clone(),
-            at: at.into(),
-            device: Arc::default(),
             answers: Arc::new(Answers::new(env)),
             kept_sizes: Arc::default(),
-            setters: Arc::new(Setters::new(open_files.clone(), at)),
+            setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())),
+            entrance,
             open_files,
             connection: Arc::default(),
             notifier: Arc::default(),
@@ -209,12 +208,12 @@ impl OuterCache for Revoker {
     }
 
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
-        let (env, at) = (self.env.clone(), self.at.clone());
-        async move { env.blocking(move || outside::look_at(&at, &inos)).await }.boxed()
+        let (env, entrance) = (self.env.clone(), self.entrance.clone());
+        async move { env.blocking(move || outside::look_at(&entrance, &inos)).await }.boxed()
     }
 
     fn can_refresh(&self) -> bool {
-        crate::is_root()
+        outside::can_look()
     }
 
     fn raise_size(&self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {

@@ -11,7 +11,6 @@
 //! A file has at most one such answer on its way.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::sync::Arc;
 
 use fuser::{FileHandle, Request};
@@ -19,6 +18,7 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 
 use crate::callers;
+use crate::entrance::Entrance;
 use crate::marks::Mark;
 use crate::open_files::OpenFiles;
 
@@ -65,7 +65,7 @@ struct File {
 pub struct Setters {
     files: Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>,
     open_files: Arc<OpenFiles>,
-    at: Arc<Path>,
+    entrance: Arc<Entrance>,
 }
 
 /// Lasts from before the attributes for an answer are read until it is sent.
@@ -137,8 +137,8 @@ impl Drop for Turn {
 }
 
 impl Setters {
-    pub fn new(open_files: Arc<OpenFiles>, at: &Path) -> Self {
-        Self { files: Mutex::default(), open_files, at: at.into() }
+    pub fn new(open_files: Arc<OpenFiles>, entrance: Arc<Entrance>) -> Self {
+        Self { files: Mutex::default(), open_files, entrance }
     }
 
     pub fn begin(self: &Arc<Self>, ino: Ino, setter: Setter, proof: Proof, lapses: Option<u64>) -> Turn {
@@ -171,7 +171,7 @@ impl Setters {
         let Some(Some(answer)) = self.change(ino, overtake) else { return };
         let is_awaited = || self.change(ino, |file| file.on_its_way) == Some(Some(answer));
         match answer.mark {
-            Some(mark) => mark.wait_until_seen(&self.at, ino, answer.proof == Proof::Lock, is_awaited),
+            Some(mark) => mark.wait_until_seen(&self.entrance, ino, answer.proof == Proof::Lock, is_awaited),
             None => callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
         }
         self.change(ino, |file| file.on_its_way.take_if(|last| *last == answer));

@@ -41,6 +41,7 @@ use tracing::warn;
 
 use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
+use crate::outside;
 use crate::sweep::{Progress, Sweep, Unfilled};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
@@ -254,7 +255,7 @@ impl Warden {
     }
 
     fn restore_sizes(node: &Node, open_files: &OpenFiles) {
-        if !crate::is_root() {
+        if !outside::can_look() {
             return open_files.strand();
         }
         let inos = open_files.inodes();

@@ -34,7 +34,7 @@ impl Mounted {
             match self.warden.lapses() {
                 None => self.node.env().sleep(self.node.settings().heartbeat / 16).await,
                 now if now == lapses => return Ok(attr),
-                _ if !crate::is_root() => return Err(Error::EndUnknown),
+                _ if self.kept_size(ino).await.is_none() => return Err(Error::EndUnknown),
                 now => {
                     Box::pin(self.node.show_size(ino)).await;
                     lapses = now;

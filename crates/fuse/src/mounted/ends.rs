@@ -76,12 +76,25 @@ impl Mounted {
             env.detach(Lane::Prompt, async move { node.show_size(ino).await });
             env.sleep(NAP * 2u32.pow(tries.min(10))).await;
         }
-        let (_alone, at) = (self.measuring.lock().await, self.at.clone());
+        let _alone = self.measuring.lock().await;
         let kept = async {
             self.revoker.drop_attributes(ino);
-            env.blocking(move || outside::kept_size(&at, ino).unwrap_or(0)).await
+            // A mount that can never look has stranded whatever may be endless.
+            let may_be_endless = outside::can_look() && self.warden.lapses() != Some(0);
+            self.kept_size(ino).await.unwrap_or(if may_be_endless { ENDLESS } else { 0 })
         };
         self.node.measure_kept_size(ino, kept).await;
+    }
+
+    /// `None` if we can't make the kernel look at this file.
+    pub(super) async fn kept_size(&self, ino: Ino) -> Option<u64> {
+        let entrance = self.revoker.entrance.clone();
+        self.node.env().blocking(move || outside::kept_size(&entrance, ino)).await
+    }
+
+    fn look_between_writes(&self, ino: Ino) {
+        let entrance = self.revoker.entrance.clone();
+        self.node.env().spawn_blocking(Box::new(move || outside::look_between_writes(&entrance, ino)));
     }
 
     /// After an asynchronous write past the end has failed, the kernel truncates the file to its own idea of the size.
@@ -99,8 +112,7 @@ impl Mounted {
         }
         // The kernel disregards a look during a truncation. So a size is raised now, or lowered afterwards.
         if attr.size < size {
-            let at = self.at.clone();
-            env.spawn_blocking(Box::new(move || outside::look_between_writes(&at, ino)));
+            self.look_between_writes(ino);
         } else if let Some(recount) = self.kept_sizes.begin_recount(ino, false) {
             let floor = if self.push_size(ino, attr.size).await { attr.size } else { 0 };
             self.kept_sizes.end_recount(recount, Found::AtLeast(floor));
@@ -128,7 +140,7 @@ impl Mounted {
     /// It would leave its descriptor's position at [`ENDLESS`]. Once the kernel has looked, the same call will work,
     /// and `EINTR` is the error after which programs make it again.
     async fn refuse_endless_append(&self, ino: Ino) -> Result<Error> {
-        if !crate::is_root() {
+        if self.kept_size(ino).await.is_none() {
             return Ok(Error::EndUnknown);
         }
         self.refuse_write(ino).await.map(|_| Error::Interrupted)
@@ -138,8 +150,7 @@ impl Mounted {
     pub(super) async fn recount(&self, ino: Ino, size: u64, is_opening: bool) {
         let Some(recount) = self.kept_sizes.begin_recount(ino, is_opening) else { return };
         self.revoker.drop_attributes(ino);
-        let at = self.at.clone();
-        let found = match self.node.env().blocking(move || outside::kept_size(&at, ino)).await {
+        let found = match self.kept_size(ino).await {
             Some(kept) => Found::Exactly(kept),
             None => Found::AtLeast(if self.push_size(ino, size).await { size } else { 0 }),
         };
@@ -195,8 +206,7 @@ impl Mounted {
             // The file was truncated, but the kernel will raise its size to where it thought that the write
             // went. So would every append after it, whatever it was told in the middle of one.
             node.note_kept_size(ino, offset + data.len() as u64);
-            let at = self.at.clone();
-            node.env().spawn_blocking(Box::new(move || outside::look_between_writes(&at, ino)));
+            self.look_between_writes(ino);
         }
         // The kernel drops it too, but only after it has raised the size.
         if is_tail_kept {

@@ -70,7 +70,7 @@ impl Mounted {
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
-            kept_modes: KeptModes::new(!crate::is_root()),
+            kept_modes: KeptModes::default(),
             revoker,
             warden,
             held,

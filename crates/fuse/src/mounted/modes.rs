@@ -37,11 +37,10 @@ impl Mounted {
             env.blocking(move || setters.wait_for(ino)).await;
         }
         // Root can afford to check even this.
-        if doubt.was_set && !crate::is_root() {
+        if doubt.was_set && !outside::can_look() {
             return Ok(());
         }
-        let device = *self.revoker.device.get().ok_or(Error::ModeUnknown)?;
-        let target = Target { ino, at: self.at.clone(), device, thread: asker.thread };
+        let target = Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread };
         let (mut naps, mut walks) = (0, 0);
         while naps < NAPS && walks < WALKS {
             match self.look_at_mode(&target, attr.file_type).await? {
@@ -57,7 +56,7 @@ impl Mounted {
     /// Whether the kernel has taken the present mode in. `None` if we found no way to the file.
     async fn look_at_mode(&self, target: &Target, file_type: FileType) -> Result<Option<bool>> {
         let target = target.clone();
-        if crate::is_root() {
+        if outside::can_look() {
             let target = target.clone();
             if let found @ Some(_) = self.look(move || target.by_number()).await {
                 return Ok(found);

@@ -5,23 +5,22 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
-use crate::convert;
 use crate::marks::Mark;
 use crate::setters::{Proof, Setter, Turn};
+use crate::{convert, outside};
 
 fn marked(attr: &Attr, mark: Option<Mark>) -> FileAttr {
     let plain = convert::attr(attr);
     FileAttr { blksize: mark.map_or(plain.blksize, |mark| mark.0), ..plain }
 }
 
-impl Setter {
-    /// Refuses one whose answer we could never know to be in. It comes before anything is changed.
-    pub fn check(self, can_mark: bool) -> Result<()> {
-        if self.thread != 0 || can_mark && crate::is_root() { Ok(()) } else { Err(Error::NotPermitted) }
-    }
-}
-
 impl Mounted {
+    /// Refuses one whose answer we could never know to be in. It comes before anything is changed.
+    pub fn check_setter(&self, setter: Setter, can_mark: bool) -> Result<()> {
+        let can_see_mark = || can_mark && outside::can_look() && self.revoker.entrance.is_in_place();
+        if setter.thread != 0 || can_see_mark() { Ok(()) } else { Err(Error::NotPermitted) }
+    }
+
     pub fn take_turn(&self, ino: Ino, setter: Setter, proof: Proof) -> Turn {
         self.revoker.setters.begin(ino, setter, proof, self.warden.lapses())
     }

@@ -41,8 +41,11 @@ impl Requests {
         self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
-        let allowed =
-            if new.file_type == shoal_node::FileType::Regular { setter.check(false) } else { Ok(()) };
+        let allowed = if new.file_type == shoal_node::FileType::Regular {
+            self.mounted.check_setter(setter, false)
+        } else {
+            Ok(())
+        };
         answer!(
             self,
             reply,
@@ -102,7 +105,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        answer!(self, reply, asker, |fs| { setter.check(true)?; fs.set_attr(asker, ino(file), &set, by).await },
+        answer!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.set_attr(asker, ino(file), &set, by).await },
             |attr| fs.changed_attr(reply, turn, attr, set.size.is_some()).await);
     }
 
@@ -144,7 +147,7 @@ impl Filesystem for Requests {
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
-        answer!(self, reply, |fs| { setter.check(true)?; fs.create(asker, dir, &name, new, flags).await },
+        answer!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
             |attr| fs.created(reply, setter, (dir, &name), attr, flags).await);
     }
 
@@ -163,7 +166,7 @@ impl Filesystem for Requests {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        answer!(self, reply, asker, |fs| { setter.check(true)?; fs.node.link(ino(file), dir, &name).await },
+        answer!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.node.link(ino(file), dir, &name).await },
             |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 

@@ -10,8 +10,8 @@ use crate::harness::Scratch;
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
-        "caches", "ends", "locks", "mappings", "modes", "pages", "paused", "preload", "setters", "sizes",
-        "space", "timeouts", "untold",
+        "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "preload", "setters",
+        "sizes", "space", "timeouts", "untold",
     ]
     .contains(&module);
     if module == "pages" {
@@ -79,6 +79,10 @@ scenarios! {
         a_new_mode_reaches_a_mount_that_is_left_only_in_another_namespace: "--nodes 2 --servers 1",
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1 --set kernel_cache_time=100ms",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
+    }
+    looks {
+        a_root_that_may_not_open_by_handle_says_so_and_gives_no_zeros: "--nodes 2 --servers 1",
+        a_mount_that_has_been_detached_still_takes_in_owners_and_sizes: "--nodes 2 --servers 1",
     }
     timeouts {
         a_starved_lookup_keeps_no_former_attributes: "--nodes 2 --servers 1",

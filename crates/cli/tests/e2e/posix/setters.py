@@ -42,15 +42,17 @@ def starved(node, prepare, waits_in=b"fuse_do_setattr"):
         return os.sched_getscheduler(0), os.sched_getparam(0).sched_priority
 
     def take_the_processor():
+        flags[has_started] = 1
         eventually(lambda: flags[may_take])
         outrank(2)
         until, flags[is_taken] = time.monotonic() + 30, 1
         while not flags[is_over] and time.monotonic() < until:
             pass
 
-    flags, (is_ready, may_set, may_take, is_taken, is_over) = mmap.mmap(-1, 5), range(5)
+    flags, (is_ready, has_started, may_set, may_take, is_taken, is_over) = mmap.mmap(-1, 6), range(6)
     setter, hog = Child(set_attributes), Child(take_the_processor)
-    eventually(lambda: flags[is_ready])
+    # A child closes the descriptors that it inherits, which takes the node.
+    eventually(lambda: flags[is_ready] and flags[has_started])
     try:
         with paused(node):
             flags[may_set] = 1

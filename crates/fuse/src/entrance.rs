@@ -1,0 +1,102 @@
+//! Finds a way into our own mount, for a look that no program has asked for.
+//!
+//! We can't keep a descriptor, since `umount` would then find the mount busy. The place where it was made nearly always
+//! serves. After `umount -l`, or under another mount, we borrow a way from some process that still has one.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, openat, statx};
+use rustix::io::Errno;
+use shoal_format::Ino;
+
+use crate::{mount_table, outside};
+
+/// Opening a file so takes no request, and no permission on the file itself.
+pub const ONLY_PATH: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+
+pub struct Entrance {
+    /// Where the mount was made. Something else may be there by now.
+    pub at: PathBuf,
+    /// The mount's, from before its first request.
+    pub device: OnceLock<(u32, u32)>,
+    /// The last way that was borrowed.
+    borrowed: Mutex<Option<PathBuf>>,
+}
+
+impl Entrance {
+    pub fn new(at: &Path) -> Self {
+        Self { at: at.into(), device: OnceLock::new(), borrowed: Mutex::default() }
+    }
+
+    /// Whether the mount is still where it was made. That takes no request.
+    pub fn is_in_place(&self) -> bool {
+        self.identify(CWD, &self.at).is_some()
+    }
+
+    /// Calls `look` with each of these files that still exists. False if we found no way to one of them.
+    /// Only within an [`outside::call`].
+    pub fn open_each(&self, inos: &[Ino], mut look: impl FnMut(&OwnedFd)) -> bool {
+        let mut left = BTreeSet::from_iter(inos.iter().copied());
+        let mut try_way = |way: &Path| {
+            let Some((found, ino, file_type)) = self.open_if_ours(way) else { return false };
+            if left.remove(&ino) {
+                look(&found);
+            }
+            if file_type == FileType::Directory && !left.is_empty() {
+                let is_left = |ino: &Ino| match outside::open_by_number(*ino) {
+                    Err(error) => error != Errno::STALE,
+                    Ok(file) => {
+                        look(&file);
+                        false
+                    }
+                };
+                outside::within(&found, || left.retain(is_left));
+            }
+            left.is_empty()
+        };
+        let last = || self.borrowed.lock().clone();
+        if try_way(&self.at) || last().is_some_and(|way| try_way(&way)) {
+            return true;
+        }
+        let processes = listed("/proc".into()).filter_map(|it| it.file_name()?.to_str()?.parse().ok());
+        let way = processes.flat_map(|process| self.ways_of(process)).find(|way| try_way(way));
+        way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
+    }
+
+    /// Paths to whatever a thread has that may be on the mount.
+    pub fn ways_of(&self, thread: u32) -> impl Iterator<Item = PathBuf> + use<> {
+        let own = PathBuf::from(format!("/proc/{thread}"));
+        let device = self.device.get().map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+        let root = own.join("root");
+        let mounts = (mount_table::read(thread).into_iter().flatten())
+            .filter(move |mount| mount.device == device.as_bytes())
+            .filter_map(move |mount| Some(root.join(mount.at.strip_prefix("/").ok()?)));
+        let held = ["cwd", "root", "exe"].map(|link| own.join(link));
+        held.into_iter().chain(listed(own.join("fd"))).chain(mounts).chain(listed(own.join("map_files")))
+    }
+
+    pub fn open_if_ours(&self, path: &Path) -> Option<(OwnedFd, Ino, FileType)> {
+        // Twice, so that we hold no file of another file system, and since the path may change in between.
+        self.identify(CWD, path)?;
+        let file = openat(CWD, path, ONLY_PATH, Mode::empty()).ok()?;
+        let (ino, file_type) = self.identify(&file, Path::new(""))?;
+        Some((file, ino, file_type))
+    }
+
+    /// `None` if it isn't on our mount. Its file system isn't asked.
+    pub fn identify(&self, dir: impl AsFd, path: &Path) -> Option<(Ino, FileType)> {
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
+        let found = statx(dir, path, how, StatxFlags::INO | StatxFlags::TYPE).ok()?;
+        (Some(&(found.stx_dev_major, found.stx_dev_minor)) == self.device.get())
+            .then(|| (Ino(found.stx_ino), FileType::from_raw_mode(found.stx_mode.into())))
+    }
+}
+
+fn listed(dir: PathBuf) -> impl Iterator<Item = PathBuf> {
+    std::fs::read_dir(dir).into_iter().flatten().filter_map(io::Result::ok).map(|entry| entry.path())
+}
