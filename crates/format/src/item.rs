@@ -33,28 +33,28 @@ pub struct Stamp {
     pub changed: Timestamp,
     /// Subdirectories made, less those removed.
     pub subdirs: i32,
+    pub changes: u64,
 }
 
 impl Stamp {
-    /// A stamp's time is true to this many nanoseconds, and what is left over counts its changes.
-    const TICK: i128 = 100_000;
-
-    /// The time for a node's stamp, which had `before`, after one more change.
-    pub fn next_time(before: Option<Timestamp>, now: Timestamp) -> Timestamp {
-        let count = |before: Timestamp| (before.0.rem_euclid(Self::TICK) + 1) % Self::TICK;
-        before.map_or(now, |before| Timestamp(now.0 - now.0.rem_euclid(Self::TICK) + count(before)))
+    /// After one more change.
+    pub fn next(self, now: Timestamp, subdirs: i32) -> Self {
+        Self {
+            changed: if self.changes == 0 { now } else { now.max(self.changed) },
+            subdirs: self.subdirs.wrapping_add(subdirs),
+            changes: self.changes.saturating_add(1),
+        }
     }
 
-    /// The directory's time, from those of its stamps: the end of the latest tick, and the sum of the counts.
-    /// So a change moves it even if its node's clock is behind.
-    pub fn time_of_all(times: &[Timestamp]) -> Option<Timestamp> {
-        let tick = times.iter().max()?.0.div_euclid(Self::TICK) + 1;
-        let count = times.iter().map(|time| time.0.rem_euclid(Self::TICK)).sum::<i128>() % Self::TICK;
-        Some(Timestamp(tick.saturating_mul(Self::TICK).saturating_add(count)))
+    /// The directory's time: the latest of its stamps', and a nanosecond for each change.
+    /// So every change makes it later, even if its node's clock is behind.
+    pub fn time_of_all(stamps: &[Self]) -> Option<Timestamp> {
+        let latest = stamps.iter().map(|stamp| stamp.changed).max()?;
+        Some(Timestamp(latest.0.saturating_add(stamps.iter().map(|stamp| i128::from(stamp.changes)).sum())))
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_onto(self, Vec::with_capacity(16))
+        codec::encode_onto(self, Vec::with_capacity(24))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
@@ -121,20 +121,20 @@ impl Span {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]
     fn every_change_by_a_slow_clock_gives_a_directory_a_time_that_it_never_had() {
-        let (ahead, mut seen) = (Timestamp(1_800_000_000_123_456_789), BTreeSet::new());
-        let mut stamps = [Some(ahead), None, None];
-        for change in 0..99_000 {
-            let now = Timestamp(ahead.0 - 60_000_000_000 + change * 99_991);
-            let stamp = &mut stamps[1 + change as usize % 2];
-            *stamp = Some(Stamp::next_time(*stamp, now));
-            let time = Stamp::time_of_all(&Vec::from_iter(stamps.into_iter().flatten())).unwrap();
-            assert!(time >= ahead && (change == 0 || seen.insert(time)), "change {change}");
+        let mut last = Timestamp(1_800_000_000_123_456_789);
+        let (behind, mut stamps) = (last.0 - 60_000_000_000, [Stamp::default(); 3]);
+        stamps[0] = stamps[0].next(last, 0);
+        for change in 0..300_000 {
+            // In the end the clock that was ahead is set back too.
+            let stamp = &mut stamps[if change < 299_000 { 1 + change as usize % 2 } else { 0 }];
+            *stamp = stamp.next(Timestamp(behind + change * 99_991), 0);
+            let time = Stamp::time_of_all(&stamps).unwrap();
+            assert!(time > last && time.0 - last.0 <= 2, "change {change}");
+            last = time;
         }
     }
 }

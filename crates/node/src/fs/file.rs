@@ -55,14 +55,14 @@ impl File {
         let mut file = File { is_joint, ..File::new(ino, inode) };
         // Storing an inode deletes its stamps, and nobody can add one until that is committed.
         if file.is_dir() && !is_joint && txn.state.items.changed(&Key::inode(ino)).is_none() {
-            let mut times = Vec::new();
+            let mut stamps = Vec::new();
             for (key, value) in txn.scan(&range::kind(ino, Kind::Stamp), usize::MAX)? {
                 let stamp = Stamp::decode(&value)?;
-                times.push(stamp.changed);
+                stamps.push(stamp);
                 file.nlink = file.nlink.wrapping_add_signed(stamp.subdirs);
                 file.stamps.push(key);
             }
-            if let Some(changed) = Stamp::time_of_all(&times) {
+            if let Some(changed) = Stamp::time_of_all(&stamps) {
                 (file.mtime, file.ctime) = (changed, changed);
             }
         }
@@ -103,11 +103,9 @@ impl File {
             return self.store(txn);
         }
         let key = Key::stamp(self.ino, txn.state.life().slot);
-        let before = txn.decode(&key, Stamp::decode)?;
-        let changed = Stamp::next_time(before.map(|it| it.changed), now);
-        let subdirs = before.unwrap_or_default().subdirs.wrapping_add(subdirs);
+        let before = txn.decode(&key, Stamp::decode)?.unwrap_or_default();
         txn.state.link.stamped.insert(self.ino);
-        txn.put(key, &Stamp { changed, subdirs }.encode())
+        txn.put(key, &before.next(now, subdirs).encode())
     }
 
     /// One step of deleting a file that has no name and is open nowhere. True if it is gone.
