@@ -8,9 +8,13 @@
 //!
 //! Invariant: an answer is listed from before its timeouts are worked out until it is known to be in. If that took longer
 //! than [`SLACK`], it then stays listed until they are over. So the node needn't trust the watcher to be on time.
+//!
+//! Nobody waits for a node that has lost its lease. So as a lease closes, the warden makes those callers run (`hurry`).
+//! No timeout is given from then on, and none is longer than the time that is then left.
 
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,6 +24,7 @@ use shoal_env::{Env, Instant};
 use shoal_format::Ino;
 use shoal_node::{Attr, LateAnswer, LateTimeouts, SLACK};
 
+use crate::answered::Answered;
 use crate::callers::Progress;
 
 /// How often the watcher looks, and how old an answer must be. A thread's last promise lasts a few times this much longer.
@@ -37,10 +42,14 @@ struct Answer {
     progress: Option<Progress>,
 }
 
-#[derive(Default)]
 struct Tables {
     by_thread: HashMap<u32, Answer, FixedState>,
     late: LateTimeouts,
+    /// Includes all of `by_thread`.
+    answered: Answered,
+    /// When the last lease that the warden has been told of closes, and the longest timeout that it leaves room for.
+    closes: Instant,
+    longest: Duration,
 }
 
 /// Notes that `answer` is in by `now`, and no sooner for all we know.
@@ -63,8 +72,21 @@ pub struct Answers {
 }
 
 impl Answers {
-    pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), tables: Mutex::default(), has_work: Condvar::new() }
+    pub fn new(env: &Env) -> io::Result<Self> {
+        let (by_thread, late, closes, longest) = Default::default();
+        let tables = Tables { by_thread, late, answered: Answered::new()?, closes, longest };
+        Ok(Self { env: env.clone(), tables: Mutex::new(tables), has_work: Condvar::new() })
+    }
+
+    /// For the warden's [`Answered`].
+    pub fn list(&self) -> io::Result<OwnedFd> {
+        self.tables.lock().answered.as_fd().try_clone_to_owned()
+    }
+
+    /// The warden has been told of a lease.
+    pub fn allow(&self, closes: Instant, longest: Duration) {
+        let tables = &mut *self.tables.lock();
+        (tables.closes, tables.longest) = (closes, longest);
     }
 
     /// Starts the watcher, which ends once these are dropped.
@@ -80,16 +102,19 @@ impl Answers {
             return send(&Duration::ZERO, &Duration::ZERO);
         }
         let mut tables = self.tables.lock();
+        // In this order: if the lease is open, the warden has yet to read the list.
+        let is_listed = tables.answered.add(thread);
         // Under the mutex: if the node has found a promise to be over, it is over by this clock too.
         let (ino, began) = (attr.ino, self.env.now());
-        let (time, name_time) = (attr.keep_until - began, attr.keep_name_until - began);
+        let longest = if is_listed && began < tables.closes { tables.longest } else { Duration::ZERO };
+        let [time, name_time] = [attr.keep_until, attr.keep_name_until].map(|end| longest.min(end - began));
         let answer = Answer { ino, began, time, name_time, is_sent: false, progress: None };
         let before = if time.is_zero() && name_time.is_zero() {
             tables.by_thread.remove(&thread)
         } else {
-            self.has_work.notify_one();
             tables.by_thread.insert(thread, answer)
         };
+        self.has_work.notify_one();
         before.inspect(|before| note_if_late(&mut tables.late, before, began));
         drop(tables);
         send(&time, &name_time);
@@ -108,7 +133,7 @@ impl Answers {
     fn watch(answers: &Weak<Self>) {
         while let Some(answers) = answers.upgrade() {
             let mut tables = answers.tables.lock();
-            if tables.by_thread.is_empty() {
+            if tables.answered.is_empty() {
                 answers.has_work.wait_for(&mut tables, 100 * LOOK);
             }
             drop(tables);
@@ -123,12 +148,14 @@ impl Answers {
             answers.retain(|answer| now < answer.attributes_end.max(answer.name_end) + SLACK);
             !answers.is_empty()
         });
+        let Tables { by_thread, answered, .. } = &mut *tables;
+        answered.retain(|thread| by_thread.contains_key(&thread));
         let old = tables.by_thread.iter().filter(|(_, answer)| answer.is_sent && now - answer.began >= LOOK);
         let old = Vec::from_iter(old.map(|(thread, answer)| (*thread, *answer)));
         drop(tables);
         for (thread, answer) in old {
             let progress = Progress::until_done(thread, answer.progress);
-            let Tables { by_thread, late } = &mut *self.tables.lock();
+            let Tables { by_thread, late, .. } = &mut *self.tables.lock();
             match by_thread.get_mut(&thread).filter(|listed| **listed == answer) {
                 Some(listed) if progress.is_some() => listed.progress = progress,
                 Some(_) => {

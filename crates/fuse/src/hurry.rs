@@ -1,6 +1,7 @@
-//! Gets the answers to setters out of the warden's way. Taken in later, one would undo the size that the warden gives.
+//! Gets answers out of the warden's way. Taken in later, a setter's would undo the size that the warden gives, and
+//! any other would start a timeout that outlasts the lease.
 //!
-//! One that the node hasn't sent yet is replaced by an error. One that it has sent can't be taken back, so its caller
+//! A setter's that the node hasn't sent yet is replaced by an error. One that it has sent can't be taken back, so its caller
 //! is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
 
 use std::collections::BTreeSet;
@@ -20,17 +21,23 @@ const LENT: u32 = 98;
 /// Returns once none of these answers can be taken in any more, or after `patience`.
 pub fn hurry(connection: &File, setters: &[Setter], patience: Duration) {
     setters.iter().for_each(|setter| fail(connection, setter.request));
-    let (threads, until) =
-        (BTreeSet::from_iter(setters.iter().map(|it| it.thread)), RealHost::now() + patience);
-    std::thread::scope(|scope| {
-        for thread in threads.into_iter().filter(|thread| callers::is_runnable(*thread)) {
-            let _ = std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until));
-        }
-    });
+    let until = RealHost::now() + patience;
+    make_all_run(setters.iter().map(|it| it.thread), patience);
     // We can neither hurry nor watch one from outside our process namespace.
     if setters.iter().any(|setter| setter.thread == 0) {
         std::thread::sleep(until - RealHost::now());
     }
+}
+
+/// Returns once these threads have taken in what they have been sent, or after `patience`.
+pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
+    let until = RealHost::now() + patience;
+    std::thread::scope(|scope| {
+        for thread in BTreeSet::from_iter(threads).into_iter().filter(|thread| callers::is_runnable(*thread))
+        {
+            let _ = std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until));
+        }
+    });
 }
 
 /// The kernel refuses this if the request has been answered. It never uses a request's number again.

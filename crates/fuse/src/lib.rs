@@ -6,6 +6,7 @@
 //! (`revoker`). It caches no file data except for mappings, so reads and writes are coherent across
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
 
+mod answered;
 mod answers;
 mod attach;
 mod callers;
@@ -134,7 +135,7 @@ impl Mount {
             );
         }
         let open_files = Arc::new(OpenFiles::new()?);
-        let (revoker, warden) = (Revoker::new(node.env(), &at, open_files.clone()), Arc::<Warden>::default());
+        let (revoker, warden) = (Revoker::new(node.env(), &at, open_files)?, Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
         let rings = Rings::new(node.clone(), revoker.clone(), &at);
         let requests = |on_block_device| {
@@ -166,7 +167,7 @@ impl Mount {
         }
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device, open_files));
+            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device, &revoker));
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }

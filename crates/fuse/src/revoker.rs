@@ -56,11 +56,11 @@ struct Job {
 }
 
 impl Revoker {
-    pub fn new(env: &Env, at: &Path, open_files: Arc<OpenFiles>) -> Self {
+    pub fn new(env: &Env, at: &Path, open_files: Arc<OpenFiles>) -> io::Result<Self> {
         let entrance = Arc::new(Entrance::new(at));
-        Self {
+        Ok(Self {
             env: env.clone(),
-            answers: Arc::new(Answers::new(env)),
+            answers: Arc::new(Answers::new(env)?),
             kept_sizes: Arc::default(),
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())),
             entrance,
@@ -69,7 +69,7 @@ impl Revoker {
             notifier: Arc::default(),
             queues: Arc::default(),
             prunings: Arc::default(),
-        }
+        })
     }
 
     pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {

@@ -6,6 +6,8 @@
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
+//! - **Names and attributes** have a timeout, which starts only when their caller runs. So before that sweep, or once the
+//!   node is dead, the warden makes the callers run that the node has just answered (`answers`).
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection.
@@ -39,18 +41,22 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
-use crate::hurry::hurry;
+use crate::answered::Answered;
+use crate::answers::Answers;
+use crate::hurry::{hurry, make_all_run};
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outside;
+use crate::revoker::Revoker;
 use crate::sweep::{Progress, Sweep, Unfilled};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
 const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
+const ANSWERED: RawFd = 5;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
-/// For the setters to run, at the end of a lease. If the node dies earlier they get the rest of it, up to a second.
+/// For callers to run, as a lease closes or ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
@@ -122,6 +128,7 @@ pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
 
 struct Post {
     process: Child,
+    answers: Arc<Answers>,
     watched: BTreeMap<Ino, u64>,
     /// As last reported.
     lease: Lease,
@@ -136,6 +143,8 @@ impl Post {
         if lease.closes > self.lease.closes {
             let before = std::mem::replace(&mut self.lease, lease);
             self.send(Order::Renew(lease));
+            let longest = (lease.deadline - lease.closes).saturating_sub(PATIENCE);
+            self.answers.allow(Instant::default() + lease.closes, longest);
             if before != Lease::default() && since_boot(RealHost::now()) >= before.ends {
                 (self.renewed_late, self.lapses) = (Some(lease), self.lapses + 1);
             }
@@ -183,12 +192,17 @@ impl Warden {
         node: &Node,
         connection: BorrowedFd,
         device: (u32, u32),
-        open_files: Arc<OpenFiles>,
+        revoker: &Revoker,
     ) -> io::Result<()> {
-        let connection = rustix::io::fcntl_dupfd_cloexec(connection, OPEN_FILES + 1)?;
-        let list = rustix::io::fcntl_dupfd_cloexec(&open_files, OPEN_FILES + 1)?;
-        let (connection_fd, list_fd, died) =
-            (connection.as_raw_fd(), list.as_raw_fd(), SigSet::from(NODE_DIED));
+        let (open_files, answers) = (revoker.open_files.clone(), revoker.answers.clone());
+        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, ANSWERED + 1);
+        let handed = [
+            (above(connection)?, CONNECTION),
+            (above(open_files.as_fd())?, OPEN_FILES),
+            (above(answers.list()?.as_fd())?, ANSWERED),
+        ];
+        let (moves, died) =
+            (handed.each_ref().map(|(fd, to)| (fd.as_raw_fd(), *to)), SigSet::from(NODE_DIED));
         let abort = open_abort(device).inspect_err(
             |error| warn!(%error, "if this node is killed, its mount may hang until `umount -f`"),
         );
@@ -197,14 +211,13 @@ impl Warden {
         // SAFETY: these are bare system calls, which are allowed between `fork` and `exec`.
         unsafe {
             program.pre_exec(move || {
-                libc::dup2(connection_fd, CONNECTION);
-                libc::dup2(list_fd, OPEN_FILES);
+                moves.into_iter().for_each(|(from, to)| _ = libc::dup2(from, to));
                 died.thread_block()?;
                 Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, NODE_DIED as libc::c_ulong))
             })
         };
         let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
-        *self.0.lock() = Some(Post { process, watched, lease, renewed_late, lapses });
+        *self.0.lock() = Some(Post { process, answers, watched, lease, renewed_late, lapses });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
         Ok(())
     }
@@ -349,6 +362,8 @@ pub fn run() -> io::Result<()> {
     rustix::io::fcntl_getfd(connection.as_fd())?;
     // SAFETY: likewise.
     let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
+    // SAFETY: likewise.
+    let answered = Answered::from(unsafe { File::from_raw_fd(ANSWERED) });
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
@@ -372,6 +387,7 @@ pub fn run() -> io::Result<()> {
             [false, true] => None,
             [false, false] => {
                 if let Some(lease) = lease.take() {
+                    make_all_run(answered.threads(), PATIENCE);
                     sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
                 }
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
@@ -399,6 +415,7 @@ pub fn run() -> io::Result<()> {
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             None => {
+                make_all_run(answered.threads(), PATIENCE);
                 let mut last = Sweep::begin(&connection, &watched, RealHost::now());
                 while let Progress::More = last.step(&Unfilled::new()) {}
                 break;
