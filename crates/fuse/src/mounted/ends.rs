@@ -7,6 +7,7 @@
 //! is refused, and the kernel is set right. Made again, an append has the new end in it, and a plain write hasn't.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,10 +31,13 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 /// The same, while it takes in a smaller size.
 const LONGEST_LOWERING: Duration = Duration::from_millis(500);
 
+/// Keeps a file's lock here until its last copy is dropped, or it is cancelled.
+type Stillness = Arc<oneshot::Sender<()>>;
+
 impl Mounted {
     /// After a short read the kernel lowers its size by itself, but not if anything was revoked meanwhile.
     pub(super) async fn read_pages(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
-        let (node, mut turn) = (&self.node, None::<oneshot::Sender<()>>);
+        let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
@@ -50,30 +54,34 @@ impl Mounted {
                 if tries > 0 && turn.as_ref().is_none_or(|turn| turn.is_canceled()) {
                     turn = self.keep_size_still(ino).await.ok();
                 }
-                self.lower_size(ino, tries).await
+                self.lower_size(ino, tries, turn.clone()).await
             };
             node.before_reading_pages(ino, offset..offset + len as u64, lowering).await;
         }
         Err(Error::Retry)
     }
 
-    /// Until the result is dropped, or is cancelled. Otherwise a node that appends and truncates could raise it for ever.
-    async fn keep_size_still(&self, ino: Ino) -> Result<oneshot::Sender<()>> {
+    /// Otherwise a node that appends and truncates could raise it for ever.
+    async fn keep_size_still(&self, ino: Ino) -> Result<Stillness> {
         let ((_, turn), (keeping, is_over)) = (self.node.take_turn(ino).await?, oneshot::channel());
         let env = self.node.env().clone();
         self.node.env().detach(Lane::Prompt, async move {
             let _ = env.timeout(LONGEST_LOWERING, is_over).await;
             drop(turn)
         });
-        Ok(keeping)
+        Ok(keeping.into())
     }
 
     /// The first try only finds out whether it is too large.
-    async fn lower_size(&self, ino: Ino, tries: u32) {
+    async fn lower_size(&self, ino: Ino, tries: u32, turn: Option<Stillness>) {
         let (node, env) = (self.node.clone(), self.node.env());
         if tries > 0 {
             // The kernel takes the size in first, but then waits for the pages that are being read.
-            env.detach(Lane::Prompt, async move { node.show_size(ino).await });
+            // It goes on to clear the last one from that size, so the file mustn't grow before the look is over.
+            env.detach(Lane::Prompt, async move {
+                node.show_size(ino).await;
+                drop(turn)
+            });
             env.sleep(NAP * 2u32.pow(tries.min(10))).await;
         }
         let _alone = self.measuring.lock().await;
