@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::FutureExt;
 use shoal_env::Lane;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
@@ -78,7 +79,10 @@ impl State {
             }
             None => {
                 behind.is_raising = true;
-                self.raise_size(ino, size)
+                // An answer to a `CREATE` that was taken in afterwards would lower it again.
+                let settling = cache.settle(vec![ino]);
+                let raising = self.raise_size(ino, size);
+                settling.then(|()| raising).boxed()
             }
         };
         let done = move |state: &mut State| {
