@@ -36,8 +36,13 @@ def asynchronous_appends_from_all_nodes_stay_whole():
 
         def work(node):
             file = os.open(f"{M[node]}/{name}", os.O_WRONLY | os.O_CREAT | direct)
+            is_open[node] = 1
+            while 0 in is_open[:]:
+                os.sched_yield()
             return sum(insist(file, record(turn * len(M) + node), 0, os.RWF_APPEND) for turn in range(100))
 
+        # Or one could be done before the next had begun.
+        is_open = mmap.mmap(-1, len(M))
         assert sum(on_every_node(work)) > 0, "they never met"
         same(sorted(read(f"{A}/{name}").splitlines(keepends=True), key=int), list(map(record, range(100 * len(M)))))
 
@@ -268,6 +273,7 @@ def an_append_waits_for_a_caller_that_is_starved_of_its_answer():
         outrank(1), os.fchmod(own, 0o600)
 
     def take_the_processor():
+        flags[has_started] = 1
         eventually(lambda: flags[may_take])
         outrank(2)
         until, flags[is_taken] = time.monotonic() + 30, 1
@@ -276,10 +282,10 @@ def an_append_waits_for_a_caller_that_is_starved_of_its_answer():
 
     write(f"{A}/log", b"first")
     log, file = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND), os.open(f"{B}/log", os.O_RDONLY | os.O_DIRECT)
-    processor, flags = [min(os.sched_getaffinity(0))], mmap.mmap(-1, 5)
-    is_open, may_set, may_take, is_taken, is_over = range(5)
+    processor, flags = [min(os.sched_getaffinity(0))], mmap.mmap(-1, 6)
+    has_started, is_open, may_set, may_take, is_taken, is_over = range(6)
     setter, hog = Child(set_mode), Child(take_the_processor)
-    eventually(lambda: flags[is_open])
+    eventually(lambda: flags[is_open] and flags[has_started])
     with ThreadPoolExecutor(1) as pool:
         try:
             with paused(pid_of("node-1")):

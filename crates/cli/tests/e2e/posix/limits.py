@@ -150,6 +150,25 @@ def unasked_size():
         return int.from_bytes(fcntl.ioctl(ours, termios.FIONREAD, bytes(4)), sys.byteorder) != 4
 
 
+def sizes_out_of_step():
+    """`FIONREAD` on one mount, and then on the other, while a third descriptor appends."""
+
+    def size(file):
+        return int.from_bytes(fcntl.ioctl(file, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+    files, until = [opened(mount, os.O_RDONLY) for mount in (A, B)], time.time() + 10
+    if (appender := os.fork()) == 0:
+        file = opened(B, os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(file, b"x")
+    is_wrong = False
+    while time.time() < until and not is_wrong:
+        files.reverse()
+        is_wrong = size(files[0]) > size(files[1])
+    os.kill(appender, signal.SIGKILL), os.waitpid(appender, 0)
+    return is_wrong
+
+
 def unheard_syncfs():
     os.write(file := opened(A), b"unsaved")
     with suspended(PID_A):
@@ -205,7 +224,7 @@ def late_timeout():
 
 
 CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
-for case in [*CASES, unasked_size, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
+for case in [*CASES, unasked_size, sizes_out_of_step, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))
         try:
