@@ -53,4 +53,4 @@ All by reading; none has a test.
 |---|---|
 | A call that shows its kernel's own size | Kernels can't be raised at one instant. `FIONREAD` and `AT_STATX_DONT_SYNC` never ask. `lseek` and a cached `stat` read the size a moment after they have found it valid, and a whole append could begin in that moment |
 | The writer dies, and is fenced before a follower has answered | Its notices are sent before its commits, so that follower must be a whole lease late and yet keep its own. The leader could make the fence wait |
-| An answer to `CREATE` on the writer's own node that is taken in after that kernel was told | It lowers the size until the write returns, which waits for it |
+| An answer to `CREATE` on the writer's own node that is taken in after that kernel was told | It lowered the size until the write returned. That kernel is [now](114-the-end-of-the-list.md#sizes-out-of-step) told only afterwards |

@@ -52,4 +52,4 @@ The latest stamp was moved on by a hash of the others, which missed a slow clock
 The bytes on the disk are as before, and the time is at most 0.2 ms late.
 
 **That is not quite exact.** The sum comes round after 100,000 changes, and a look misses them if there were exactly so many, all within the difference of the clocks.
-A count that never comes round needs a field of its own. Or whoever reads the exact time could fold the stamps in, but then `stat` would write.
+A count that never comes round needs a field of its own. Or whoever reads the exact time could fold the stamps in, but then `stat` would write. [114](114-the-end-of-the-list.md#a-busy-directorys-time) has since added the field.

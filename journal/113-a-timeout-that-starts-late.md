@@ -43,4 +43,4 @@ Our warden does run, unless the whole machine has stopped. We didn't give it thi
 | End all names at once, by `FUSE_NOTIFY_INC_EPOCH` | It needs Linux 6.16. Each name is then dropped at its next use, which detaches the mounts beneath it, at every lapse of a lease |
 | Make the caller run, as for a [setter](107-an-answer-that-comes-late.md) | That only starts the timeout, which must then still be revoked |
 
-The first and third together would be sound, we think. So with a running warden this is listed as ours. `kernel_cache_time=0s` prevents it in every case.
+The first and third together would be sound, we think. So with a running warden this was listed as ours. [114](114-the-end-of-the-list.md#a-late-timeout) has since made the fourth enough. `kernel_cache_time=0s` prevents it in every case.

@@ -27,7 +27,7 @@ Releases were then the commonest message, and each took the leader's mutex by it
 for the holder's kernel to finish a rename. So one node listed the new name while the other still showed the old. Now a directory's inode doesn't go, recalled or idle, while our kernel may hide a change to its names.
 
 That alone made the test run out of time. The wait needs the kernel's lock on the directory, and the next rename held that lock while it waited behind the recall. But a request to change a name proves that the earlier ones
-are over, so it now ends the wait (`Node::names_shown`). Some waits still last until the name's promise runs out, which for a file is 150 ms. With a starved process renaming all the time, 82 recalls took over 62 ms in 1,500 listings.
+are over, so it now ends the wait (`Node::names_shown`). Some waits still last until the name's promise runs out, which for a file is 150 ms. With a starved process renaming all the time, 82 recalls took over 62 ms in 1,500 listings. [114](114-the-end-of-the-list.md#a-recall-that-waited-for-itself) found why.
 
 ## Not built: a small commit in its message
 

@@ -231,3 +231,5 @@ for case in [*CASES, unasked_size, sizes_out_of_step, unheard_syncfs, unheard_um
             print(f"{case.__name__}: {'WRONG' if case() else 'right'}", flush=True)
         except OSError as error:
             print(f"{case.__name__}: refused ({error.strerror})", flush=True)
+        # A child that inherited these would wait for a paused daemon as it ended.
+        os.closerange(3, 1024)
