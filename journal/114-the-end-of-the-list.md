@@ -63,3 +63,12 @@ The writer's own kernel is now told only once no answer to a `CREATE` can lower 
 
 A stamp now counts its changes, and the directory's time is the latest stamp's and a nanosecond for each. Neither part can fall, so no time comes twice. [69](69-where-it-ends.md#busy-directories-looked-at-again) feared that this would run into the future.
 It takes a billion changes, with none made alone in between, to gain the second for which the directory stays busy anyway.
+
+## The tests that were changed
+
+| Test | Check |
+|---|---|
+| `a_leader_notes_its_last_batch_without_being_stopped` | With the notes switched off it never ends. Its old form would now pass without them |
+| `a_refusal_waits_for_the_holder_to_hear_of_a_close` | With the wait taken out it failed in 2 runs of 5. It is the same race as before: a `close` that sent a request would hang it |
+| The refusal of an old format; held stores that fail the sync | The same assertions, for one more format and for another error |
+| `sqlite_is_updated_from_four_nodes` | Its old form had once said "database disk image is malformed". We had the collector close a child's descriptor at a chosen statement, **on ext4 with no Shoal**, and got that twice in 273 rounds, and a wrong count twice. The close ends that child's locks, and its journal then takes the database's number. With the connection closed first, 60 rounds on Shoal were clean |
