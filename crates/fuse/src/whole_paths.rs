@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_env::Instant;
 use shoal_format::Ino;
-use shoal_node::Node;
+use shoal_node::{Aim, Node};
 
 use crate::callers;
 use crate::owners::Asker;
@@ -21,13 +21,33 @@ const MAX_READERS: usize = 32;
 /// So many directories are remembered to hold files, each for so long.
 const MAX_ENDS: usize = 4096;
 const END_TIME: Duration = Duration::from_secs(30);
+/// One path that ends in a directory, as a `mkdir` does, says little about the next.
+const ENDS_IN_A_ROW: u32 = 3;
 
 #[derive(Default)]
 pub struct WholePaths {
-    /// The directories in which a path has ended at a file or at nothing, and when. Reading the path gains nothing there.
-    ends: Mutex<BTreeMap<Ino, Instant>>,
+    ends: Mutex<Ends>,
     /// Each thread that is reading a path has a clone.
     readers: Arc<()>,
+}
+
+/// The directories in which paths have ended at a file or at nothing: since when, and how many in a row.
+#[derive(Default)]
+struct Ends(BTreeMap<Ino, (Instant, u32)>);
+
+impl Ends {
+    /// If so, reading the path gains little there.
+    fn are_usual(&self, dir: Ino, now: Instant) -> bool {
+        self.0.get(&dir).is_some_and(|(since, count)| *count >= ENDS_IN_A_ROW && now - *since <= END_TIME)
+    }
+
+    fn note(&mut self, dir: Ino, now: Instant) {
+        if self.0.len() >= MAX_ENDS {
+            self.0.clear();
+        }
+        let (since, count) = self.0.entry(dir).or_insert((now, 0));
+        (*since, *count) = if now - *since > END_TIME { (now, 1) } else { (*since, *count + 1) };
+    }
 }
 
 impl WholePaths {
@@ -35,7 +55,7 @@ impl WholePaths {
     pub fn may_pay(&self, node: &Node, dir: Ino, name: &[u8]) -> bool {
         !node.settings().whole_path_wait.is_zero()
             && node.must_ask_for(dir, name)
-            && self.ends.lock().get(&dir).is_none_or(|since| node.env().now() - *since > END_TIME)
+            && !self.ends.lock().are_usual(dir, node.env().now())
             && Arc::strong_count(&self.readers) <= MAX_READERS
     }
 
@@ -46,18 +66,22 @@ impl WholePaths {
         let reader = self.readers.clone();
         let locking = async {
             let (path, aim) = node.env().blocking(move || (callers::path(asker.thread), reader).0).await?;
-            node.lock_path(dir, going_on_from(name, &path)?, aim, asker.uid).await;
-            Some(())
+            let rest = going_on_from(name, &path);
+            // A removal would otherwise ask twice: to see the name, and then to change it.
+            let is_removed = aim == Aim::Remove && path.rsplit(|&byte| byte == b'/').next() == Some(name);
+            node.lock_path(dir, rest.or(is_removed.then_some(name))?, aim, asker.uid).await;
+            rest.map(drop)
         };
         !matches!(node.env().timeout(node.settings().whole_path_wait, locking).await, Ok(None))
     }
 
     pub fn note_end(&self, dir: Ino, now: Instant) {
-        let mut ends = self.ends.lock();
-        if ends.len() >= MAX_ENDS {
-            ends.clear();
-        }
-        ends.insert(dir, now);
+        self.ends.lock().note(dir, now);
+    }
+
+    /// A name in `dir` has led to another directory.
+    pub fn note_passage(&self, dir: Ino) {
+        self.ends.lock().0.remove(&dir);
     }
 }
 
@@ -75,6 +99,18 @@ fn going_on_from<'a>(name: &[u8], mut path: &'a [u8]) -> Option<&'a [u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_several_paths_that_end_in_a_directory_stop_the_reading_and_only_for_a_while() {
+        let (mut ends, dir, start) = (Ends::default(), Ino(7), Instant::default());
+        for _ in 0..ENDS_IN_A_ROW {
+            assert!(!ends.are_usual(dir, start));
+            ends.note(dir, start);
+        }
+        assert!(ends.are_usual(dir, start + END_TIME));
+        ends.note(dir, start + 2 * END_TIME);
+        assert!(!ends.are_usual(dir, start + 2 * END_TIME));
+    }
 
     #[test]
     fn a_path_goes_on_only_from_a_whole_name_that_is_not_its_last() {

@@ -13,7 +13,7 @@ use shoal_format::lock::{Need, Release};
 use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use crate::locks::OpId;
+use crate::locks::{OpId, Origin};
 use crate::look::Awaited;
 use crate::state::{Core, State};
 use crate::{Error, Result};
@@ -282,7 +282,12 @@ impl State {
             }
             _ => (None, Vec::new(), Vec::new()),
         };
-        self.take_locks(grant.ranges, grant.main.0.version, grant.fresh.is_some(), op, &needs);
+        let origin = match &pending {
+            _ if grant.fresh.is_some() => Origin::Fresh,
+            Some(Pending { message: ToServer::Walk { .. }, .. }) => Origin::Walk,
+            _ => Origin::Need,
+        };
+        self.take_locks(grant.ranges, grant.main.0.version, origin, op, &needs);
         if let Some(fresh) = grant.fresh {
             self.receive_inos(fresh);
         }

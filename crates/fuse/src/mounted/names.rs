@@ -26,7 +26,9 @@ impl Mounted {
             && self.whole_paths.may_pay(&self.node, dir, name)
             && !Box::pin(self.whole_paths.lock(&self.node, asker, dir, name)).await;
         let found = self.look_up_one(asker, dir, name).await;
-        if is_last && !found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
+        if found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
+            self.whole_paths.note_passage(dir);
+        } else if is_last {
             self.whole_paths.note_end(dir, self.node.env().now());
         }
         // Our own threads look a file up on their way to its mark.

@@ -41,6 +41,9 @@ pub fn vacancy(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<(File, Key)> {
         txn.lock_both([(range::body(dir), Intent::Stamp), (Key::entry(dir, name).only(), Intent::Write)])?;
     }
     let parent = parent?;
+    if parent.is_joint {
+        txn.state.locks.settle_in(dir, || Key::entry(parent.parent, &parent.name));
+    }
     match entry(txn, dir, name, Intent::Write)? {
         (key, None) => Ok((parent, key)),
         _ => Err(Error::Exists.into()),

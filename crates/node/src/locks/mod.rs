@@ -8,6 +8,7 @@ mod growth;
 mod notices;
 mod own_kernel;
 mod owners;
+mod passing;
 mod pending;
 mod promises;
 mod recall;
@@ -33,6 +34,7 @@ pub use self::growth::Growth;
 pub use self::notices::Notices;
 pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;
+pub use self::passing::Origin;
 use self::pending::PendingRecalls;
 pub use self::promises::{
     BusyPages, Cached, LateAnswer, LateTimeouts, OuterCache, PageUse, Promises, Revocation, SLACK,
@@ -58,6 +60,8 @@ pub struct Lock {
     used: Instant,
     /// It is kept through long idle spells, and not only through short ones.
     is_lasting: bool,
+    /// It came with a path that we hadn't followed lately, and is unlikely to be wanted again (`passing`).
+    is_passing: bool,
     /// No other node has ever held it.
     pub is_fresh: bool,
     /// The key that it was taken for, or last written under. A split leaves us this side.
@@ -275,11 +279,11 @@ impl State {
         &mut self,
         granted: Vec<Granted>,
         leaves_of: TreeVersion,
-        is_fresh: bool,
+        origin: Origin,
         op: Option<OpId>,
         needs: &[Need],
     ) {
-        let now = self.env.now();
+        let (now, is_fresh) = (self.env.now(), origin == Origin::Fresh);
         for Granted { range: keys, mode, is_vacant, runs, leaves } in granted {
             self.end_leases(&keys);
             if is_vacant {
@@ -292,12 +296,14 @@ impl State {
             let anchor = need.map_or(&keys.start, |need| &need.range.start).clone();
             let is_series =
                 self.locks.is_busy(anchor.ino) && mode == Mode::Exclusive && keys != anchor.only();
-            let is_lasting = mode == Mode::Joint
-                || is_series
-                || keys != anchor.only() && self.locks.shed.contains_key(&anchor.ino);
+            let is_passing = origin == Origin::Walk && self.is_met_in_passing(anchor.ino, mode, now);
+            let is_lasting = !is_passing
+                && (mode == Mode::Joint
+                    || is_series
+                    || keys != anchor.only() && self.locks.shed.contains_key(&anchor.ino));
             let whereabouts = Arc::new(Whereabouts { runs, leaves, leaves_of });
             let new =
-                Lock { end: keys.end.clone(), mode, whereabouts, used: now, is_lasting, is_fresh, anchor };
+                Lock { end: keys.end.clone(), mode, whereabouts, used: now, is_lasting, is_passing, is_fresh, anchor };
             let mut from = keys.start.clone();
             for (start, old) in self.locks.cut(&keys) {
                 if old.mode == Mode::Joint && mode != Mode::Joint {

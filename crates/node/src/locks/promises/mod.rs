@@ -32,6 +32,8 @@ use crate::state::State;
 pub const SLACK: Duration = Duration::from_millis(50);
 /// A promise is forgotten this long after its end.
 const MEMORY: Duration = Duration::from_secs(1);
+/// The same for a brief one, whose lock should go back soon.
+const BRIEF_MEMORY: Duration = SLACK.saturating_mul(2);
 /// A directory in which a name had to be revoked gets no promises for this long. Where nodes
 /// rename one another's files, waiting for promises to run out would be most of what they did.
 const RESTLESS: Duration = Duration::from_secs(30);
@@ -46,6 +48,8 @@ struct Promise {
     outdated: Outdated,
     /// The kernel has let these pages go, but we have yet to make some of their write-backs.
     is_dropped: bool,
+    /// It is meant only for the call that is passing by (`passing`).
+    is_brief: bool,
 }
 
 /// Whether the kernel may yet have to take in a change of our own, or may have stores that we lack.
@@ -59,7 +63,7 @@ enum Outdated {
 
 impl Promise {
     fn new(until: Option<Instant>) -> Self {
-        Self { until, files: [None; 2], revoking: None, outdated: Outdated::No, is_dropped: false }
+        Self { until, files: [None; 2], revoking: None, outdated: Outdated::No, is_dropped: false, is_brief: false }
     }
 
     /// When it runs out, as far as that matters `now`.
@@ -151,7 +155,8 @@ impl Promises {
     pub fn expire(&mut self, now: Instant, opens: &BTreeMap<Ino, u32>) {
         let late = late_timeouts(&self.cache);
         let expired = self.made.extract_if(.., |key, promise| {
-            let is_old = |end: Option<Instant>| end.is_some_and(|end| end + MEMORY <= now);
+            let memory = if promise.is_brief { BRIEF_MEMORY } else { MEMORY };
+            let is_old = |end: Option<Instant>| end.is_some_and(|end| end + memory <= now);
             is_old(promise.until) && is_old(promise.end(key.kind, now, &late))
         });
         let inos = expired.filter(|(key, _)| key.kind == Kind::Inode).map(|(key, _)| key.ino);
@@ -220,8 +225,13 @@ impl State {
         {
             return Instant::default();
         }
+        // A kernel that asks again after a brief promise has run out is doing more than passing by.
+        let is_first = |promise: &Promise| promise.is_brief && Some(now) < promise.until;
+        let is_brief = self.locks.is_passing(&key) && self.promises.made.get(&key).is_none_or(is_first);
+        let time = if is_brief { time.min(self.settings.kernel_cache_time / 10) } else { time };
         let until = now + time.min((self.lease_until - now).saturating_sub(SLACK));
         let promise = self.promises.made.entry(key).or_insert(Promise::new(Some(until)));
+        promise.is_brief = is_brief;
         (promise.until, promise.revoking) = (promise.until.max(Some(until)), None);
         promise.files[0] = Some(file);
         until
