@@ -49,6 +49,8 @@ pub enum Mark {
     WalkWaited,
     /// It has locked every step of a path, for a mount.
     PathLocked,
+    /// It has left the node to read the file at a path's end.
+    LeafLeftToNode,
     LocksRedeclared,
     /// A node declared a lock that another holds. Always a bug.
     LocksClashed,

@@ -5,8 +5,9 @@
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -37,13 +38,33 @@ impl Socket {
     }
 }
 
+/// Linux acknowledges a small message as soon as it is read, unless it thinks that an answer will follow. So most would
+/// cost two packets. This lets the acknowledgement wait 40 ms for the next message. It is forgotten when none comes.
+fn delay_acks(stream: &TcpStream) {
+    let off: libc::c_int = 0;
+    // SAFETY: the socket is open, and `off` is valid for reading.
+    unsafe {
+        let len = size_of_val(&off) as libc::socklen_t;
+        libc::setsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_QUICKACK,
+            (&raw const off).cast(),
+            len,
+        );
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         room: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.stream()?.poll_read(context, room)
+        let stream = self.stream()?;
+        ready!(stream.poll_read_ready(context))?;
+        delay_acks(&stream);
+        stream.poll_read(context, room)
     }
 }
 

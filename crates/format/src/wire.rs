@@ -208,6 +208,8 @@ pub struct Walked {
     pub at: Ino,
     /// For names and inodes that were granted on the way.
     pub found: Vec<Found>,
+    /// In place of a [`Found`] for the file at the end: its items are just those that this leaf has in that range.
+    pub unread: Option<LeafRef>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -300,6 +302,7 @@ impl ToNode {
                 Reply::Located { shards, runs, leaves, .. } => {
                     shard::are_sound(shards) && are_sound(runs) && are_in_order(leaves)
                 }
+                Reply::Walked(Walked { unread: Some(leaf), .. }) if leaf.range.is_empty() => false,
                 Reply::Found(all) | Reply::Walked(Walked { found: all, .. }) => {
                     all.iter().all(|found| found.items.is_sorted_by(|a, b| a.0 < b.0))
                 }

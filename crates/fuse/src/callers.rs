@@ -95,7 +95,8 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
     Some(match call {
         c::SYS_unlinkat => (1, Aim::Remove),
         c::SYS_openat | c::SYS_openat2 | c::SYS_newfstatat | c::SYS_statx => (1, Aim::Read),
-        c::SYS_mkdirat | c::SYS_renameat2 | c::SYS_linkat | c::SYS_readlinkat => (1, Aim::Read),
+        c::SYS_mkdirat => (1, Aim::Add),
+        c::SYS_renameat2 | c::SYS_linkat | c::SYS_readlinkat => (1, Aim::Read),
         c::SYS_faccessat | c::SYS_faccessat2 | c::SYS_fchmodat | c::SYS_fchownat => (1, Aim::Read),
         c::SYS_utimensat => (1, Aim::Read),
         c::SYS_getxattr | c::SYS_setxattr | c::SYS_listxattr | c::SYS_removexattr => (0, Aim::Read),
@@ -106,7 +107,9 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
         #[cfg(target_arch = "x86_64")]
         c::SYS_open | c::SYS_stat | c::SYS_lstat | c::SYS_access => (0, Aim::Read),
         #[cfg(target_arch = "x86_64")]
-        c::SYS_mkdir | c::SYS_rename | c::SYS_chmod => (0, Aim::Read),
+        c::SYS_mkdir => (0, Aim::Add),
+        #[cfg(target_arch = "x86_64")]
+        c::SYS_rename | c::SYS_chmod => (0, Aim::Read),
         _ => return None,
     })
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_env::Instant;
 use shoal_format::Ino;
-use shoal_node::{Aim, Node};
+use shoal_node::Node;
 
 use crate::callers;
 use crate::owners::Asker;
@@ -67,9 +67,9 @@ impl WholePaths {
         let locking = async {
             let (path, aim) = node.env().blocking(move || (callers::path(asker.thread), reader).0).await?;
             let rest = going_on_from(name, &path);
-            // A removal would otherwise ask twice: to see the name, and then to change it.
-            let is_removed = aim == Aim::Remove && path.rsplit(|&byte| byte == b'/').next() == Some(name);
-            node.lock_path(dir, rest.or(is_removed.then_some(name))?, aim, asker.uid).await;
+            // Such a call would otherwise ask twice: to see the name, and then to change it.
+            let is_changed = aim.changes_name() && path.rsplit(|&byte| byte == b'/').next() == Some(name);
+            node.lock_path(dir, rest.or(is_changed.then_some(name))?, aim, asker.uid).await;
             rest.map(drop)
         };
         !matches!(node.env().timeout(node.settings().whole_path_wait, locking).await, Ok(None))

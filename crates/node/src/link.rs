@@ -210,7 +210,7 @@ impl State {
     }
 
     fn receive_reply(&mut self, id: u64, reply: Reply) {
-        let Some(Pending { message, sent, awaited, answer, .. }) = self.link.take(id) else {
+        let Some(Pending { message, sent, mut awaited, answer, .. }) = self.link.take(id) else {
             return;
         };
         if let Reply::Found(found) = reply {
@@ -218,11 +218,16 @@ impl State {
             return drop(answer.send(Reply::Done));
         }
         if let Reply::Walked(mut walked) = reply {
+            let unread = walked.unread.take().and_then(|leaf| Some((awaited.take(&leaf.range.start)?, leaf)));
             self.take_in(awaited, std::mem::take(&mut walked.found));
             // A leader that has been replaced knows nothing of what its successor has granted. The successor
             // grants nothing while we have a lease and haven't gone over to it.
             let is_true = self.has_lease(self.env.now());
-            return drop(answer.send(if is_true { Reply::Walked(walked) } else { Reply::Busy }));
+            let tell = move || drop(answer.send(if is_true { Reply::Walked(walked) } else { Reply::Busy }));
+            return match unread {
+                Some((fill, leaf)) => self.fill_from_leaf(fill, leaf, tell),
+                None => tell(),
+            };
         }
         match (message, &reply) {
             (ToServer::Call { call: Call::Recheck(_), .. }, Reply::News(news)) => self.hear(news.clone()),

@@ -3,10 +3,12 @@
 //! The server reads after it has sent the grant, so a fill that begins when the grant arrives is in
 //! time: any commit of ours that the server's view lacks is acknowledged behind the grant.
 
+use shoal_env::Lane;
 use shoal_format::key::range;
-use shoal_format::lock::{Mode, Need};
+use shoal_format::lock::{LeafRef, Mode, Need};
 use shoal_format::wire::Found;
 use shoal_format::{Key, KeyRange, Kind};
+use shoal_tree::Reach;
 use smallvec::SmallVec;
 
 use crate::items::FillId;
@@ -18,6 +20,13 @@ const MAX_UNANSWERED: usize = 256;
 /// The fills that a look's answer will end, each with its first key.
 #[derive(Default)]
 pub struct Awaited(SmallVec<[(Key, FillId); 2]>);
+
+impl Awaited {
+    pub fn take(&mut self, start: &Key) -> Option<FillId> {
+        let place = self.0.iter().position(|(key, _)| key == start)?;
+        Some(self.0.remove(place).1)
+    }
+}
 
 impl State {
     pub fn may_look(&self) -> bool {
@@ -58,6 +67,21 @@ impl State {
         let stamp = lock.mode.own_stamp(keys, self.life().slot);
         awaited.0.push((keys.start.clone(), self.items.begin_fill(&mut window)));
         awaited.0.extend(stamp.map(|mut stamp| (stamp.start.clone(), self.items.begin_fill(&mut stamp))));
+    }
+
+    /// Does the last step of the server's reading, and calls `then`. If the leaf can't be read, as when a merge has
+    /// freed it, whoever needs its items will read for them in the usual way.
+    pub fn fill_from_leaf(&self, fill: FillId, leaf: LeafRef, then: impl FnOnce() + Send + 'static) {
+        let Some(core) = self.core.upgrade() else { return };
+        self.env.detach(Lane::Prompt, async move {
+            let read = tokio::select! {
+                biased;
+                read = shoal_tree::read_leaf(&core.volume, &leaf, Reach::POINT.items) => read.ok(),
+                () = core.ended.when(|| core.state.lock().ending.is_some()) => None,
+            };
+            core.with(|state| state.items.end_fill(fill, read));
+            then();
+        });
     }
 
     pub fn take_in(&mut self, awaited: Awaited, mut found: Vec<Found>) {

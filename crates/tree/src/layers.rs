@@ -202,6 +202,17 @@ impl Layers {
     }
 }
 
+/// Up to `most` items at the start of a leaf's range, and the part of it that they cover.
+pub async fn read_leaf(
+    volume: &Volume,
+    leaf: &LeafRef,
+    most: usize,
+) -> Result<(KeyRange, Vec<(Key, Value)>)> {
+    let (items, end) = read_page(volume, leaf.page, &leaf.range, &leaf.range.end, most).await?;
+    let items = items.into_iter().filter_map(|(key, value)| Some((key, value?)));
+    Ok((leaf.range.start.clone()..end, items.collect()))
+}
+
 async fn read_page(volume: &Volume, root: Ptr, window: &KeyRange, enough: &Key, most: usize) -> Result<Page> {
     let mut cursor = Cursor::seek_in_leaf(volume, root, &window.start.encode(), Caching::Keep).await?;
     let mut items = Vec::new();

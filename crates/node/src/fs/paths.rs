@@ -141,7 +141,8 @@ impl Node {
     }
 
     /// Fetches in one request the locks and items that lookups along `path` will need, as far as `user` plainly
-    /// may follow it. With [`Aim::Remove`], also those for removing the file at its end.
+    /// may follow it. With [`Aim::Remove`], also those for removing the file at its end, and with
+    /// [`Aim::Add`] for making the last name.
     ///
     /// It changes no answer, and may be given up at any time.
     pub async fn lock_path(&self, from: Ino, path: &[u8], aim: Aim, user: u32) {

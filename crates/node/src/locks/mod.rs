@@ -302,8 +302,16 @@ impl State {
                     || is_series
                     || keys != anchor.only() && self.locks.shed.contains_key(&anchor.ino));
             let whereabouts = Arc::new(Whereabouts { runs, leaves, leaves_of });
-            let new =
-                Lock { end: keys.end.clone(), mode, whereabouts, used: now, is_lasting, is_passing, is_fresh, anchor };
+            let new = Lock {
+                end: keys.end.clone(),
+                mode,
+                whereabouts,
+                used: now,
+                is_lasting,
+                is_passing,
+                is_fresh,
+                anchor,
+            };
             let mut from = keys.start.clone();
             for (start, old) in self.locks.cut(&keys) {
                 if old.mode == Mode::Joint && mode != Mode::Joint {

@@ -6,14 +6,15 @@
 //!
 //! The items are as of a moment after the grant was sent, so they are right for as long as it is held.
 
+use shoal_disk::Caching;
 use shoal_env::Mark;
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::lock::{Intent, LeafRef, Mode, Need};
 use shoal_format::wire::Found;
 use shoal_format::{KeyRange, Kind};
-use shoal_tree::{Layers, Reach};
+use shoal_tree::{Cursor, Layers, Reach};
 use tokio::sync::oneshot;
 
 use super::{Holder, Locks};
@@ -62,6 +63,26 @@ impl Locks {
             Some(())
         });
         mode.try_recv().ok()?
+    }
+
+    /// The one leaf that has all of `keys`, if we haven't it in the cache and nothing newer lies over them.
+    ///
+    /// The node does better to read that itself. It takes as many hops, and spares us most of all that we would read.
+    pub(super) async fn cold_leaf(&self, keys: &KeyRange) -> Option<LeafRef> {
+        let (items, volume) = (self.published.read().items(), &self.prompt_volume);
+        let (shard, leaf) = (items.main.shard_of(&keys.start), items.leaves(volume, keys, 1).pop()?);
+        let is_whole = leaf.range == *keys && keys.start.ino < shard.end && shard.is_healthy();
+        if !is_whole || volume.cached(leaf.page).is_some() || items.runs(keys).next().is_some() {
+            return None;
+        }
+        if let Some(middle) = shard.middle_for(keys) {
+            let cursor = Cursor::seek(volume, middle, &keys.start.encode(), Caching::Keep).await.ok()?;
+            if cursor.item().is_some_and(|(key, _)| *key < *keys.end.encode()) {
+                return None;
+            }
+        }
+        self.env.mark(Mark::LeafLeftToNode);
+        Some(leaf)
     }
 
     pub(super) async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use shoal_env::Mark;
+use shoal_format::settings::Deferral;
 use shoal_node::{Aim, Rename};
 use shoal_sim::model::{Answer, Op};
 
@@ -251,5 +252,96 @@ fn what_a_node_has_finished_with_goes_back_once_it_is_committed() {
         follow(&maker, "a/b/file", Aim::Write).await.unwrap();
         maker.tag(file, "a", "z").await.unwrap();
         assert_eq!(cost(cluster, before), [1, 1, 0]);
+    });
+}
+
+#[test]
+fn a_kernel_makes_a_directory_for_one_request_and_takes_no_name_that_exists() {
+    play(0..3, small(), async |cluster, [maker, mounted]| {
+        let [a, ..] = cold_path(cluster, &maker).await;
+        let before = counts(cluster);
+        mounted.node.lock_path(Ino::ROOT, b"a/new", Aim::Add, 0).await;
+        assert_eq!(look_up(&mounted, "a/new").await, Err(Error::NotFound));
+        mounted.create(a, "new", FileType::Directory).await.unwrap();
+        assert_eq!(cost(cluster, before)[0], 1);
+
+        // One is committed, and the other isn't.
+        look_up(&mounted, "a/b").await.unwrap();
+        for name in ["b", "new"] {
+            maker.node.lock_path(Ino::ROOT, format!("a/{name}").as_bytes(), Aim::Add, 0).await;
+            assert!(!mounted.node.must_ask_for(a, name.as_bytes()), "{name} was taken");
+        }
+    });
+}
+
+#[test]
+fn a_kernel_that_passes_once_is_soon_in_nobodys_way_and_one_that_stays_keeps_its_locks() {
+    play(0..3, small(), async |cluster, [maker, passer, stayer]| {
+        let [a, b, _] = cold_path(cluster, &maker).await;
+        let visit = async |node: &Client| {
+            if node.node.must_ask_for(Ino::ROOT, b"a") || node.node.must_ask_for(b, b"file") {
+                node.node.lock_path(Ino::ROOT, b"a/b/file", Aim::Read, 0).await;
+            }
+            look_up(node, "a/b/file").await.unwrap();
+        };
+        passer.mount();
+        visit(&passer).await;
+        cluster.world.sleep(3 * cluster.shape.settings.heartbeat).await;
+        let before = counts(cluster);
+        maker.create(a, "other", FileType::Regular).await.unwrap();
+        maker.create(b, "other", FileType::Regular).await.unwrap();
+        assert_eq!(cost(cluster, before)[2], 0);
+        maker.sync().await.unwrap();
+
+        stayer.mount();
+        let mut requests = Vec::new();
+        for _ in 0..6 {
+            let before = counts(cluster);
+            visit(&stayer).await;
+            requests.push(cost(cluster, before)[0]);
+            cluster.world.sleep(SECOND * 4 / 5).await;
+        }
+        assert_eq!(requests, [1, 1, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_node_reads_a_cold_files_leaf_itself_unless_something_newer_lies_over_it() {
+    let mut shape = small();
+    (shape.settings.deferral, shape.settings.page_bytes) = (Deferral::Always, 1024);
+    play(0..3, shape, async |cluster, [maker, reader]| {
+        let [.., file] = cold_path(cluster, &maker).await;
+        // Far enough apart to be in leaves of their own.
+        let mut files = Vec::new();
+        for n in 0..400 {
+            files.push(maker.create(Ino::ROOT, &format!("f{n}"), FileType::Regular).await.unwrap());
+        }
+        maker.sync().await.unwrap();
+        drained(cluster).await;
+        maker.call(Op::Permit { ino: files[100], mode: 0o600, uid: 7 }).await.unwrap();
+        maker.sync().await.unwrap();
+        drained(cluster).await;
+        assert!(cluster.world.count(Mark::MiddleLevel) > 0);
+        cluster.hold(shoal_server::Work::Merging, true);
+        maker.call(Op::Permit { ino: files[200], mode: 0o600, uid: 8 }).await.unwrap();
+        maker.sync().await.unwrap();
+        // Its successor has no leaf in its cache.
+        let leader = cluster.leader().await;
+        leader.strike(Blow::Kill);
+        cluster.world.sleep(2 * cluster.shape.settings.lease).await;
+        assert_eq!(follow(&reader, "a/b/file", Aim::Read).await, Ok(file));
+
+        // The model knows which mode each must have. The third has a change that isn't committed.
+        maker.call(Op::Permit { ino: files[300], mode: 0o600, uid: 9 }).await.unwrap();
+        maker.call(Op::Glance(files[10])).await.unwrap();
+        for (n, left) in [(100, 0), (200, 0), (300, 0), (50, 1)] {
+            let before = cluster.world.count(Mark::LeafLeftToNode);
+            reader.node.lock_path(Ino::ROOT, format!("f{n}").as_bytes(), Aim::Read, 0).await;
+            let asked = counts(cluster);
+            reader.call(Op::Glance(files[n])).await.unwrap();
+            assert_eq!(cost(cluster, asked)[0], 0);
+            assert_eq!(cluster.world.count(Mark::LeafLeftToNode) - before, left, "f{n}");
+        }
+        cluster.hold(shoal_server::Work::Merging, false);
     });
 }

@@ -63,7 +63,14 @@ enum Outdated {
 
 impl Promise {
     fn new(until: Option<Instant>) -> Self {
-        Self { until, files: [None; 2], revoking: None, outdated: Outdated::No, is_dropped: false, is_brief: false }
+        Self {
+            until,
+            files: [None; 2],
+            revoking: None,
+            outdated: Outdated::No,
+            is_dropped: false,
+            is_brief: false,
+        }
     }
 
     /// When it runs out, as far as that matters `now`.

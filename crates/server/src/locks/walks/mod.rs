@@ -17,7 +17,7 @@ use shoal_env::Mark;
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode, Need};
+use shoal_format::lock::{Intent, LeafRef, Mode, Need};
 use shoal_format::wire::{Aim, Found, Walk, Walked};
 use shoal_format::{Ino, Key, KeyRange};
 use tokio::sync::oneshot;
@@ -35,16 +35,17 @@ struct Walker<'a> {
     id: u64,
     /// The items under the locks that it has granted, or that the node had.
     found: Vec<Found>,
+    unread: Option<LeafRef>,
 }
 
 impl Locks {
     /// It stops short at anything unusual, which the node then meets for itself.
     pub async fn walk(&self, holder: Holder, id: u64, walk: Walk) -> Result<Walked, Disconnected> {
-        let mut walker = Walker { locks: self, holder, id, found: Vec::new() };
+        let mut walker = Walker { locks: self, holder, id, found: Vec::new(), unread: None };
         if let Some(user) = walk.for_user {
             self.env.mark(Mark::PathLocked);
             walker.lock_path(&walk, user).await?;
-            return Ok(Walked { steps: 0, at: walk.from, found: walker.found });
+            return Ok(Walked { steps: 0, at: walk.from, found: walker.found, unread: walker.unread });
         }
         self.env.mark(Mark::Walk);
         let (mut steps, mut at) = (0, walk.from);
@@ -70,7 +71,7 @@ impl Locks {
             }
             (steps, at) = (steps + 1, entry.ino);
         }
-        Ok(Walked { steps, at, found: walker.found })
+        Ok(Walked { steps, at, found: walker.found, unread: walker.unread })
     }
 }
 
@@ -107,7 +108,13 @@ impl Walker<'_> {
         let need = Need { range: range::body(ino), intent, wish };
         if !self.is_met(&need)? {
             let mode = self.acquire(vec![need]).await?;
-            self.found.extend(self.read_body(ino, mode).await);
+            // Many paths lead to a directory, so its leaf is worth having here.
+            if mode.is_some() && file_type != FileType::Directory {
+                self.unread = self.locks.cold_leaf(&range::body(ino)).await;
+            }
+            if self.unread.is_none() {
+                self.found.extend(self.read_body(ino, mode).await);
+            }
         }
         Ok(())
     }

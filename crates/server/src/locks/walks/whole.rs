@@ -30,7 +30,8 @@ impl Walker<'_> {
             }
             let removes =
                 rest.is_empty() && walk.aim == Aim::Remove && self.is_removable(&name, user).await?;
-            let intents = if removes { TO_CHANGE } else { TO_READ };
+            let adds = rest.is_empty() && walk.aim == Aim::Add && self.is_addable(&name, user).await?;
+            let intents = if removes || adds { TO_CHANGE } else { TO_READ };
             let Some(entry) = self.lock_name(name, intents).await? else { break };
             let goes_on = entry.file_type == FileType::Directory && !rest.is_empty();
             if !goes_on || !self.plainly_may(user, SEARCH, entry.ino).await {
@@ -46,6 +47,14 @@ impl Walker<'_> {
     async fn is_removable(&mut self, name: &Key, user: u32) -> Result<bool, Disconnected> {
         Ok(self.plainly_may(user, SEARCH | WRITE, name.ino).await
             && self.follow(name.clone()).await?.is_some_and(|entry| entry.file_type != FileType::Directory))
+    }
+
+    /// The same for making a name. One that is unsettled is left alone, since it may have just been made.
+    async fn is_addable(&self, name: &Key, user: u32) -> Result<bool, Disconnected> {
+        let is_settled = self.locks.with_holder(self.holder, |state| state.table.is_settled(&name.only()))?;
+        Ok(is_settled
+            && self.plainly_may(user, SEARCH | WRITE, name.ino).await
+            && self.locks.read(name.only(), Mode::Shared).await.is_some_and(|found| found.items.is_empty()))
     }
 
     /// Whether `user` has the rights `wanted` in a directory, whatever groups it is in.
