@@ -28,3 +28,5 @@ The first pair compares two builds. The second compares only the two commands, o
 
 **The aim is missed.** For whole directories the mount's one thread spent 49 µs on a file's lookup and `setxattr`, two fifths of it in waking and being woken, which allows 20,000 a second. For files that lie apart,
 the leader spent 176 µs on each. More needs the library, or several mounts.
+
+[124](124-tags-in-bulk.md) builds the first choice after all.

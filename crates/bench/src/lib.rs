@@ -19,6 +19,7 @@ mod interrupt;
 mod libc_calls;
 mod memory;
 mod monitor;
+mod retag;
 mod search;
 mod site;
 mod size;
@@ -48,6 +49,11 @@ pub enum Bench {
     /// One node's part of `search`, which starts it
     #[command(hide = true)]
     SearchWorker,
+    /// Retag random files of a volume that `fill` has made: in bulk by number and by path, then one at a time
+    Retag(Box<retag::Args>),
+    /// One node's part of `retag`, which starts it
+    #[command(hide = true)]
+    RetagWorker,
     /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
     Data(Box<data::Args>),
     /// Fill one directory with 100 million files, list it, add to it and remove it
@@ -76,6 +82,8 @@ impl Bench {
             Bench::FillWorker => fill::worker::run(),
             Bench::Search(args) => search::run(*args),
             Bench::SearchWorker => search::crowd::serve(),
+            Bench::Retag(args) => retag::run(*args),
+            Bench::RetagWorker => retag::worker::run(),
             Bench::Data(args) => data::run(&args),
             Bench::Directory(args) => size::directory::run(&args),
             Bench::Fragments(args) => size::fragments::run(&args),

@@ -45,6 +45,14 @@ impl Thread {
         self.numbers("Uid:")?.get(3).copied()
     }
 
+    /// Whether neither SELinux, AppArmor nor Smack has given it a label. Before a policy is loaded, SELinux says `kernel`.
+    pub fn is_unconfined(self) -> bool {
+        match std::fs::read(format!("/proc/{}/attr/current", self.0)) {
+            Ok(label) => matches!(&label[..], b"unconfined\n" | b"kernel\0"),
+            Err(error) => matches!(error.raw_os_error(), Some(libc::EINVAL | libc::ENOENT)),
+        }
+    }
+
     pub fn is_in_our_namespace(self) -> bool {
         static OURS: LazyLock<Option<PathBuf>> =
             LazyLock::new(|| std::fs::read_link("/proc/self/ns/user").ok());

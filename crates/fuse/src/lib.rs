@@ -57,7 +57,7 @@ use tracing::{debug, error, warn};
 
 use crate::attach::Detached;
 pub use crate::attach::force_unmount;
-pub use crate::control::{counts, query, query_after, search, status};
+pub use crate::control::{counts, query, query_after, retag, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;

@@ -6,7 +6,7 @@
 use fuser::Request;
 use rustix::thread::CapabilitySet as Capabilities;
 use shoal_format::Ino;
-use shoal_node::{Attr, Caller, Covered, Error, Node, Result, SetAttr, SetTime};
+use shoal_node::{Attr, Caller, Covered, Error, Node, Result, SetAttr, SetTime, Tagger};
 
 use crate::credentials::Thread;
 
@@ -35,6 +35,17 @@ impl Asker {
             return Ok(Caller { uid: self.uid, ..Caller::ROOT });
         }
         self.without_capabilities().ok_or(UNSEEN)
+    }
+
+    /// For changes that the kernel doesn't get to see. It is refused if a security module might have a say in those.
+    pub fn tagger(self) -> Result<Tagger> {
+        let thread = Thread(self.thread);
+        let is_plain = self.gid.is_some() && thread.is_unconfined();
+        let known = self.without_capabilities().zip(thread.capabilities()).filter(|_| is_plain);
+        let (caller, capabilities) = known.ok_or(Error::NotPermitted)?;
+        let writes_everything = capabilities.contains(Capabilities::DAC_OVERRIDE);
+        let reads_everything = writes_everything || capabilities.contains(Capabilities::DAC_READ_SEARCH);
+        Ok(Tagger { caller: Caller { reads_everything, ..caller }, writes_everything })
     }
 
     fn without_capabilities(self) -> Option<Caller> {

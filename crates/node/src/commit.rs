@@ -12,7 +12,7 @@ use shoal_env::{Mark, Milestone};
 use shoal_format::record::Commit;
 use shoal_format::shard::MainTree;
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{Extent, KeyRange, Settings, codec};
+use shoal_format::{Extent, Ino, Key, KeyRange, Settings, codec};
 
 use crate::changes::Changes;
 use crate::pacing::COMMIT_COST;
@@ -87,6 +87,13 @@ impl State {
         if self.commits.touch_bytes > self.life().touches_bytes() / 2 {
             self.commits.touch_bytes = 0;
             self.want_commit();
+        }
+    }
+
+    /// The same for a file that has been changed among thousands, which may lie anywhere.
+    pub fn expect_scattered(&mut self, ino: Ino) {
+        if self.items.changed(&Key::inode(Ino(ino.0 - 1))).is_none() {
+            self.expect_touch(&Key::inode(ino).only());
         }
     }
 

@@ -26,13 +26,27 @@ pub struct Fill {
     enough: Key,
     layers: Layers,
     items: usize,
+    /// If there are any, only these are read.
+    points: Vec<Key>,
 }
 
 impl State {
     /// Plans to read these keys, which a lock covers, and what follows them in their last leaf.
-    pub fn plan_fill(&mut self, KeyRange { start: from, end: enough }: KeyRange, reach: Reach) -> Fill {
+    pub fn plan_fill(&mut self, keys: KeyRange, reach: Reach) -> Fill {
+        self.plan_fill_up_to(None, keys, reach)
+    }
+
+    /// Plans to read the first of `keys`, which are sorted, and those of the others that the same lock covers.
+    pub fn plan_fill_of(&mut self, keys: &[Key]) -> Fill {
+        let fill = self.plan_fill_up_to(keys.last().map(Key::next), keys[0].only(), Reach::SCAN);
+        Fill { points: keys.iter().take_while(|key| **key < fill.window.end).cloned().collect(), ..fill }
+    }
+
+    fn plan_fill_up_to(&mut self, end: Option<Key>, keys: KeyRange, reach: Reach) -> Fill {
+        let KeyRange { start: from, end: enough } = keys;
         let lock = self.locks.at(&from).expect("items are read under a lock");
-        let mut window = lock.mode.readable(from..lock.end.clone());
+        let end = end.filter(|end| *end < lock.end).unwrap_or_else(|| lock.end.clone());
+        let mut window = lock.mode.readable(from..end);
 
         let shard = self.main.shard_of(&window.start);
         window = range::clip(&window, &shard.keys);
@@ -48,7 +62,8 @@ impl State {
         let leaves = if shard.version <= *leaves_of { leaves.clone() } else { Vec::new() };
 
         let layers = Layers::within_reach(shard, runs, leaves, &mut window, reach);
-        Fill { id: self.items.begin_fill(&mut window), window, enough, layers, items: reach.items }
+        let id = self.items.begin_fill(&mut window);
+        Fill { id, window, enough, layers, items: reach.items, points: Vec::new() }
     }
 
     /// The cache has no order of use, so when it is full it starts again from the latest fills, and the little
@@ -77,6 +92,15 @@ impl Core {
     /// On success the operation should run again, though the fill may have come to nothing.
     pub async fn fill(&self, fill: Fill) -> Result<()> {
         let _ending = Ending(self, fill.id);
+        // If this fails, it may be for a later key's sake. A scan tells, and knows what to do about it.
+        if !fill.points.is_empty()
+            && let Ok(values) = fill.layers.get_scattered(&self.volume, &fill.points).await
+        {
+            let read =
+                fill.points.into_iter().zip(values.iter().map(|value| value.as_deref().map(Into::into)));
+            self.with(|state| state.items.end_fill_of(fill.id, read));
+            return Ok(());
+        }
         match fill.layers.scan(&self.volume, &fill.window, &fill.enough, fill.items).await {
             Ok(read) => self.with(|state| state.items.end_fill(fill.id, Some(read))),
             Err(Mismatch(ptr)) => {

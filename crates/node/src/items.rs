@@ -42,7 +42,7 @@ pub struct FillId(u64);
 pub struct Items {
     pub open: Changes,
     pub frozen: Option<Arc<Changes>>,
-    /// `None` is an item that we deleted, outside `known`.
+    /// `None` is an item that we deleted or found to be absent, outside `known`.
     clean: BTreeMap<Key, Option<Value>>,
     known: RangeSet<Key>,
     clean_cost: u64,
@@ -164,11 +164,28 @@ impl Items {
                 self.put_clean(key, Some(value));
             }
         }
+        self.note_latest(covered.clone());
+        self.know(covered);
+    }
+
+    /// The same, for single keys within the fill's window.
+    pub fn end_fill_of(&mut self, id: FillId, read: impl Iterator<Item = (Key, Option<Value>)>) {
+        let Some(at) = self.fills.iter().position(|(fill, _)| *fill == id) else { return };
+        let (_, window) = self.fills.swap_remove(at);
+        for (key, value) in read {
+            debug_assert!(window.contains(&key));
+            if !self.known.contains(&key) && !self.clean.contains_key(&key) {
+                self.put_clean(key, value);
+            }
+        }
+        self.note_latest(window);
+    }
+
+    fn note_latest(&mut self, covered: KeyRange) {
         if self.latest.len() == LATEST_FILLS {
             self.latest.pop_front();
         }
-        self.latest.push_back(covered.clone());
-        self.know(covered);
+        self.latest.push_back(covered);
     }
 
     /// Notes that nothing is committed in `keys` but what the cache has.

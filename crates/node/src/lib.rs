@@ -41,8 +41,8 @@ use shoal_format::{Ino, Settings};
 
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Attr, Caller, Covered, Existing, Listing, New, Owner, Place, Rename, SetAttr, SetTime, Turn, Usage,
-    Whence, WriteBack, Written,
+    Attr, Caller, Covered, Existing, Listing, New, Owner, Place, Rename, Retag, SetAttr, SetTime, Tagger,
+    Turn, Usage, Whence, WriteBack, Written,
 };
 pub use crate::locks::{Cached, LateAnswer, LateTimeouts, OuterCache, Revocation, SLACK};
 pub use crate::meters::{Cause, Meters, Reading};

@@ -13,7 +13,7 @@ use shoal_format::lock::{LeafRef, Place, RunRef, Trail};
 use shoal_format::shard::Shard;
 use shoal_format::{CommitNo, Key, KeyRange, Kind, Malformed, Ptr, Settings};
 
-use crate::trails::follow;
+use crate::trails::{follow, shorten_by_reading};
 use crate::{Cursor, Detail};
 
 type Value = Arc<[u8]>;
@@ -151,6 +151,13 @@ impl Layers {
     /// The values of `keys`, which are sorted.
     pub async fn get_many(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
         follow(volume, keys, &self.trails(keys)?, Detail::Whole).await
+    }
+
+    /// The same, for a reader that won't come back to their leaves. It keeps only the inner pages cached.
+    pub async fn get_scattered(&self, volume: &Volume, keys: &[Key]) -> Result<Vec<Option<Bytes>>> {
+        let mut trails = self.trails(keys)?;
+        shorten_by_reading(volume, keys, &mut trails).await;
+        follow(volume, keys, &trails, Detail::Whole).await
     }
 
     /// Of sorted `keys` that [`Layers::get_many`] has failed on, the first that it fails on.

@@ -12,6 +12,8 @@ use crate::ingest::workload::{FileId, Job, Workload};
 
 /// The threads that find out how far the fill's writers have got.
 const SURVEYORS: usize = 16;
+/// What `bench retag` leaves in the mark.
+const ONLY_RETAGGED: &[u8] = b"retagged";
 
 /// What is known to be on the volume.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,6 +27,20 @@ impl Filled {
     /// `None` if the volume has no file of such a fill.
     pub fn find(client: &impl Client, run: &str) -> Result<Option<Self>> {
         refuse_if_changed(client, run)?;
+        Self::survey(client, run)
+    }
+
+    /// The same, and marks the fill. Retags leave no gaps, so it may have had some before.
+    pub fn find_to_retag(client: &impl Client, run: &str) -> Result<Option<Self>> {
+        if read(client, &mark_path(run))?.is_some_and(|mark| mark == ONLY_RETAGGED) {
+            return Self::survey(client, run);
+        }
+        let filled = Self::find(client, run)?;
+        filled.iter().try_for_each(|_| mark(client, run, ONLY_RETAGGED))?;
+        Ok(filled)
+    }
+
+    fn survey(client: &impl Client, run: &str) -> Result<Option<Self>> {
         let Some(nodes) = read(client, &super::plan_path(run))? else { return Ok(None) };
         let job =
             Job::new(run.into(), super::SEED, 0, String::from_utf8(nodes)?.parse()?, None, super::shape())?;
@@ -47,7 +63,11 @@ fn mark_path(run: &str) -> String {
 }
 
 pub fn mark_changed(client: &impl Client, run: &str) -> Result<()> {
-    client.create(client.root(), mark_path(run).as_bytes(), b"", std::iter::empty())?;
+    mark(client, run, b"")
+}
+
+fn mark(client: &impl Client, run: &str, contents: &[u8]) -> Result<()> {
+    client.create(client.root(), mark_path(run).as_bytes(), contents, std::iter::empty())?;
     Ok(client.sync()?)
 }
 
@@ -58,7 +78,7 @@ pub fn is_changed(client: &impl Client, run: &str) -> Result<bool> {
 pub fn refuse_if_changed(client: &impl Client, run: &str) -> Result<()> {
     ensure!(
         !is_changed(client, run)?,
-        "`bench ingest --change-earlier` has changed the fill named {run}; make another, with its own --run"
+        "`bench retag` or `bench ingest --change-earlier` has changed the fill named {run}; make another, with its own --run"
     );
     Ok(())
 }

@@ -56,11 +56,22 @@ fn path_of(name: io::Result<Vec<u8>>) -> Result<PathBuf> {
 }
 
 /// What each visit gave, in the order of `files`.
-pub fn visit_all<T: Send>(files: &[PathBuf], visit: &(impl Fn(&Path) -> T + Sync)) -> Vec<T> {
-    let visit_each = |files: &[PathBuf]| Vec::from_iter(files.iter().map(|file| visit(file)));
+pub fn visit_all<F: AsRef<Path> + Sync, T: Send>(
+    files: &[F],
+    visit: &(impl Fn(&Path) -> T + Sync),
+) -> Vec<T> {
+    in_parts(files, THREADS, &|files| files.iter().map(|file| visit(file.as_ref())).collect())
+}
+
+/// Gives a part of `files` to each of so many threads, and joins what they give in order.
+pub fn in_parts<F: Sync, T: Send>(
+    files: &[F],
+    threads: usize,
+    visit_each: &(impl Fn(&[F]) -> Vec<T> + Sync),
+) -> Vec<T> {
     thread::scope(|scope| {
         let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || visit_each(part)));
-        let started = Vec::from_iter(files.chunks(files.len().div_ceil(THREADS).max(1)).map(start));
+        let started = Vec::from_iter(files.chunks(files.len().div_ceil(threads).max(1)).map(start));
         let outcomes = started.into_iter().flat_map(|(part, thread)| match thread {
             Ok(thread) => thread.join().expect("no thread panics"),
             // The user may have no more threads.

@@ -3,8 +3,10 @@
 //! These are plain calls on extended attributes, so the kernel checks permissions, and files can be
 //! tagged on another file system before they are copied in. A file that fails doesn't stop the rest.
 //! Many files are dealt with at once (`batches`), but what is printed is in the order of their names.
+//! A large batch is first offered to the mount as a whole (`bulk`).
 
 mod batches;
+mod bulk;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +27,9 @@ use shoal_cluster::{Bar, say};
 use shoal_format::Tag;
 use shoal_format::limits::MAX_XATTR_VALUE;
 use shoal_format::tag::XATTR_PREFIX;
+use shoal_node::Retag;
 
+use self::bulk::Offer;
 use crate::Exit;
 
 #[derive(Subcommand)]
@@ -94,8 +98,9 @@ impl Tagging {
                 change.input.enter()?;
                 let (tags, files) = tags_and_files(words, files)?;
                 let xattrs: Vec<_> = tags.iter().map(|tag| (xattr(tag.key()), tag.value())).collect();
+                let retag = Retag { set: tags.clone(), remove: Vec::new() };
                 let (devices, outside) = (Mutex::new(BTreeSet::new()), OnceLock::new());
-                let outcome = change.make(files, |file, device| {
+                let outcome = change.make(files, &retag, |file, device| {
                     xattrs
                         .iter()
                         .try_for_each(|(name, value)| setxattr(file, name, value, XattrFlags::empty()))?;
@@ -117,7 +122,8 @@ impl Tagging {
                 change.input.enter()?;
                 let name = |key| Tag::new(key, b"").map(|_| xattr(key)).map_err(|why| usage(&keys, why));
                 let names: Vec<_> = keys.as_bytes().split(|&b| b == b',').map(name).collect::<Result<_>>()?;
-                change.make(files, |file, _| {
+                let remove = keys.as_bytes().split(|&b| b == b',').map(Vec::from).collect();
+                change.make(files, &Retag { set: Vec::new(), remove }, |file, _| {
                     names.iter().try_for_each(|name| match removexattr(file, name) {
                         Err(Errno::NODATA) => Ok(()),
                         removed => removed,
@@ -159,13 +165,13 @@ impl Input {
         std::env::set_current_dir(dir).with_context(|| format!("can't enter {}", dir.display()))
     }
 
-    /// Visits `files`, or else those that standard input names, and shows in order what each visit gave.
+    /// Visits `files`, or else those that standard input names, in batches, and shows in order what each gave.
     /// `doing` labels the progress bar, if there is to be one.
     fn each<T: Send>(
         &self,
         files: Vec<PathBuf>,
         doing: Option<&str>,
-        visit: impl Fn(&Path) -> io::Result<T> + Sync,
+        visit: impl Fn(&[PathBuf]) -> Vec<io::Result<T>>,
         mut show: impl FnMut(&Path, T) -> Result<()>,
     ) -> Result<()> {
         let is_piped = files.is_empty();
@@ -181,7 +187,7 @@ impl Input {
         let (mut all, mut failed, mut are_from_elsewhere) = (0, 0, is_piped && self.directory.is_none());
         for batch in names {
             let batch = batch?;
-            for (file, outcome) in batch.iter().zip(batches::visit_all(&batch, &visit)) {
+            for (file, outcome) in batch.iter().zip(visit(&batch)) {
                 are_from_elsewhere &= file.is_relative() && outcome.as_ref().is_err_and(is_not_found);
                 match outcome {
                     Ok(found) => show(file, found)?,
@@ -211,10 +217,11 @@ fn is_not_found(error: &io::Error) -> bool {
 }
 
 impl Change {
-    /// `change` is given each file and its device.
+    /// `change` is given each file that wasn't dealt with in bulk, and its device.
     fn make(
         &self,
         files: Vec<PathBuf>,
+        retag: &Retag,
         change: impl Fn(&Path, u64) -> Result<(), Errno> + Sync,
     ) -> Result<()> {
         // A file of each file system, opened before the first change to it. If a mount dies with our
@@ -232,7 +239,22 @@ impl Change {
             }
             Ok(change(file, found.dev())?)
         };
-        let outcome = self.input.each(files, Some("Changing tags"), change, |_, ()| Ok(()));
+        let change_all = |batch: &[PathBuf]| {
+            let mut done = vec![false; batch.len()];
+            if let Some(Offer { dir, device, paths }) = Offer::of(batch) {
+                done = bulk::retag(&dir, retag, &paths);
+                if !self.no_sync {
+                    handles.lock().expect("no thread panics").entry(device).or_insert(dir);
+                }
+            }
+            let rest =
+                Vec::from_iter(batch.iter().zip(&done).filter(|(_, done)| !**done).map(|(file, _)| file));
+            let mut outcomes = batches::visit_all(&rest, &change).into_iter();
+            done.into_iter()
+                .map(|done| if done { Ok(()) } else { outcomes.next().expect("each has one") })
+                .collect()
+        };
+        let outcome = self.input.each(files, Some("Changing tags"), change_all, |_, ()| Ok(()));
         let _syncing = Bar::spinner("Syncing");
         for handle in handles.into_inner().expect("no thread panics").values() {
             // Other file systems need the first, and a mount that root didn't make needs the second.
@@ -246,6 +268,7 @@ impl Change {
 fn list(input: &Input, files: Vec<PathBuf>, json: bool) -> Result<()> {
     let (mut out, is_watched) = (BufWriter::new(io::stdout().lock()), io::stdout().is_terminal());
     let read = |file: &Path| Ok(tags_of(file, &mut [0; MAX_XATTR_VALUE])?);
+    let read = |batch: &[PathBuf]| batches::visit_all(batch, &read);
     let outcome = input.each(files, (!is_watched).then_some("Reading tags"), read, |file, tags| {
         let path = file.as_os_str().as_bytes();
         writeln!(out, "{}", if json { as_json(path, &tags) } else { as_text(path, &tags) })?;

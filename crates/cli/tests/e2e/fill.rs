@@ -38,3 +38,17 @@ fn every_kind_of_search_is_timed_on_a_fill_and_a_missing_file_is_noticed() {
     scratch.ok("cd D/mnt/0; shoal search . instrument=probe-00 | xargs setfattr -x user.tag.station; sync .");
     scratch.refuses(&format!("{search} --only crowd"), 1, "files, not");
 }
+
+#[test]
+fn a_fill_is_retagged_in_every_way_with_no_file_twice() {
+    let scratch = Scratch::up("--nodes 1 --servers 1");
+    scratch.ok("shoal bench fill --config D/shoal.toml --nodes 2 --files 3000");
+    for way in ["numbers", "paths", "singly"] {
+        let retag =
+            format!("shoal bench retag --config D/shoal.toml --nodes 3 --secs 100 --json --way {way}");
+        // By number it also comes upon the fill's two notes.
+        assert_eq!(scratch.json(&retag)["retagged"], if way == "numbers" { 3002 } else { 3000 });
+    }
+    scratch.refuses("shoal bench search --config D/shoal.toml --nodes 1", 1, "has changed the fill");
+    scratch.down_and_check();
+}

@@ -119,3 +119,48 @@ fn many_files_are_dealt_with_at_once_and_reported_in_order() {
     assert_eq!(said, missing + "shoal: 20 of 2000 files failed\n");
     assert_eq!(cluster.ok("shoal tag ls -C D/mnt/0 < names"), cluster.ok(r"sed '/00$/! s/$/\tk=v/' names"));
 }
+
+/// Enough files to be offered to the mount as a whole, made by the other node.
+const MANY: &str = "cd D/mnt/1; mkdir d; touch d/{100..299}; chmod 666 d/*; cd ../0";
+
+#[test]
+fn a_large_batch_takes_few_calls_and_every_kernel_shows_it() {
+    let cluster = Scratch::up(&format!("{ONLY_SYNCS_COMMIT} --set kernel_cache_time=1h"));
+    let calls = cluster.ok(&format!(
+        "{MANY}; mkdir d/sub; touch ../1/d/other; ln -s other d/link; before=$(stat -c %z d/100)
+         strace -f -e trace=setxattr -o ../../../calls shoal tag set k=v j=w d/{{100..299}} d/link d/sub
+         [ \"$before\" != \"$(stat -c %z d/100)\" ]; grep -c 'setxattr(' ../../../calls"
+    ));
+    // The link and the directory, and the file that the kernel had cached, unless that has run out.
+    assert!(["4\n", "6\n"].contains(&&calls[..]), "{calls}");
+    assert_eq!(cluster.ok("shoal search D/mnt/1 k=v j=w --count"), "202\n");
+    cluster.ok("shoal search D/mnt/1 k=v | sed \"s,^,$PWD/D/mnt/0/,\" | shoal tag rm k,absent");
+    assert_eq!(cluster.ok("shoal search D/mnt/1 k=v --count; shoal search D/mnt/1 j=w --count"), "0\n202\n");
+    cluster.down_and_check();
+}
+
+#[test]
+fn a_large_batch_changes_only_what_the_kernel_would_allow() {
+    let cluster = Scratch::up(ONLY_SYNCS_COMMIT);
+    cluster.ok(&format!(
+        "{MANY}; cd ../1; mkdir closed bound masked; touch {{closed,bound,masked}}/f plain granted denied
+         chmod 666 */f denied; chmod 744 closed; setfacl -m u:1234:rw granted; setfacl -m u:1234:r denied"
+    ));
+    let tagged = |key: &str, setting: &str, by: &str| {
+        cluster.run(&format!(
+            "cp $(command -v shoal) copy; exec 7< copy; cd D/mnt/0; unshare -m bash -ec '{setting}
+             {by} /proc/self/fd/7 tag set {key}=v d/{{100..299}} closed/f bound/f masked/f plain granted denied plain/'"
+        ));
+        cluster.ok(&format!("shoal search D/mnt/1 {key}=v | sed 's,^d/.*,d,' | sort -u | xargs"))
+    };
+    let user = "setpriv --reuid 1234 --regid 5678 --clear-groups";
+    assert_eq!(tagged("user", "", user), "bound/f d granted masked/f\n");
+    let reader = format!("{user} --inh-caps +dac_read_search --ambient-caps +dac_read_search");
+    assert_eq!(tagged("reader", "", &reader), "bound/f closed/f d granted masked/f\n");
+    // The kernel's promises for the files above have to run out, or those would go through it anyway.
+    cluster.ok("cd D/mnt/1; touch */* plain granted denied");
+    let covers = "mount --bind -o ro bound bound; mount -t tmpfs none masked";
+    assert_eq!(tagged("covered", covers, ""), "closed/f d denied granted plain\n");
+    cluster.ok("cd D/mnt/1; touch */* plain granted denied");
+    assert_eq!(tagged("frozen", "mount -o remount,bind,ro .", ""), "\n");
+}

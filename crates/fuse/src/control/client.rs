@@ -6,10 +6,11 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use bytes::{Buf, Bytes};
+use rustix::fs::{Mode, OFlags};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino, Tag, codec};
-use shoal_node::{Count, Hit, Query};
+use shoal_node::{Count, Hit, Query, Retag};
 
 use super::{Ask, MAX_ASK, PACKET, RECEIVE, SEND, Told, contents, wrap};
 
@@ -20,7 +21,11 @@ struct Client {
 
 impl Client {
     fn ask(mount: &Path, ask: &Ask) -> io::Result<Self> {
-        let client = Self { dir: File::open(mount)?, unread: Bytes::new() };
+        Self::ask_at(File::open(mount)?, ask)
+    }
+
+    fn ask_at(dir: File, ask: &Ask) -> io::Result<Self> {
+        let client = Self { dir, unread: Bytes::new() };
         let ask = codec::encode(ask);
         if ask.len() > MAX_ASK {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the query is too long"));
@@ -126,6 +131,36 @@ pub fn counts(
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Count>>> + use<>> {
     let answers = Client::ask(mount, &Ask::Counts { key: key.map(<[u8]>::to_vec) })?.into_answers();
     Ok(answers.map(|told| if let Told::Counts(counts) = told? { Ok(counts) } else { Ok(Vec::new()) }))
+}
+
+/// Changes the tags of the files at `paths`, from the directory `dir`, and says of each whether it did.
+///
+/// The mount does only what is plainly allowed, to regular files that plain names lead to. The rest is for `setxattr`,
+/// which will do it or say what is wrong. So is all of it after an error.
+pub fn retag(dir: &File, retag: &Retag, paths: &[&[u8]]) -> io::Result<Vec<bool>> {
+    let (room, mut done) = (MAX_ASK.saturating_sub(codec::encode(retag).len() + 16), Vec::new());
+    while done.len() < paths.len() {
+        let (first, mut some) = (done.len(), Vec::new());
+        for path in &paths[first..] {
+            if path.contains(&0) {
+                return Err(io::ErrorKind::InvalidInput.into());
+            } else if !some.is_empty() && some.len() + path.len() >= room {
+                break;
+            }
+            some.extend_from_slice(path);
+            some.push(0);
+            done.push(true);
+        }
+        // A description of its own, since each has one conversation.
+        let own = rustix::fs::openat(dir, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        let ask = Ask::Retag { retag: retag.clone(), paths: some.into() };
+        for told in Client::ask_at(own.into(), &ask)?.into_answers() {
+            if let Told::Skipped(places) = told? {
+                places.into_iter().for_each(|place| done[first + place] = false);
+            }
+        }
+    }
+    Ok(done)
 }
 
 /// The leader's account of the cluster that `mount` belongs to.

@@ -7,8 +7,9 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use shoal_env::{Lane, Task, TimedOut, frame_onto};
 use shoal_format::{Ino, codec};
-use shoal_node::{Caller, Error, Node, Query, Search};
+use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
+use super::covers::Purpose;
 use super::seats::{Seat, Seats};
 use super::{Ask, MAX_ASK, PACKET, SEND, Told, contents, covers, wrap};
 use crate::owners::Asker;
@@ -57,8 +58,23 @@ async fn caller(node: &Node, asker: Asker, top: Ino) -> Result<Caller, Error> {
     if asker.may_unmount() {
         return Ok(caller);
     }
-    Ok(Caller { covered: covers::find(node, asker.thread, top).await?, ..caller })
+    Ok(Caller { covered: covers::find(node, asker.thread, top, Purpose::Reading).await?, ..caller })
 }
+
+async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<Tagger, Error> {
+    let mut tagger = asker.tagger()?;
+    tagger.caller.covered = covers::find(node, asker.thread, top, Purpose::Writing(device)).await?;
+    Ok(tagger)
+}
+
+async fn skipped(node: Node, top: Ino, paths: Bytes, retag: Retag, by: Tagger) -> Result<Told, Error> {
+    let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
+    let outcomes = node.retag_paths(top, &paths, &retag, &by).await?;
+    Ok(Told::Skipped((0..outcomes.len()).filter(|at| outcomes[*at].is_err()).collect()))
+}
+
+/// The mount's, once it is known.
+pub type Device = Option<(u32, u32)>;
 
 impl Conversation {
     /// Gives what the `ioctl` copies out. `top` is the directory on which it was made, and confines any answer.
@@ -67,14 +83,14 @@ impl Conversation {
         node: &Node,
         seats: &Seats,
         asker: Asker,
-        top: Ino,
+        (device, top): (Device, Ino),
         command: u32,
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
         if self.seat.is_none() {
             self.seat = Some(seats.take(asker)?);
         }
-        let answer = self.exchange(node, asker, top, command, packet).await;
+        let answer = self.exchange(node, asker, (device, top), command, packet).await;
         if answer.is_err()
             || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
         {
@@ -87,7 +103,7 @@ impl Conversation {
         &mut self,
         node: &Node,
         asker: Asker,
-        top: Ino,
+        place: (Device, Ino),
         command: u32,
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
@@ -99,7 +115,7 @@ impl Conversation {
         if !self.asked.is_empty() {
             (self.search, self.slow, self.unsent) = Default::default();
             let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
-            if let Err(error) = self.begin(node, asker, top, ask).await {
+            if let Err(error) = self.begin(node, asker, place, ask).await {
                 self.unsent = frame(Err(error), true).0;
             }
         }
@@ -113,13 +129,24 @@ impl Conversation {
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
     }
 
-    async fn begin(&mut self, node: &Node, asker: Asker, top: Ino, ask: Ask) -> Result<(), Error> {
+    async fn begin(
+        &mut self,
+        node: &Node,
+        asker: Asker,
+        (device, top): (Device, Ino),
+        ask: Ask,
+    ) -> Result<(), Error> {
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?))), true).0,
             Ask::Search { filter, under, paths, limit, after } => {
                 let query =
                     Query { filter, top, under, paths, limit, caller: caller(node, asker, top).await? };
                 self.search = Some(node.search_after(query, after))
+            }
+            Ask::Retag { retag, paths } => {
+                let by = tagger(node, asker, top, device).await?;
+                let work = skipped(node.clone(), top, paths, retag, by);
+                self.slow = Some(Slow::start(node, stream::once(work)));
             }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), top, caller(node, asker, top).await?);

@@ -1,4 +1,4 @@
-//! Searches and status, through any open directory of a mount.
+//! Searches, status and changes to many files' tags, through any open directory of a mount.
 //!
 //! Two `ioctl`s make a pipe: the client sends one [`Ask`], and then receives [`Told`]s, each behind its
 //! length. Unlike a socket, this needs no address, works from any namespace, and the kernel vouches
@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use shoal_format::limits::{MAX_KEY, MAX_QUERY_TAGS};
 use shoal_format::status::Status;
 use shoal_format::{Filter, Ino};
-use shoal_node::{Count, Hit};
+use shoal_node::{Count, Hit, Retag};
 
-pub use self::client::{counts, query, query_after, search, status};
+pub use self::client::{counts, query, query_after, retag, search, status};
 pub use self::conversation::Conversation;
 pub use self::seats::Seats;
 
@@ -29,9 +29,22 @@ const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {
-    Search { filter: Filter, under: Option<Ino>, paths: bool, limit: Option<u64>, after: Ino },
-    Counts { key: Option<Vec<u8>> },
+    Search {
+        filter: Filter,
+        under: Option<Ino>,
+        paths: bool,
+        limit: Option<u64>,
+        after: Ino,
+    },
+    Counts {
+        key: Option<Vec<u8>>,
+    },
     Status,
+    /// Each path ends in NUL.
+    Retag {
+        retag: Retag,
+        paths: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +60,8 @@ enum Told {
     Working,
     Complete,
     Status(Box<Status>),
+    /// The places of the paths that were left as they were, for whatever reason.
+    Skipped(Vec<usize>),
     Failed {
         errno: i32,
         message: String,

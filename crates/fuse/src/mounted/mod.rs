@@ -89,4 +89,8 @@ impl Mounted {
             last_handle,
         }
     }
+
+    pub fn device(&self) -> Option<(u32, u32)> {
+        self.revoker.entrance.device.get().copied()
+    }
 }

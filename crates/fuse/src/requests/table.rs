@@ -336,7 +336,7 @@ impl Filesystem for Requests {
         };
         let (asker, packet) = (Asker::of(request), packet.to_vec());
         answer!(self, reply,
-            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, ino(top), command, &packet).await,
+            |fs| dir.lock().await.conversation.handle(&fs.node, &fs.seats, asker, (fs.device(), ino(top)), command, &packet).await,
             |packet| reply.ioctl(0, &packet));
     }
 

@@ -95,13 +95,18 @@ fn fetch(txn: &mut Txn, dir: Ino, name: &[u8]) -> Step<()> {
 impl Core {
     /// Runs `calls` and drops their outcomes. The requests that they make at the same moment leave in one write.
     pub(super) async fn side_by_side(&self, calls: Vec<impl Future>) {
-        let mut all = pin!(FuturesUnordered::from_iter(calls).count());
+        self.in_one_write(FuturesUnordered::from_iter(calls).count()).await;
+    }
+
+    /// The requests that the parts of `all` make at the same moment leave in one write.
+    pub(super) async fn in_one_write<T>(&self, all: impl Future<Output = T>) -> T {
+        let mut all = pin!(all);
         let polling = poll_fn(|context| {
             let poll = Outbox::holding_writes(|| all.as_mut().poll(context));
             self.with(|state| state.link.outbox()).inspect(Outbox::write_here);
             poll
         });
-        polling.await;
+        polling.await
     }
 }
 

@@ -401,7 +401,7 @@ impl State {
             .into_iter()
             .filter(|(_, lock)| is_idle(lock))
             .map(|(start, lock)| start.clone()..lock.end.clone());
-        let unused = Vec::from_iter(idle.filter(|keys| !self.is_in_use(keys)));
+        let unused = self.unused(idle);
         self.locks.shed.extend(unused.iter().map(|keys| (keys.start.ino, now)));
         self.release(&unused, false);
         self.locks.held_before = self.locks.held.len();

@@ -8,6 +8,9 @@
 //! the shortest key between what we use and what it needs: so a node writing `n17-0001`, `n17-0002`, …
 //! next to one writing `n18-0001`, … is left all of `n17…`, and neither has to ask again.
 
+use std::cell::LazyCell;
+
+use rangemap::RangeSet;
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode, Recall};
@@ -183,10 +186,14 @@ impl State {
         pinned.chain(self.unused_inos.iter().map(|inos| range::inodes(inos.clone())))
     }
 
-    pub(super) fn is_in_use(&self, keys: &KeyRange) -> bool {
-        !self.keys_in_use(keys, false).is_empty()
-            || self.rings.have_lent(keys)
-            || self.ranges_in_use().any(|used| range::overlap(&used, keys))
+    /// Those of `ranges` that we can give up unasked.
+    pub(super) fn unused(&self, ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+        let used =
+            LazyCell::new(|| RangeSet::from_iter(self.ranges_in_use().filter(|keys| !keys.is_empty())));
+        let is_unused = |keys: &KeyRange| {
+            self.keys_in_use(keys, false).is_empty() && !self.rings.have_lent(keys) && !used.overlaps(keys)
+        };
+        ranges.filter(is_unused).collect()
     }
 
     /// The widest range around `needed`, within `wish`, that we can do without.

@@ -12,6 +12,8 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use shoal_env::Instant;
+use shoal_format::key::range;
+use shoal_format::lock::Need;
 use shoal_format::wire::Reply;
 use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
 use shoal_tree::Reach;
@@ -36,6 +38,8 @@ pub struct Op<'a> {
     pub id: Option<OpId>,
     /// The kernel can't drop this file's dirty pages until the operation is over.
     pub pages_of: Option<Ino>,
+    /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
+    among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
     damaged: Option<Ptr>,
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
@@ -87,13 +91,35 @@ impl Core {
     }
 
     /// If the dirty pages of the file `pages_of` wait for this operation, it passes that file's recall.
-    pub async fn transact_for<T>(
+    pub fn transact_for<T>(
         &self,
         pages_of: Option<Ino>,
+        effect: Effect,
+        body: impl FnMut(&mut Txn) -> Step<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.run_op(pages_of, &[], effect, body)
+    }
+
+    /// For the first of `keys`, when the others come next. They are sorted, and either inodes of one group or names in
+    /// one directory. If the first must be locked or read, so are the others, as far as that is in nobody's way.
+    pub fn transact_among<T>(
+        &self,
+        keys: &[Key],
+        effect: Effect,
+        body: impl FnMut(&mut Txn) -> Step<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.run_op(None, keys, effect, body)
+    }
+
+    async fn run_op<T>(
+        &self,
+        pages_of: Option<Ino>,
+        among: &[Key],
         effect: Effect,
         mut body: impl FnMut(&mut Txn) -> Step<T>,
     ) -> Result<T> {
         let mut op = Op::new(self, pages_of);
+        op.among = among;
         loop {
             let (wait, outbox) = {
                 let state = &mut *Shut::new(self.state.lock());
@@ -125,12 +151,19 @@ fn rank_of(keys: &KeyRange) -> (Ino, bool) {
     (keys.start.ino, keys.start.kind != Kind::Open)
 }
 
+/// From the first of some inodes or names to the last.
+fn span(keys: &[Key]) -> KeyRange {
+    let last = &keys[keys.len() - 1];
+    keys[0].clone()..if last.kind == Kind::Inode { range::whole(last.ino).end } else { last.next() }
+}
+
 impl<'a> Op<'a> {
     pub(super) fn new(core: &'a Core, pages_of: Option<Ino>) -> Self {
         Op {
             core,
             id: None,
             pages_of,
+            among: &[],
             sectors: Vec::new(),
             damaged: None,
             looked_at: None,
@@ -171,15 +204,24 @@ impl<'a> Op<'a> {
                 used.retain(|(keys, _)| rank_of(keys) < rank);
                 self.pins_below = (!used.is_empty()).then_some(rank);
                 let now = state.env.now();
-                let need = |(range, intent)| state.locks.need(range, intent, now);
+                let is_among = self.among.first() == Some(&wanted[0].0.start);
+                let need = |(range, intent): (KeyRange, _)| match self.among {
+                    keys @ [first, ..] if *first == range.start => Need { range, intent, wish: span(keys) },
+                    _ => state.locks.need(range, intent, now),
+                };
                 let mut needs: Vec<_> = wanted.into_iter().map(need).collect();
-                state.add_guesses(&mut needs, now);
+                if !is_among {
+                    state.add_guesses(&mut needs, now);
+                }
                 Wait::Grant(match &needs[..] {
-                    [need] if state.should_look_with(need) => {
+                    [need] if !is_among && state.should_look_with(need) => {
                         state.look(state.keys_to_look_at(need), needs.pop(), id)
                     }
                     _ => state.link.acquire(needs, id, now),
                 })
+            }
+            Miss::Items(keys, Reach::POINT) if self.among.first() == Some(&keys.start) => {
+                Wait::Fill(Box::new(state.plan_fill_of(self.among)))
             }
             Miss::Items(keys, Reach::POINT)
                 if self.looked_at.as_ref() != Some(&keys.start) && state.should_look_at(&keys.start) =>

@@ -4,6 +4,7 @@
 //! has to bring its case about, and to prove that it did. `RUST_LOG=debug` shows what happened.
 
 mod backlog;
+mod bulk;
 mod changes;
 mod checkpoints;
 mod compaction;

@@ -1,0 +1,195 @@
+//! Changes the tags of many files, each in a transaction of its own.
+//!
+//! One file that the node hasn't seen costs a request, and a leaf that the leader reads. Here the files are sorted into
+//! *clusters* of neighbours. A cluster takes one lock and reads its own leaves, each once (`txn/op.rs`), and many
+//! clusters are under way together. Paths are followed likewise, a level at a time.
+//!
+//! The locks and transactions are the ordinary ones. Only what is asked for along with them differs.
+
+use futures::StreamExt;
+use shoal_format::inode::FileType;
+use shoal_format::item::Entry;
+use shoal_format::key::range;
+use shoal_format::limits::INODE_GROUP;
+use shoal_format::lock::Intent;
+use shoal_format::tag::XATTR_PREFIX;
+use shoal_format::{Ino, Key, Tag};
+
+use super::names::entry;
+use super::{ACCESS_ACL, Caller, File};
+use crate::state::Core;
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Result};
+
+/// The clusters that are under way at a time.
+const AT_ONCE: usize = 128;
+/// Inodes further apart seldom share a leaf, and a lock on those between would be in other nodes' way for nothing.
+const NEAR: u64 = 64;
+/// Bounds one file's transaction.
+const MAX_KEYS: usize = 32;
+
+/// What to do to each file.
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Retag {
+    /// Each takes the place of any other value for its key.
+    pub set: Vec<Tag>,
+    /// Keys. It is no error if a file lacks one.
+    pub remove: Vec<Vec<u8>>,
+}
+
+/// On whose behalf tags are changed, where no kernel has checked.
+pub struct Tagger {
+    pub caller: Caller,
+    /// Whether a capability lets it write to any file.
+    pub writes_everything: bool,
+}
+
+impl Tagger {
+    pub const ROOT: Tagger = Tagger { caller: Caller::ROOT, writes_everything: true };
+
+    fn check(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+        let may = self.caller.may(wanted, file, file.xattr(txn, ACCESS_ACL)?.as_deref());
+        if may { Ok(()) } else { Err(Error::Denied.into()) }
+    }
+
+    fn look_up(&self, txn: &mut Txn, Key { ino: dir, rest: name, .. }: &Key) -> Step<Entry> {
+        if !self.caller.reads_everything {
+            txn.state.locks.expect_directory(*dir);
+            let dir = File::load_dir(txn, *dir, Intent::Pass)?;
+            self.check(txn, &dir, Caller::SEARCH)?;
+        }
+        let found = entry(txn, *dir, name, Intent::Read)?.1;
+        Ok(found.filter(|_| !self.caller.is_covered(*dir, name)).ok_or(Error::NotFound)?)
+    }
+
+    fn change(&self, txn: &mut Txn, ino: Ino, xattrs: &[(Vec<u8>, Option<Vec<u8>>)]) -> Step<()> {
+        let mut file = File::load(txn, ino, Intent::Write)?;
+        if file.file_type != FileType::Regular {
+            return Err(Error::Invalid("only regular files are tagged in bulk").into());
+        } else if txn.state.promises.covers(&Key::inode(ino)) {
+            // The kernel would go on showing the old `ctime`.
+            return Err(
+                Error::Invalid("a file that the kernel has cached is tagged through the kernel").into()
+            );
+        } else if !self.writes_everything {
+            self.check(txn, &file, Caller::WRITE)?;
+        }
+        let mut is_changed = false;
+        for (name, value) in xattrs {
+            is_changed |= value.is_some() || file.xattr(txn, name)?.is_some();
+            file.put_xattr(txn, name, value.as_deref())?;
+        }
+        if is_changed {
+            file.ctime = txn.wall_time();
+            file.store(txn)?;
+        }
+        Ok(())
+    }
+}
+
+impl Core {
+    /// Runs `body` once for each of `keys`, which are sorted and differ, and gives the outcomes in that order.
+    async fn in_clusters<T>(
+        &self,
+        keys: &[Key],
+        are_neighbours: impl Fn(&Key, &Key) -> bool,
+        effect: Effect,
+        body: impl Fn(&mut Txn, &Key) -> Step<T>,
+    ) -> Vec<Result<T>> {
+        let (body, mut clusters) = (&body, Vec::new());
+        for cluster in keys.chunk_by(are_neighbours).flat_map(|near| near.chunks(INODE_GROUP as usize)) {
+            clusters.push(async move {
+                let mut outcomes = Vec::with_capacity(cluster.len());
+                for at in 0..cluster.len() {
+                    outcomes.push(
+                        self.transact_among(&cluster[at..], effect, |txn| body(txn, &cluster[at])).await,
+                    );
+                }
+                (&cluster[0], outcomes)
+            });
+        }
+        let all = futures::stream::iter(clusters).buffer_unordered(AT_ONCE).collect::<Vec<_>>();
+        let mut all = self.in_one_write(all).await;
+        all.sort_unstable_by_key(|(first, _)| *first);
+        all.into_iter().flat_map(|(_, outcomes)| outcomes).collect()
+    }
+}
+
+/// The keys that `wanted` has, sorted and each once, and for each of `wanted` its place among them.
+fn distinct<T: Ord + Copy>(wanted: &[T], key: impl Fn(T) -> Key) -> (Vec<Key>, Vec<usize>) {
+    let mut order = Vec::from_iter(0..wanted.len());
+    order.sort_by_key(|at| wanted[*at]);
+    let (mut keys, mut places) = (Vec::new(), vec![0; wanted.len()]);
+    for same in order.chunk_by(|a, b| wanted[*a] == wanted[*b]) {
+        same.iter().for_each(|at| places[*at] = keys.len());
+        keys.push(key(wanted[same[0]]));
+    }
+    (keys, places)
+}
+
+impl Node {
+    /// Changes the tags of regular files, all of a file's at one moment, and gives the outcome for each. Some thousands
+    /// at a time is best. It fails as a whole only if a key is malformed or named twice, or there are over 32.
+    pub async fn retag(&self, files: &[Ino], retag: &Retag, by: &Tagger) -> Result<Vec<Result<()>>> {
+        let set = retag.set.iter().map(|tag| (tag.key(), Some(tag.value())));
+        let mut xattrs = Vec::new();
+        for (key, value) in set.chain(retag.remove.iter().map(|key| (&key[..], None))) {
+            let name = [XATTR_PREFIX, key].concat();
+            super::xattrs::check_xattr(&name, value.as_deref().unwrap_or_default())?;
+            if xattrs.len() == MAX_KEYS || xattrs.iter().any(|(other, _)| *other == name) {
+                return Err(Error::Invalid("too many keys, or one twice"));
+            }
+            xattrs.push((name, value));
+        }
+        let effect = if retag.set.is_empty() { Effect::Deletes } else { Effect::Adds };
+        let are_near = |a: &Key, b: &Key| b.ino.0 - a.ino.0 <= NEAR && range::group(a.ino).contains(b);
+        let (keys, places) = distinct(files, Key::inode);
+        let change = |txn: &mut Txn, key: &Key| {
+            txn.afterwards(|state, ino| state.expect_scattered(ino), key.ino);
+            by.change(txn, key.ino, &xattrs)
+        };
+        let outcomes = self.core.in_clusters(&keys, are_near, effect, change).await;
+        Ok(places.into_iter().map(|place| outcomes[place].clone()).collect())
+    }
+
+    /// The same by paths from the directory `top`. They have no `.` or `..`, and no link is followed.
+    pub async fn retag_paths(
+        &self,
+        top: Ino,
+        paths: &[&[u8]],
+        retag: &Retag,
+        by: &Tagger,
+    ) -> Result<Vec<Result<()>>> {
+        let found = self.follow_all(top, paths, by).await;
+        let files = Vec::from_iter(found.iter().flatten().copied());
+        let mut outcomes = self.retag(&files, retag, by).await?.into_iter();
+        Ok(found.into_iter().map(|file| file.and_then(|_| outcomes.next().expect("each has one"))).collect())
+    }
+
+    async fn follow_all(&self, top: Ino, paths: &[&[u8]], by: &Tagger) -> Vec<Result<Ino>> {
+        let mut ends = vec![Ok(top); paths.len()];
+        // For each path that goes on: its place, the directory that it has come to, and the rest of it.
+        let mut going = Vec::from_iter(paths.iter().enumerate().map(|(at, path)| (at, top, *path)));
+        while !going.is_empty() {
+            let steps = Vec::from_iter(going.iter().map(|(_, dir, rest)| {
+                (*dir, &rest[..rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len())])
+            }));
+            let (keys, places) = distinct(&steps, |(dir, name)| Key::entry(dir, name));
+            let look_up = |txn: &mut Txn, key: &Key| by.look_up(txn, key);
+            let found = self.core.in_clusters(&keys, |a, b| a.ino == b.ino, Effect::Reads, look_up).await;
+            let mut next = Vec::new();
+            for (((at, _, rest), (_, name)), place) in going.into_iter().zip(steps).zip(places) {
+                match (&found[place], rest.get(name.len() + 1..)) {
+                    (Ok(Entry { ino, file_type: FileType::Directory }), Some(rest)) => {
+                        next.push((at, *ino, rest))
+                    }
+                    (Ok(_), Some(_)) => ends[at] = Err(Error::NotDir),
+                    (Ok(file), None) => ends[at] = Ok(file.ino),
+                    (Err(error), _) => ends[at] = Err(error.clone()),
+                }
+            }
+            going = next;
+        }
+        ends
+    }
+}
