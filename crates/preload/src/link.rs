@@ -140,7 +140,8 @@ pub fn connect_to(place: &Place) {
 }
 
 fn add_link(home: &'static Home, device: u64, name: &[u8], mounted_at: &[u8]) -> Option<()> {
-    if home.with(|process| process.link_to(device)).is_some() {
+    // A child of `vfork` gets none, and mustn't tell its parent that there is none to be had.
+    if home.with(|process| Some(process.link_to(device).is_some())) != Some(false) {
         return Some(());
     }
     let (at, mounted_at) = (home.with(|process| process.free_link())?, Path::of(&[mounted_at, b"/"])?);
