@@ -128,6 +128,12 @@ pub enum Mark {
     BytesReused,
     /// A piece of free space was given back to the disk.
     Discard,
+    /// A settlement changed something, and how many pieces of space it took out of rest.
+    Settlement,
+    ExtentsSettled,
+    /// Counts the round trips in a row that settlements took to read the free tree, and the bytes that they wrote.
+    FreeTreeWaits,
+    FreeTreeBytes,
 
     // In a node.
     /// The process didn't run for half a lease or more.

@@ -97,6 +97,10 @@ impl<'a> Builder<'a> {
         Self { hot: Caching::Keep, inner_bytes, untouchable, ..Self::new(writer, page_bytes, Caching::Skip) }
     }
 
+    pub(crate) fn caching_all(self) -> Self {
+        Self { cold: Caching::Keep, ..self }
+    }
+
     pub(crate) fn volume(&self) -> &Volume {
         self.writer.volume()
     }

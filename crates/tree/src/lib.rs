@@ -25,7 +25,7 @@ pub use ahead::{fetch_inner, leaves_over};
 pub use builder::Builder;
 pub use cursor::Cursor;
 pub use layers::{Layers, Reach, read_leaf};
-pub use lookup::{Detail, cached_leaves, get, get_many};
+pub use lookup::{Detail, cached_leaves, get, get_many, leaves_of};
 pub use merge::{able_to_catch_up, give_up, may_join, merge};
 pub use pages::{fetch_pages, fetch_top};
 pub use rewrite::{Updated, update};

@@ -26,6 +26,7 @@ pub struct Updated {
 }
 
 /// Applies sorted, distinct `changes`, in which `None` deletes. The writer's packing must be aligned.
+/// All the new pages are cached, for the next update.
 pub async fn update(
     writer: &mut BlockWriter,
     root: Option<Ptr>,
@@ -45,7 +46,7 @@ pub async fn update(
         }
         None => None,
     };
-    let mut builder = Builder::for_rewriting(writer, page_bytes, Default::default());
+    let mut builder = Builder::for_rewriting(writer, page_bytes, Default::default()).caching_all();
     let outcome = rewrite(&mut builder, root, &Bounds::default(), &packed, None).await?;
     if let Some((ptr, _)) = outcome.damaged.first() {
         return Err(Error::Mismatch(*ptr));

@@ -92,8 +92,10 @@ pub async fn sweep_pool(settler: &Settler) -> Result<()> {
 
 /// Discards the `rested` space that is long, and the longest of what is `leaving` for the free tree.
 pub async fn sweep_settled(settler: &Settler, rested: &ExtentSet, leaving: &ExtentSet) -> Result<()> {
-    let long = Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES));
-    for some in long.chunks(4) {
+    let mut long = Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES));
+    // Each disk gets a few at a time.
+    long.sort_by_key(|extent| extent.start.offset());
+    for some in long.chunks(4 * settler.volume.disks().count()) {
         discard(settler, some).await?;
     }
     let mut short = Vec::from_iter(leaving.iter().filter(|extent| extent.len < DISCARD_BYTES));

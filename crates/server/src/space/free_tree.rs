@@ -4,11 +4,15 @@
 //! them, draws what the pool lacks from the lot, and writes back the difference. On a busy volume
 //! most freed space thus goes straight back to the pool, and the tree is only read, to catch a
 //! double free.
+//!
+//! Settlements follow one another, so each must take few round trips however many extents it has. Which
+//! extents it has is decided in `turns`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
+use futures::future::{join, try_join};
+use shoal_disk::{BlockWriter, Caching, Error, Meter, Packing, Result, Volume};
 use shoal_env::{Env, Mark};
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Settlement, Turnover};
@@ -18,6 +22,7 @@ use tracing::{error, warn};
 
 use super::fragments::{self, DISCARD_BYTES};
 use super::rebuild::rebuild;
+use super::turns::Waiting;
 use super::{Allocator, Loan, Need};
 use crate::pace::look_interval;
 use crate::view;
@@ -25,6 +30,11 @@ use crate::view;
 /// When large extents have run out, the pool may hold so many times the reserve in single sectors, however few extents
 /// the settings allow. Everything must then fit into small ones, and what is in the free tree counts for nobody.
 const RESERVES_IN_FRAGMENTS: u64 = 3;
+
+/// A settlement that isn't pressed takes one leaf's extents for so many of `backlog_extents`: 256 leaves by default.
+const EXTENTS_PER_LEAF: u64 = 1024;
+/// Leaves that are read at once. The cache must keep them until their turn.
+const LEAVES_AT_ONCE: usize = 1024;
 
 /// What the pool has room for.
 #[derive(Clone, Copy)]
@@ -52,7 +62,7 @@ fn most_at_once(allocator: &Allocator) -> usize {
 pub async fn settle(settler: Settler) -> Result<()> {
     let Settler { env, settings, allocator, .. } = &settler;
     let limit = most_at_once(allocator);
-    let mut hurry = false;
+    let (mut hurry, mut waiting) = (false, Waiting::default());
     loop {
         let (is_short, is_crowded) = {
             let accounts = &settler.published.read().state.accounts;
@@ -60,23 +70,21 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
             (accounts.free_tree_bytes < allocator.target, is_crowded)
         };
-        let (rested, spilled, appetite) = {
+        let appetite = {
             let state = &mut *allocator.state.lock();
             hurry |= std::mem::take(&mut state.starving);
-            let (mut rested, now) = (ExtentSet::default(), env.now());
-            let pinned = state.pinned;
-            let is_ripe = |since| {
-                if pinned {
-                    hurry && is_short
-                } else {
-                    hurry || is_crowded || now - since >= settings.rest_time
-                }
-            };
-            while let Some((_, space)) = state.resting.front_mut().filter(|(since, _)| is_ripe(*since)) {
-                let piece: ExtentSet = space.iter().take(limit - rested.len()).collect();
-                space.remove_all(&piece);
-                rested.insert_all(&piece);
-                if !space.is_empty() {
+            let (pinned, now) = (state.pinned, env.now());
+            while let Some((since, space)) = state.resting.front_mut() {
+                let may_be_cut_short = if pinned { hurry && is_short } else { hurry || is_crowded };
+                let most = match !pinned && now - *since >= settings.rest_time {
+                    true => usize::MAX,
+                    false if may_be_cut_short => limit.saturating_sub(waiting.rested.len()),
+                    false => break,
+                };
+                let piece: ExtentSet = space.iter().take(most).collect();
+                waiting.rested.insert_all(&piece);
+                if piece.len() < space.len() {
+                    space.remove_all(&piece);
                     break;
                 }
                 state.resting.pop_front();
@@ -85,8 +93,9 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let is_low = pool.is_out_of_large && pool.large_bytes() < 2 * allocator.reserve;
             let fragments = if is_low { RESERVES_IN_FRAGMENTS * allocator.reserve / SECTOR } else { 0 };
             let most_extents = settings.pool_extents.max(fragments) as usize;
-            let spilled = pool.take_excess(most_extents, 3 * allocator.target, limit);
-            let appetite = Appetite {
+            let room = limit.saturating_sub(waiting.spilled.len());
+            waiting.spilled.insert_all(&pool.take_excess(most_extents, 3 * allocator.target, room));
+            Appetite {
                 large: if hurry || pool.large_bytes() < allocator.target / 2 {
                     allocator.target.saturating_sub(pool.large_bytes())
                 } else {
@@ -94,21 +103,29 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 },
                 bytes: (2 * allocator.target).saturating_sub(pool.bytes()),
                 extents: (most_extents * 3 / 4).saturating_sub(pool.extents()).min(limit),
-            };
-            (rested, spilled, appetite)
+            }
         };
 
+        let meter = Arc::<Meter>::default();
+        let volume = &settler.volume.metered(&meter);
+        let is_pressed = hurry || is_crowded || waiting.len() as u64 > settings.backlog_extents / 4;
+        let root = settler.published.read().state.accounts.free_root.filter(|_| !is_pressed);
+        let most_leaves = (settings.backlog_extents / EXTENTS_PER_LEAF).max(1) as usize;
+        let (rested, spilled) = waiting.take_turn(volume, root, limit, most_leaves).await;
         let more_is_ripe = rested.len() >= limit;
         let loan = Arc::new(Loan::new(&settler.allocator, Need::FreeTree));
         loan.taken.lock().insert_all(&spilled);
-        let mut settled = settle_once(&settler, &loan, &rested, spilled, appetite).await;
+        let mut settled = settle_once(&settler, volume, &loan, &rested, spilled, appetite).await;
+        env.marks().add(Mark::FreeTreeWaits, meter.total().round_trips);
         if let Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) = &settled {
             error!("the free tree is damaged: {why}; rebuilding it");
             settled = rebuild(&settler, &loan).await.and(settled);
         }
-        settler.volume.flush().await?;
+        if settled.is_err() {
+            settler.volume.flush().await?;
+        }
         drop(loan);
-        if !hurry {
+        if !hurry && !more_is_ripe {
             fragments::sweep_pool(&settler).await?;
         }
         hurry = match settled {
@@ -121,7 +138,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 | Error::Lost),
             ) => {
                 warn!("can't update the free tree: {why}");
-                allocator.state.lock().resting.push_front((env.now(), rested));
+                waiting.rested.insert_all(&rested);
                 env.sleep(settings.heartbeat).await;
                 // If a double free is in the way, it must come out of rest to be dropped.
                 true
@@ -144,19 +161,21 @@ pub async fn settle(settler: Settler) -> Result<()> {
 
 async fn settle_once(
     settler: &Settler,
+    volume: &Volume,
     loan: &Arc<Loan>,
     ripe: &ExtentSet,
     spilled: ExtentSet,
     appetite: Appetite,
 ) -> Result<()> {
-    let volume = &settler.volume;
     let root = settler.published.read().state.accounts.free_root;
     let mut incoming = ripe.clone();
     incoming.insert_all(&spilled);
     let mut old = ExtentSet::default();
     if let Some(root) = root {
-        load_touching(volume, root, &incoming, &mut old).await?;
-        load_to_draw(volume, root, appetite, &mut old).await?;
+        let (touching, to_draw) =
+            try_join(load_touching(volume, root, &incoming), load_to_draw(volume, root, appetite)).await?;
+        old = touching;
+        old.insert_all(&to_draw);
     }
 
     let refused: ExtentSet = ripe.iter().flat_map(|extent| old.within(extent)).collect();
@@ -176,17 +195,25 @@ async fn settle_once(
     let mut leaving = rested.clone();
     leaving.insert_all(&spilled);
     leaving.remove_all(&drawn);
-    fragments::sweep_settled(settler, &rested, &leaving).await?;
-    let mut writer = BlockWriter::new(volume, loan.clone(), Packing::Aligned);
-    let updated =
-        shoal_tree::update(&mut writer, root, &difference(&old, &new), settler.settings.page_bytes).await?;
-    let space = Turnover::from_pool(writer.finish().await?, updated.freed);
-    volume.flush().await?;
+    let rewriting = async {
+        let mut writer = BlockWriter::new(volume, loan.clone(), Packing::Aligned);
+        let page_bytes = settler.settings.page_bytes;
+        let updated = shoal_tree::update(&mut writer, root, &difference(&old, &new), page_bytes).await?;
+        let (used, writes) = writer.send().await?;
+        writes.flush().await.map(|()| (updated, used))
+    };
+    // Each runs to its end. A discard that was abandoned could land on the space's next owner.
+    let (swept, rewritten) = join(fragments::sweep_settled(settler, &rested, &leaving), rewriting).await;
+    let (updated, used) = swept.and(rewritten)?;
+    let space = Turnover::from_pool(used, updated.freed);
 
     for extent in refused.iter() {
         error!("{extent} was freed twice; run `shoal check`");
         settler.env.mark(Mark::DoubleFreeRefused);
     }
+    settler.env.mark(Mark::Settlement);
+    settler.env.marks().add(Mark::ExtentsSettled, rested.len() as u64);
+    settler.env.marks().add(Mark::FreeTreeBytes, space.used.bytes());
     let mut gone = space.used.clone();
     gone.insert_all(&spilled);
     let settlement = Settlement {
@@ -217,10 +244,20 @@ fn extent_at(cursor: &Cursor, kind: u8) -> Result<Option<Extent>> {
 }
 
 /// Loads the tree's extents that overlap or adjoin `space`.
-async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet, into: &mut ExtentSet) -> Result<()> {
+async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet) -> Result<ExtentSet> {
+    let (extents, mut into) = (Vec::from_iter(space.iter()), ExtentSet::default());
+    let keys = Vec::from_iter(extents.iter().map(|extent| free::key_by_end(extent.start)));
+    let leaves = shoal_tree::leaves_of(volume, root, &keys).await?;
     let mut cursor = Cursor::seek(volume, root, &[], Caching::Keep).await?;
-    for extent in space.iter() {
-        cursor.skip_to(&free::key_by_end(extent.start)).await?;
+    let (mut unread, mut at_hand) = (leaves.chunk_by(Ptr::eq), 0);
+    for (extent, key) in extents.iter().zip(&keys) {
+        if at_hand == 0 {
+            let some = Vec::from_iter(unread.by_ref().take(LEAVES_AT_ONCE));
+            shoal_tree::fetch_pages(volume, &Vec::from_iter(some.iter().map(|same| same[0]))).await?;
+            at_hand = some.iter().map(|same| same.len()).sum();
+        }
+        at_hand -= 1;
+        cursor.skip_to(key).await?;
         while let Some(found) =
             extent_at(&cursor, free::BY_ADDRESS)?.filter(|found| found.start <= extent.end())
         {
@@ -228,11 +265,12 @@ async fn load_touching(volume: &Volume, root: Ptr, space: &ExtentSet, into: &mut
             cursor.next().await?;
         }
     }
-    Ok(())
+    Ok(into)
 }
 
 /// Loads enough of the tree's extents to satisfy `appetite`.
-async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite, into: &mut ExtentSet) -> Result<()> {
+async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite) -> Result<ExtentSet> {
+    let mut into = ExtentSet::default();
     // Counting little of each extent makes us reach the other disks' too.
     let share = appetite.large.div_ceil(volume.disks().count() as u64);
     let (mut cursor, mut loaded) = (Cursor::seek(volume, root, &[free::LARGE], Caching::Keep).await?, 0);
@@ -249,7 +287,7 @@ async fn load_to_draw(volume: &Volume, root: Ptr, appetite: Appetite, into: &mut
         into.insert(found);
         cursor.next().await?;
     }
-    Ok(())
+    Ok(into)
 }
 
 /// Chooses what the pool gets, lowest offsets first so that a sparse disk stays small.

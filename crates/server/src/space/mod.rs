@@ -10,6 +10,7 @@ mod grants;
 mod packed;
 mod pool;
 mod rebuild;
+mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

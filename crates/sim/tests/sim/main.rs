@@ -14,6 +14,7 @@ mod fencing;
 mod followers;
 mod foresight;
 mod fragments;
+mod freeing;
 mod helpers;
 mod leases;
 mod listings;
