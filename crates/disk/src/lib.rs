@@ -111,6 +111,11 @@ pub trait Disk: Send + Sync {
 
     async fn lead(&self) -> Result<Lead>;
 
+    /// The same. A disk that can will first wait for a later term than this, for so long at most.
+    async fn lead_after(&self, _: Term, _: std::time::Duration) -> Result<Lead> {
+        self.lead().await
+    }
+
     /// Atomically and durably makes `term` the disk's term, if it is higher than the present one and
     /// the lead is still as `seen`, where that is given. When it returns true, no I/O of an earlier
     /// term can still land. An observer may call it. Two callers never both get true for one term,

@@ -4,6 +4,8 @@
 //! a volume just as a new leader would, except that it doesn't trust the journal's horizon. A disk
 //! that is older than the others is refused: see [`crate::notes`].
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,14 +15,14 @@ use shoal_format::state::State;
 use shoal_format::superblock::{
     self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
 };
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, VolumeId, codec};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId, codec};
 
 use crate::notes::{self, Notes};
 use crate::{Access, Caching, Error, Result, Volume};
 
 /// How much of the journal one request reads, and how many are in flight for each copy.
 const READ_BYTES: u64 = 1 << 20;
-const READS: usize = 2;
+const READS: usize = 4;
 
 pub struct Recovered {
     pub superblock: Superblock,
@@ -33,11 +35,22 @@ pub struct Recovered {
     /// The writes that would make the copies of the labels, signposts, superblock and journal alike again.
     pub repairs: Vec<(DiskAddr, Bytes)>,
     pub notes: Notes,
+    /// The checkpoint and the journal before the head start weren't read, so damage there has gone unnoticed.
+    pub had_head_start: bool,
+}
+
+/// A state that a leader had published, which saves its successor reading the checkpoint and most of the journal.
+pub struct HeadStart {
+    pub state: State,
+    /// The last batch that `state` holds, and whose it is. A leader writes only one batch at each place. So if the
+    /// disk has this one, it tells the same story as `state` does.
+    pub last_batch: Range<JournalPos>,
+    pub term: Term,
 }
 
 /// Opens all the volume's disks on the way. Reads the whole ring, and so holds the horizon to its word.
 pub async fn recover(volume: &Volume) -> Result<Recovered> {
-    let mut recovered = recover_up_to(volume, None).await?.expect("nothing lies beyond the ring");
+    let mut recovered = recover_up_to(volume, None, None).await?.expect("nothing lies beyond the ring");
     if let Some(JournalPos(pos)) = read_horizon(volume).await?.filter(|pos| *pos <= recovered.journal_end) {
         recovered.bad_copies.push(format!("the journal's horizon, at {pos}"));
     }
@@ -47,10 +60,20 @@ pub async fn recover(volume: &Volume) -> Result<Recovered> {
 /// For a new leader, whom everybody is waiting for. The horizon only limits the search for batches
 /// beyond a gap: a journal that runs up to it is followed wherever it goes.
 pub async fn recover_to_horizon(volume: &Volume) -> Result<Recovered> {
-    match recover_up_to(volume, read_horizon(volume).await?).await? {
+    match recover_up_to(volume, read_horizon(volume).await?, None).await? {
         Some(recovered) => Ok(recovered),
         None => recover(volume).await,
     }
+}
+
+/// The same, from a head start if there is one and the disk bears it out.
+pub async fn recover_from(volume: &Volume, head_start: Option<HeadStart>) -> Result<Recovered> {
+    if head_start.is_some()
+        && let Some(recovered) = recover_up_to(volume, read_horizon(volume).await?, head_start).await?
+    {
+        return Ok(recovered);
+    }
+    recover_to_horizon(volume).await
 }
 
 /// Fails if a disk is old, as recovery would, but reads little, and may run beside a leader. It is for a server
@@ -78,8 +101,12 @@ async fn read_horizon(volume: &Volume) -> Result<Option<JournalPos>> {
     Ok(copies.filter(|copy| copy.volume == volume.id()).map(|copy| copy.pos).max())
 }
 
-/// Gives nothing if the journal may go on beyond `horizon`.
-async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<Option<Recovered>> {
+/// Gives nothing if the journal may go on beyond `horizon`, or doesn't have the last batch of `head_start`.
+async fn recover_up_to(
+    volume: &Volume,
+    horizon: Option<JournalPos>,
+    head_start: Option<HeadStart>,
+) -> Result<Option<Recovered>> {
     let (mut bad_copies, mut repairs) = (Vec::new(), Vec::new());
     while let Some(signpost) = volume.signpost().await? {
         volume.reach(signpost.label.index).await?;
@@ -98,13 +125,27 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     }
     let mut bad_superblocks = Vec::new();
     let superblock = read_superblock(volume, &mut bad_superblocks, &mut repairs).await?;
-    let mut state = read_checkpoint(volume, &superblock, &mut bad_copies).await?;
-
     let ring_bytes = volume.label().journal_bytes;
-    let to_horizon = horizon.map(|horizon| horizon.0.saturating_sub(superblock.journal.0) / SECTOR * SECTOR);
-    let len = to_horizon.unwrap_or(ring_bytes).min(ring_bytes);
-    let copies = JournalCopy::read_both(volume, superblock.journal, len).await?;
-    let (mut pos, mut half_written, mut progress) = (superblock.journal, None, Vec::new());
+    let in_ring = superblock.journal..JournalPos(superblock.journal.0 + ring_bytes);
+    let head_start = head_start.filter(|known| in_ring.contains(&known.last_batch.start));
+    let had_head_start = head_start.is_some();
+    let start = head_start.as_ref().map_or(superblock.journal, |known| known.last_batch.start);
+    let to_horizon = horizon.map(|horizon| horizon.0.saturating_sub(start.0) / SECTOR * SECTOR);
+    let to_ring_end = in_ring.end.0 - start.0;
+    let len = to_horizon.unwrap_or(to_ring_end).min(to_ring_end);
+    let reading = JournalCopy::read_both(volume, start, len);
+    let (mut state, copies) = match head_start {
+        Some(HeadStart { state, last_batch, term }) => {
+            let copies = reading.await?;
+            let found = Batch::combine(&copies.each_ref().map(|copy| copy.tail(start)));
+            if found.is_none_or(|batch| (batch.term, start.0 + batch.len) != (term, last_batch.end.0)) {
+                return Ok(None);
+            }
+            (state, copies)
+        }
+        None => futures::try_join!(read_checkpoint(volume, &superblock, &mut bad_copies), reading)?,
+    };
+    let (mut pos, mut half_written, mut progress) = (start, None, Vec::new());
     loop {
         let tails = copies.each_ref().map(|copy| copy.tail(pos));
         // The first disk may be a copy that lacks nothing but the last batch, which no progress would show.
@@ -119,7 +160,8 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
             repairs.extend(volume.label().place(copy as u64, pos, good.clone()));
         }
         progress = batch.progress()?;
-        for record in &batch.records()? {
+        let is_applied = had_head_start && pos == start;
+        for record in batch.records()?.iter().filter(|_| !is_applied) {
             state
                 .apply(record)
                 .map_err(|why| damaged(format!("the journal batch at {} is wrong: {why}", pos.0)))?;
@@ -127,7 +169,7 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
         pos.0 += batch.len;
     }
 
-    if len < ring_bytes && copies.iter().any(|copy| copy.place_at(pos).end().0 > len) {
+    if len < to_ring_end && copies.iter().any(|copy| copy.place_at(pos).end().0 > len) {
         return Ok(None);
     }
     notes::require(volume, progress.into_iter().enumerate()).await?;
@@ -139,7 +181,7 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     // to its end in both copies. And it was if there is a note of a later place, or some of a later batch, which
     // is written only after the one before it is flushed.
     let tails = copies.each_ref().map(|copy| copy.tail(pos));
-    let mut later = (pos.0 + SECTOR..superblock.journal.0 + len).step_by(SECTOR as usize).map(JournalPos);
+    let mut later = (pos.0 + SECTOR..start.0 + len).step_by(SECTOR as usize).map(JournalPos);
     if journal::may_be_complete(&tails, |copy, offset| copies[copy].is_unreadable(JournalPos(pos.0 + offset)))
         || notes.journal() > pos
         || later.any(|pos| copies.iter().any(|copy| copy.tail(pos).starts_batch()))
@@ -148,7 +190,7 @@ async fn recover_up_to(volume: &Volume, horizon: Option<JournalPos>) -> Result<O
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
-    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs, notes }))
+    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs, notes, had_head_start }))
 }
 
 fn damaged(what: String) -> Error {
@@ -185,8 +227,10 @@ async fn read_superblock(
     repairs: &mut Vec<(DiskAddr, Bytes)>,
 ) -> Result<Superblock> {
     let mut copies = Vec::new();
-    for addr in SUPERBLOCK_OFFSETS.map(DiskAddr) {
-        let copy = superblock::unseal::<Superblock>(&volume.read_raw(addr, SECTOR as usize).await?).ok();
+    let addrs = SUPERBLOCK_OFFSETS.map(DiskAddr);
+    let sectors = try_join_all(addrs.map(|addr| volume.read_raw(addr, SECTOR as usize))).await?;
+    for (addr, sector) in addrs.into_iter().zip(sectors) {
+        let copy = superblock::unseal::<Superblock>(&sector).ok();
         let copy =
             copy.filter(|copy| copy.volume == volume.id() && copy.area < 2 && copy.journal.0 < 1 << 62);
         if copy.is_none() {

@@ -115,13 +115,15 @@ impl Keys {
 
 /// The files' names and contents. The authority's comes last: it marks the set as whole.
 fn issue() -> Result<Vec<(String, String)>, rcgen::Error> {
+    // As strong as the cipher. The library's default curve takes several times as long at each handshake.
+    let new_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
     // The default validity, 1975 to 4096, means that no wrong clock can lock a cluster out.
     let named = |common_name: &str| {
         let mut params = CertificateParams::new([NAME.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, common_name);
         Ok::<_, rcgen::Error>(params)
     };
-    let (mut authority, authority_key) = (named("Shoal cluster")?, KeyPair::generate()?);
+    let (mut authority, authority_key) = (named("Shoal cluster")?, new_key()?);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let root = authority.self_signed(&authority_key)?;
@@ -131,7 +133,7 @@ fn issue() -> Result<Vec<(String, String)>, rcgen::Error> {
     let sides =
         [("server", ExtendedKeyUsagePurpose::ServerAuth), ("client", ExtendedKeyUsagePurpose::ClientAuth)];
     for (side, purpose) in sides {
-        let (mut params, key) = (named(side)?, KeyPair::generate()?);
+        let (mut params, key) = (named(side)?, new_key()?);
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
         params.extended_key_usages = vec![purpose];

@@ -19,6 +19,8 @@ pub enum Mark {
     // In the server.
     ElectionWon,
     TookLead,
+    /// It began with the state that it had been following, and not with the checkpoint.
+    HeadStart,
     SteppedAside,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,

@@ -216,8 +216,8 @@ impl Host for RealHost {
             // Or a peer that lost power would leave its connection here for ever.
             socket.set_keepalive(true)?;
             socket.bind(address)?;
-            // After a failover every node connects at once.
-            socket.listen(4096)
+            // After a failover every node connects at once. The kernel cuts this down to `net.core.somaxconn`.
+            socket.listen(u16::MAX.into())
         });
         let threads = self.prompt[..self.first_transfer].iter().map(|thread| thread.1.clone()).collect();
         Ok(Box::new(RealListener { socket: listening.await?, threads, accepted: 0, group: 1 }))

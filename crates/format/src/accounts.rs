@@ -204,14 +204,16 @@ impl Accounts {
     }
 
     fn join(&mut self, name: &str, is_helper: bool) {
-        let taken: BTreeSet<Slot> = self.members.values().map(|member| member.slot).collect();
+        let mut is_taken = vec![false; self.members.len() + 1];
+        for Member { slot, .. } in self.members.values() {
+            is_taken.get_mut(slot.0 as usize).into_iter().for_each(|is_taken| *is_taken = true);
+        }
+        let free =
+            is_taken.iter().position(|is_taken| !is_taken).expect("there is one more than the members");
         let member = Member {
             name: name.to_owned(),
             is_helper,
-            slot: (0..)
-                .map(Slot)
-                .find(|slot| !taken.contains(slot))
-                .expect("there are finitely many members"),
+            slot: Slot(free as _),
             standing: Standing::Open,
             counter: 0,
             last_commit: CommitNo(0),

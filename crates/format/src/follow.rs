@@ -2,10 +2,12 @@
 //!
 //! The standby sends a [`CatchUp`], the leader answers with an [`Update`], and so on in turn.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::journal::JournalPos;
 use crate::record::Record;
 use crate::state::State;
 use crate::wire::DirectoryChanges;
@@ -34,5 +36,7 @@ pub enum Update {
         /// To be applied first. Some may be of commits that are yet to come.
         directories: Vec<Arc<(CommitNo, DirectoryChanges)>>,
         batches: Vec<Arc<[Record]>>,
+        /// Where in the journal the last batch of all is, whether or not it is among these.
+        last_batch: Range<JournalPos>,
     },
 }

@@ -1,6 +1,8 @@
 //! What Shoal adds to NBD: who may use a disk, as SCSI and NVMe reservations have it, and how a
 //! client knows that it is still the same disk. These travel as `postcard` inside NBD's frames.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Term};
@@ -102,6 +104,8 @@ pub enum Control {
     Fence(Vec<Incarnation>),
     /// Asks whether the disk has all that it had then. It changes nothing.
     HasReached(Progress),
+    /// Like `Lead`, but the answer waits for a later term than this, for so long at most.
+    LeadAfter(Term, Duration),
 }
 
 /// The reply to a [`Control`], and to a flush.

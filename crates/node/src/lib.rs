@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_disk::{Access, Device, Volume};
+use shoal_disk::Device;
 use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::wire::Call;
 use shoal_format::{Ino, Settings};
@@ -71,7 +71,7 @@ impl Node {
         name: &str,
         settings: Settings,
     ) -> Result<Node> {
-        let volume = Volume::open(&devices, Access::Observer, settings.node_cache_bytes).await?;
+        let volume = session::open_disks(env, &devices, settings.node_cache_bytes).await?;
         let core = Core::new(env, volume, name, settings);
         let tasks = [
             env.start(Lane::Prompt, session::stay_connected(core.clone())),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use shoal_disk::{Access, Volume};
+use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::key::range;
 use shoal_format::limits::PROTOCOL_VERSION;
@@ -25,6 +25,23 @@ pub struct Greeted {
     reader: FrameReader,
     outbox: Outbox,
     writing: BoxFuture<'static, std::io::Result<()>>,
+}
+
+/// A store that thousands of nodes dial at once keeps some waiting for longer than one attempt lasts. So an attempt
+/// that was slow to fail is made again, a few times. One that was refused is not.
+pub async fn open_disks(env: &Env, devices: &[Arc<dyn Device>], cache_bytes: u64) -> Result<Volume> {
+    const ATTEMPTS: u32 = 4;
+    const SLOW: Duration = Duration::from_secs(2);
+    let mut attempts = 0;
+    loop {
+        let began = env.now();
+        attempts += 1;
+        match Volume::open(devices, Access::Observer, cache_bytes).await {
+            Err(shoal_disk::Error::Unreachable { .. }) if attempts < ATTEMPTS && env.now() - began > SLOW => {
+            }
+            opened => return Ok(opened?),
+        }
+    }
 }
 
 fn no_leader(why: impl ToString) -> Error {
@@ -72,12 +89,19 @@ pub async fn greet(
 
 /// Returns once the disk has a later term than `term`.
 async fn replaced(env: &Env, volume: &Volume, term: Term, interval: Duration) -> Result<()> {
-    loop {
-        env.sleep(interval).await;
-        if volume.arbiter().lead().await?.term > term {
-            return Ok(());
-        }
+    env.sleep(interval).await;
+    while !is_replaced(env, volume, term, interval).await? {}
+    Ok(())
+}
+
+/// Says yes as soon as the disk has a later term, and no only after one to four `interval`s.
+async fn is_replaced(env: &Env, volume: &Volume, term: Term, interval: Duration) -> Result<bool> {
+    let pause = env.sleep(interval);
+    if volume.arbiter().lead_after(term, 4 * interval).await?.term > term {
+        return Ok(true);
     }
+    pause.await;
+    Ok(false)
 }
 
 pub async fn stay_connected(core: Arc<Core>) {
@@ -198,16 +222,15 @@ async fn give_up(core: &Core, term: Term) -> Result<()> {
     // Counted in looks, so that a pause of our own isn't held against the leader.
     let (mut silence, mut since) = (Duration::ZERO, env.now());
     loop {
-        // Once it is silent everybody is waiting, so its successor is looked for more often.
-        let step = if silence < 2 * interval { interval } else { interval / 4 };
-        env.sleep(step).await;
+        let began = env.now();
+        if silence < 2 * interval {
+            env.sleep(interval).await;
+        } else if silence > lease / 2 || is_replaced(env, volume, term, interval / 4).await? {
+            return Ok(());
+        }
+        silence += interval.min(env.now() - began);
         if core.with(|state| state.link.last_heard) >= since {
             (silence, since) = (Duration::ZERO, env.now());
-            continue;
-        }
-        silence += step;
-        if silence >= 2 * interval && (silence > lease / 2 || volume.arbiter().lead().await?.term > term) {
-            return Ok(());
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{select, select_all, try_join_all};
-use shoal_disk::recover::{Recovered, recover_to_horizon};
+use shoal_disk::recover::{HeadStart, Recovered, recover_from};
 use shoal_disk::{Access, Result, Volume};
 use shoal_env::{Env, Lane, Listener, Mark, Task};
 use shoal_format::record::Record;
@@ -38,7 +38,7 @@ pub struct Leader {
     parts: Arc<Parts>,
     writer: journal::Writer,
     superblock: Superblock,
-    /// A copy of the checkpoint is damaged, or the last leader left one unfinished.
+    /// A copy of the checkpoint is damaged or wasn't read, or the last leader left one unfinished.
     rewrite_checkpoint: bool,
     beating: Task<Result<()>>,
 }
@@ -58,6 +58,7 @@ impl Leader {
         observer: &Volume,
         term: Term,
         address: &str,
+        head_start: Option<HeadStart>,
     ) -> Result<Self> {
         // Any lease from an earlier leader was asked for before this moment.
         let took_lead = env.now();
@@ -74,13 +75,14 @@ impl Leader {
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
         space::take_added_disks(&volume, term, address).await?;
         let (reading, access) = (volume.clone(), Access::Leader(term));
-        let recovering = env.start(Lane::Bulk, async move { recover_to_horizon(&reading).await });
+        let recovering = env.start(Lane::Bulk, async move { recover_from(&reading, head_start).await });
         let (beside, links) =
             (|| volume.open_all_beside(access), Links::open(env, &volume, access, settings));
         let threads = SearchThreads::open(env, &volume, access, settings);
         let (recovered, journal_volume, prompt_volume, index_volume, links, threads) =
             futures::try_join!(recovering, beside(), beside(), beside(), links, threads)?;
-        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes } = recovered;
+        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes, had_head_start } =
+            recovered;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }
@@ -96,11 +98,13 @@ impl Leader {
             term = term.0,
             last_commit = state.accounts.last_commit.0,
             members,
+            had_head_start,
             ?took,
             "leading"
         );
         env.mark(Mark::TookLead);
-        let rewrite_checkpoint = !bad_copies.is_empty() || state.accounts.checkpointing;
+        env.marks().add(Mark::HeadStart, had_head_start.into());
+        let rewrite_checkpoint = had_head_start || !bad_copies.is_empty() || state.accounts.checkpointing;
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings));

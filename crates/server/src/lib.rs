@@ -125,16 +125,25 @@ impl Server {
         loop {
             let elected = async {
                 self.env.sleep(patience).await;
+                let followed = search::Followed::default();
                 let term = tokio::select! {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
-                    never = search::stand_by(&self.env, &self.settings, &observer, &address, &mut *listener) => match never {},
+                    never = search::stand_by(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
-                Leader::take_over(&self.env, &self.settings, &self.held, &observer, term, &address)
-                    .await
-                    .inspect(|_| self.announce(Some(term)))
+                Leader::take_over(
+                    &self.env,
+                    &self.settings,
+                    &self.held,
+                    &observer,
+                    term,
+                    &address,
+                    followed.take(),
+                )
+                .await
+                .inspect(|_| self.announce(Some(term)))
             };
             let leader = tokio::select! {
                 biased;

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::task::Waker;
+use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use shoal_env::Mark;
+use shoal_env::{Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
 use shoal_format::reservation::{Access, Answer, Control, Hello, Unwelcome};
@@ -22,11 +23,15 @@ use crate::rounds::Rounds;
 use crate::state::State;
 use crate::{Refusal, Shared};
 
+/// An answer waits no longer for a new leader. The link would begin to doubt the connection.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
 pub struct Gate {
     shared: Arc<Shared>,
     /// Never held across I/O, so that confirming the lead never waits for the disk.
     inner: Mutex<Inner>,
     saves: Rounds,
+    lead_taken: Signal,
 }
 
 struct Inner {
@@ -34,6 +39,8 @@ struct Inner {
     state: State,
     /// A link lives for as long as it has a connection, or a write under way.
     links: BTreeMap<u64, Weak<Link>>,
+    /// How many were alive when the dead were last cleared out.
+    live_links: usize,
 }
 
 struct Link {
@@ -99,8 +106,8 @@ impl Session {
 
 impl Gate {
     pub fn new(shared: &Arc<Shared>, state: State) -> Self {
-        let inner = Mutex::new(Inner { state, links: BTreeMap::new() });
-        Self { shared: shared.clone(), inner, saves: Rounds::default() }
+        let inner = Mutex::new(Inner { state, links: BTreeMap::new(), live_links: 0 });
+        Self { shared: shared.clone(), inner, saves: Rounds::default(), lead_taken: Signal::default() }
     }
 
     pub async fn open(self: &Arc<Self>, hello: &Hello) -> Result<Session, Unwelcome> {
@@ -125,14 +132,18 @@ impl Gate {
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
         let (mut took_lead, mut victims) = (false, Vec::new());
-        let must_save = !matches!(control, Control::Lead | Control::ConfirmLead);
+        if let Control::LeadAfter(term, patience) = control {
+            let replaced = self.lead_taken.when(|| self.inner.lock().state.lead.term > term);
+            let _ = self.shared.env.timeout(patience.min(LONGEST_WAIT), replaced).await;
+        }
+        let must_save = !matches!(control, Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead);
         {
             // Under the lock, so that a leader can't be deposed between the check and the change.
             let mut inner = self.inner.lock();
             session.check()?;
             let state = &mut inner.state;
             match control {
-                Control::Lead => {}
+                Control::Lead | Control::LeadAfter(..) => {}
                 Control::HasReached(progress) => {
                     let has_reached = state.has_reached(progress);
                     drop(inner);
@@ -169,6 +180,9 @@ impl Gate {
             }
             saved.await?;
         }
+        if took_lead {
+            self.lead_taken.raise();
+        }
         Ok(self.answer(took_lead))
     }
 
@@ -199,7 +213,10 @@ impl Inner {
         if !self.state.allows(hello.access) {
             return Err(Unwelcome::Fenced);
         }
-        self.links.retain(|_, link| link.strong_count() > 0);
+        if self.links.len() > 2 * self.live_links {
+            self.links.retain(|_, link| link.strong_count() > 0);
+            self.live_links = self.links.len();
+        }
         let link = self.links.get(&hello.link).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (fenced, attempt, connection, turn) = Default::default();
             Arc::new(Link { access: hello.access, fenced, attempt, connection, turn })

@@ -9,6 +9,7 @@ mod link;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -195,6 +196,10 @@ impl Disk for NbdDisk {
 
     async fn lead(&self) -> Result<Lead> {
         Ok(self.ask(Control::Lead).await?.lead)
+    }
+
+    async fn lead_after(&self, term: Term, patience: Duration) -> Result<Lead> {
+        Ok(self.ask(Control::LeadAfter(term, patience)).await?.lead)
     }
 
     async fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> Result<bool> {

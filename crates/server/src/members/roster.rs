@@ -16,6 +16,8 @@ pub struct Roster {
     pub outboxes: BTreeMap<Holder, Outbox>,
     /// Which connection was asked to take over a fenced member's orphans.
     pub sweepers: BTreeMap<Incarnation, Holder>,
+    /// How many seats are undeclared.
+    undeclared: usize,
 }
 
 pub struct Seat {
@@ -51,7 +53,7 @@ impl Roster {
         let seat = |(who, _)| (who, Seat { undeclared: true, ..Seat::new(took_lead) });
         let seats: BTreeMap<_, _> = accounts.open_nodes().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
-        Self { seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new() }
+        Self { undeclared: seats.len(), seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new() }
     }
 
     /// The seat of `who`, if `holder` still speaks for it.
@@ -75,21 +77,24 @@ impl Roster {
     ) -> Option<Holder> {
         assert!(!self.is_too_late(who, attempt));
         self.outboxes.insert(holder, outbox);
-        let earlier =
-            self.seats.insert(who, Seat { holder: Some(holder), attempt, ..Seat::new(now) })?.holder?;
+        let earlier = self.seats.insert(who, Seat { holder: Some(holder), attempt, ..Seat::new(now) })?;
+        self.undeclared -= usize::from(earlier.undeclared);
+        let earlier = earlier.holder?;
         self.outboxes.remove(&earlier);
         Some(earlier)
     }
 
     /// Forgets members that are fenced, and gives their holders.
     pub fn remove(&mut self, fenced: &[Incarnation]) -> Vec<Holder> {
-        let holders: Vec<Holder> = fenced.iter().filter_map(|who| self.seats.remove(who)?.holder).collect();
+        let seats = Vec::from_iter(fenced.iter().filter_map(|who| self.seats.remove(who)));
+        self.undeclared -= seats.iter().filter(|seat| seat.undeclared).count();
+        let holders = Vec::from_iter(seats.iter().filter_map(|seat| seat.holder));
         holders.iter().for_each(|holder| _ = self.outboxes.remove(holder));
         holders
     }
 
     pub fn have_all_declared(&self) -> bool {
-        !self.seats.values().any(|seat| seat.undeclared)
+        self.undeclared == 0
     }
 
     /// A message for a broken connection is dropped. The node says again what it holds and wants.

@@ -150,9 +150,10 @@ impl Replica {
         // Under the lock, so that whatever anybody may have been told is among them.
         let published = searches.published.read();
         let batches = self.batches.drain()?;
+        let last_batch = published.last_batch..published.journal_end;
         drop(published);
         // Afterwards, since a commit's changes to directories are noted before it is published.
         let directories = self.directories.drain()?;
-        Some((self, Update::Changes { directories, batches }))
+        Some((self, Update::Changes { directories, batches, last_batch }))
     }
 }

@@ -7,22 +7,24 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{self, UnboundedSender};
 use parking_lot::Mutex;
+use shoal_disk::recover::HeadStart;
 use shoal_disk::{Access, Meter, Volume};
 use shoal_env::{Env, FrameReader, Lane, Listener, Outbox, Side, Signal, Stream};
 use shoal_format::follow::{CatchUp, Update};
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Cost, Greeting, Hello, Invitation, Purpose};
-use shoal_format::{Settings, codec};
+use shoal_format::{Settings, Term, codec};
 use tracing::{debug, info};
 
 use super::{Role, SearchThreads, Searches};
-use crate::view::Publisher;
+use crate::view::{Publisher, Reader};
 
 /// The questions to the leader, by number.
 #[derive(Default)]
@@ -55,12 +57,29 @@ impl Freshness {
     }
 }
 
+/// The latest copy. It outlasts the connection, since that is when we may come to lead. Clones share it.
+#[derive(Clone, Default)]
+pub struct Followed(Arc<Mutex<Option<Copy>>>);
+
+/// With the last batch that it holds, and its leader's term.
+type Copy = (Reader, Range<JournalPos>, Term);
+
+impl Followed {
+    pub fn take(&self) -> Option<HeadStart> {
+        let mut latest = self.0.lock();
+        let (copy, last_batch, term) = latest.take()?;
+        let state = copy.read().state.clone();
+        Some(HeadStart { state, last_batch, term })
+    }
+}
+
 /// Follows whoever leads, until it is dropped. It accepts connections only while it has a copy.
 pub async fn stand_by(
     env: &Env,
     settings: &Settings,
     observer: &Volume,
     address: &str,
+    followed: &Followed,
     listener: &mut dyn Listener,
 ) -> Infallible {
     let (copies, mut next_copy) = mpsc::unbounded();
@@ -70,6 +89,7 @@ pub async fn stand_by(
         observer: observer.clone(),
         address: address.into(),
         copies,
+        followed: followed.clone(),
     };
     let _following = env.start(Lane::Prompt, follower.run());
     let mut copy: Option<Arc<Searches>> = None;
@@ -108,6 +128,7 @@ struct Follower {
     observer: Volume,
     address: String,
     copies: UnboundedSender<Option<Arc<Searches>>>,
+    followed: Followed,
 }
 
 impl Follower {
@@ -181,7 +202,7 @@ impl Follower {
                 questions.asked += 1;
                 (questions.asked, std::mem::take(&mut questions.searches))
             };
-            let Update::Changes { directories, batches } =
+            let Update::Changes { directories, batches, last_batch } =
                 ask(CatchUp { has_state: true, searches: count }).await?
             else {
                 let _ = self.copies.unbounded_send(None);
@@ -191,8 +212,14 @@ impl Follower {
                 searches.directories.alter(*commit, changes);
                 searches.directories.remember(*commit, changes.outlines.iter().cloned());
             }
-            for batch in batches {
-                publisher.publish(&batch, JournalPos(0), env.now()).map_err(io::Error::other)?;
+            {
+                // Nobody may take the copy while it is between two places.
+                let mut latest = self.followed.0.lock();
+                *latest = None;
+                for batch in batches {
+                    publisher.publish(&batch, JournalPos(0), env.now()).map_err(io::Error::other)?;
+                }
+                *latest = Some((publisher.reader(), last_batch, term));
             }
             questions.lock().answered = number;
             answered.raise();

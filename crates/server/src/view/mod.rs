@@ -48,6 +48,8 @@ pub struct Published {
     pub state: State,
     /// Where the journal goes on from `state`.
     pub journal_end: JournalPos,
+    /// Where the batch before that begins, once this leader has written one.
+    pub last_batch: JournalPos,
     run_index: RunIndex,
     /// The main trees that were replaced lately, oldest first, and when.
     earlier_trees: VecDeque<(MainTree, Instant)>,
@@ -92,7 +94,17 @@ impl Published {
             .with(catalog.runs.iter().map(|(number, run)| (*number, &**run)));
         let (arrivals, chunk_entries) = ([(catalog.last_commit, now)].into(), chunk_entries(catalog));
         let (earlier_trees, tally, batches) = Default::default();
-        Self { run_index, earlier_trees, chunk_entries, tally, batches, arrivals, journal_end, state }
+        Self {
+            run_index,
+            earlier_trees,
+            chunk_entries,
+            tally,
+            batches,
+            arrivals,
+            last_batch: journal_end,
+            journal_end,
+            state,
+        }
     }
 
     /// As they are now.
@@ -191,7 +203,7 @@ impl Publisher {
         let runs = records.iter().map(|record| published.apply(record, now)).collect::<Result<_, _>>()?;
         published.batches.send(|| records.into());
         published.note_arrivals(now);
-        published.journal_end = journal_end;
+        published.last_batch = std::mem::replace(&mut published.journal_end, journal_end);
         Ok(runs)
     }
 

@@ -31,6 +31,7 @@ mod sizes;
 mod space;
 mod stores;
 mod streams;
+mod takeovers;
 mod walks;
 
 use std::ops::Range;
