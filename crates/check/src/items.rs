@@ -5,7 +5,9 @@
 //! first, into a *window* of keys, whose end is pulled in whenever it grows too large.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use futures::future::try_join_all;
 use shoal_disk::{Caching, Result};
 use shoal_format::key::range;
 use shoal_format::record::Run;
@@ -22,6 +24,9 @@ use crate::walk::{Bounds, Tree, Walk};
 pub const END: Ino = Ino(u64::MAX);
 /// What a window spends on an item, beyond its bytes.
 const ITEM_OVERHEAD: usize = 128;
+
+/// So many runs have their way to a window read at once. One after another, each would take a few round trips.
+const FETCHED: usize = 64;
 
 /// `None` is a tombstone.
 type Changes = BTreeMap<Key, Option<Vec<u8>>>;
@@ -101,9 +106,20 @@ impl<'a> Items<'a> {
         let (mut window, mut bytes) = (range::clip(&self.rest, &shard.keys), 0);
         let runs =
             state.catalog.all_runs().map(|(number, run)| (tree_of(*number, run), Some((*number, run))));
-        for (tree, run) in middles_of(shard).map(|(tree, _)| (tree, None)).chain(runs) {
-            let is_beyond = |touch: &KeyRange| touch.start >= window.end;
-            if run.is_some_and(|(_, run)| first_touch_after(run, &window.start).is_none_or(is_beyond)) {
+        let touches = |run: Option<(CommitNo, &Arc<Run>)>, window: &KeyRange| {
+            let is_within = |touch: &KeyRange| touch.start < window.end;
+            run.is_none_or(|(_, run)| first_touch_after(run, &window.start).is_some_and(is_within))
+        };
+        let trees = middles_of(shard).map(|(tree, _)| (tree, None)).chain(runs);
+        let trees = Vec::from_iter(trees.filter(|(_, run)| touches(*run, &window)));
+        for (at, &(tree, run)) in trees.iter().enumerate() {
+            if at % FETCHED == 0 && trees.len() > 1 {
+                // These walks only fill the cache. One that was kept waiting would hold up others who want its pages.
+                let next = trees[at..].iter().take(FETCHED).filter(|(_, run)| touches(*run, &window));
+                let walks = next.map(|(tree, _)| Walk::new(volume, *tree, bounds(&window), Caching::Keep));
+                try_join_all(Vec::from_iter(walks.map(Walk::fetch_first))).await?;
+            }
+            if !touches(run, &window) {
                 continue;
             }
             let mut walk = Walk::new(volume, tree, bounds(&window), Caching::Keep);

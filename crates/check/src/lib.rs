@@ -106,6 +106,7 @@ pub async fn check_with(
     let mut problems = Problems::new(limits.listed);
     state::check(&volume, &recovered, &mut problems);
     let (state, limits, progress) = (recovered.state, limits.clone(), progress.clone());
+    let volume = volume.metered(&progress.1);
     let subject = Arc::new(Subject { env: env.clone(), volume, state, limits, progress });
     let catalog = &subject.state.catalog;
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use futures::future::try_join_all;
-use shoal_disk::{Result, Volume};
+use shoal_disk::{Meter, Result, Volume};
 use shoal_env::{Env, Lane};
 use shoal_format::record::Run;
 use shoal_format::state::State;
+use shoal_format::wire::Cost;
 use shoal_format::{CommitNo, Ino};
 
 use crate::balance::Balance;
@@ -26,8 +27,8 @@ const INODES_PER_JOB: u64 = 32 << 10;
 const ITEM_JOBS: (u64, u64) = (4, 4096);
 
 /// How far a check is, for a progress bar. Clones share their counts.
-#[derive(Debug, Clone, Default)]
-pub struct Progress(Arc<(AtomicU64, AtomicU64)>);
+#[derive(Clone, Default)]
+pub struct Progress(Arc<(AtomicU64, AtomicU64)>, pub(crate) Arc<Meter>);
 
 impl Progress {
     /// About how many items and index entries have been read.
@@ -38,6 +39,11 @@ impl Progress {
     /// What [`Progress::done`] will reach. It grows if damage calls for another pass.
     pub fn total(&self) -> u64 {
         self.0.1.load(Relaxed)
+    }
+
+    /// Of the reads so far.
+    pub fn cost(&self) -> Cost {
+        self.1.total()
     }
 }
 

@@ -93,6 +93,11 @@ impl<'a> Walk<'a> {
         Ok(self.leaf.as_ref().and_then(Reader::item).filter(|(key, _)| self.range.ends_after(key)))
     }
 
+    /// Reads as far as the first item.
+    pub async fn fetch_first(mut self) -> Result<()> {
+        self.next(None).await.map(drop)
+    }
+
     /// What the entry that was last given adds to the ledger of items, if it is a run's or a middle level's.
     pub fn change(&self) -> Ledger {
         let change =

@@ -1,13 +1,16 @@
-//! Shows how long work is getting on. Unless standard error is a terminal it writes nothing,
-//! and once it is dropped it leaves nothing on the screen.
+//! Shows how long work is getting on. Unless standard error is a terminal it writes nothing, except
+//! that a long check writes a line now and then. Once it is dropped it leaves nothing on the screen.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use nix::time::{ClockId, clock_gettime};
 use shoal_check::Progress;
 
 const TICK: Duration = Duration::from_millis(100);
+/// Between the lines that a check writes to a log.
+const LINE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct Bar(ProgressBar);
 
@@ -39,9 +42,19 @@ impl Bar {
         let (running, ended) = mpsc::channel::<()>();
         std::thread::scope(|scope| {
             scope.spawn(move || {
-                while !bar.is_hidden() && ended.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
-                    bar.set_length(progress.total().max(1));
-                    bar.set_position(progress.done());
+                let (mut last, began) = (Used::so_far(progress), Instant::now());
+                while ended.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+                    let (done, total) = (progress.done(), progress.total().max(1));
+                    bar.set_length(total);
+                    bar.set_position(done);
+                    if bar.is_hidden() && last.at.elapsed() >= LINE_INTERVAL {
+                        let (now, percent) = (Used::so_far(progress), 100.0 * done as f64 / total as f64);
+                        let rates = now.since(&std::mem::replace(&mut last, now));
+                        say(format_args!(
+                            "Checked {percent:.1}% in {} s; {rates}",
+                            began.elapsed().as_secs()
+                        ));
+                    }
                 }
             });
             let _running = running;
@@ -86,6 +99,31 @@ impl Bar {
     /// Keeps the bar out of the way of what `print` prints.
     pub fn above(&self, print: impl FnOnce()) {
         self.0.suspend(print);
+    }
+}
+
+/// What tells whether a check is waiting for its processors or for its disks.
+#[derive(Clone, Copy)]
+struct Used {
+    at: Instant,
+    cpu: Duration,
+    reads: u64,
+    bytes: u64,
+}
+
+impl Used {
+    fn so_far(progress: &Progress) -> Self {
+        let cpu = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map(Duration::from).unwrap_or_default();
+        let (reads, bytes) = (progress.cost().reads, progress.cost().bytes_read);
+        Self { at: Instant::now(), cpu, reads, bytes }
+    }
+
+    fn since(&self, then: &Self) -> String {
+        let secs = (self.at - then.at).as_secs_f64();
+        let [reads, bytes] =
+            [self.reads - then.reads, self.bytes - then.bytes].map(|count| count as f64 / secs);
+        let cores = (self.cpu - then.cpu).as_secs_f64() / secs;
+        format!("now {:.0} MB/s in {reads:.0} reads a second, with {cores:.1} cores busy", bytes / 1e6)
     }
 }
 

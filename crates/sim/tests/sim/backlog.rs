@@ -90,3 +90,25 @@ fn a_backlog_that_outgrows_the_checkpoint_survives_a_failover_and_drains() {
         drained(cluster).await;
     });
 }
+
+/// Every run touches the one directory, and so one job of the checker needs them all.
+#[test]
+fn the_checker_reads_a_backlog_of_runs_side_by_side() {
+    const RUNS: u64 = 600;
+    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..small() };
+    play(0..1, shape, async |cluster, [writer]| {
+        cluster.hold(Work::Merging, true);
+        for i in 0..RUNS {
+            tagged_file(&writer, &format!("f{i}")).await;
+            writer.sync().await.unwrap();
+        }
+        cluster.world.sleep(30 * SECOND).await;
+        let (env, progress) = (cluster.outside.env(), shoal_check::Progress::default());
+        let report =
+            shoal_check::check_with(&env, &cluster.devices(&env), &Default::default(), &progress).await;
+        assert_eq!(report.map(|report| (report.is_clean(), report.files)), Ok((true, RUNS)));
+        let round_trips = progress.cost().round_trips;
+        assert!(round_trips < RUNS / 4, "{round_trips} round trips in a row");
+        cluster.hold(Work::Merging, false);
+    });
+}
