@@ -9,6 +9,7 @@ mod client;
 mod clock;
 mod compact;
 mod crew;
+mod crowd;
 mod data;
 pub mod demo;
 mod draw;
@@ -54,6 +55,8 @@ pub enum Bench {
     /// One node's part of `retag`, which starts it
     #[command(hide = true)]
     RetagWorker,
+    /// Join thousands of library nodes at once, and see that none is fenced, even by a failover
+    Crowd(Box<crowd::Args>),
     /// Syncs, large files and 4 KiB files: on a bare store, then through the file system
     Data(Box<data::Args>),
     /// Fill one directory with 100 million files, list it, add to it and remove it
@@ -84,6 +87,7 @@ impl Bench {
             Bench::SearchWorker => search::crowd::serve(),
             Bench::Retag(args) => retag::run(*args),
             Bench::RetagWorker => retag::worker::run(),
+            Bench::Crowd(args) => crowd::run(*args),
             Bench::Data(args) => data::run(&args),
             Bench::Directory(args) => size::directory::run(&args),
             Bench::Fragments(args) => size::fragments::run(&args),

@@ -32,6 +32,9 @@ pub struct Args {
     /// Print the result as one line of JSON, and no progress
     #[arg(long)]
     pub json: bool,
+    /// Sum up each period of so many seconds on standard error, even with --json [default: 60, without --json]
+    #[arg(long, value_name = "S", value_parser = value_parser!(u64).range(1..))]
+    every: Option<u64>,
 
     #[command(flatten)]
     pub shape: Shape,
@@ -169,6 +172,10 @@ impl Args {
             // The terminal may be gone, and there is still a cluster to stop.
             drop(writeln!(io::stderr(), "{line}"));
         }
+    }
+
+    pub(super) fn every(&self) -> Option<u64> {
+        self.every.or((!self.json).then_some(60))
     }
 
     pub(super) fn is_first_machine(&self) -> bool {

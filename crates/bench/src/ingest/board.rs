@@ -22,6 +22,8 @@ use super::workload::{Change, FileId};
 const COUNTER_WORDS: usize = 8;
 /// The word among those that says that the writer's node has been struck.
 const LOST_WORD: usize = 6;
+/// And the word that says how many of its changes the first machine has been told of.
+const TOLD_WORD: usize = 7;
 /// Room for the changes of all writers, at two words each. Only what is used takes memory.
 const LOG_WORDS: usize = 1 << 31;
 
@@ -109,7 +111,7 @@ impl Board {
         (0..self.writers as u32).map(|writer| self.progress(writer, stage)).collect()
     }
 
-    /// Before its node is struck.
+    /// Before its node is struck, or once its machine is found to be lost.
     pub fn lose(&self, writer: u32) {
         self.words()[writer as usize * COUNTER_WORDS + LOST_WORD].store(1, Release);
     }
@@ -118,6 +120,15 @@ impl Board {
     pub fn saved_by_lost(&self, writer: u32) -> Option<Progress> {
         let is_lost = self.words()[writer as usize * COUNTER_WORDS + LOST_WORD].load(Acquire) != 0;
         is_lost.then(|| self.progress(writer, Stage::Synced))
+    }
+
+    /// The first machine knows of so many of a writer's changes.
+    pub fn post_told(&self, writer: u32, changes: u64) {
+        self.words()[writer as usize * COUNTER_WORDS + TOLD_WORD].store(changes, Release);
+    }
+
+    pub fn told(&self, writer: u32) -> u64 {
+        self.words()[writer as usize * COUNTER_WORDS + TOLD_WORD].load(Acquire)
     }
 
     /// Notes a writer's `nth` change, which it then posts as begun.

@@ -26,6 +26,7 @@ pub(crate) mod worker;
 pub(crate) mod workload;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -129,7 +130,9 @@ pub(crate) fn measure(args: &Args) -> Result<Report> {
         report.add_check(check, archive.miscount(found, added));
         left = Some((archive, found));
     }
-    if let Some(records) = records.filter(|_| report.verdict().is_ok() && !args.blows.strike_a_node()) {
+    if let Some(records) = records.filter(|_| {
+        report.verdict().is_ok() && !args.blows.strike_a_node() && report.machines_lost.is_empty()
+    }) {
         for oracle in earlier.into_iter().filter(|_| args.change_earlier).chain([current]) {
             records.save(&oracle.into_history(&end))?;
         }
@@ -205,6 +208,11 @@ fn timed_run(
                 tally.note_backlog(hold.is_on(), timings.flatten());
                 hold.steer(tally.seconds_closed() + 1, sample.backlog.as_ref(), site)?;
                 writing.above(|| args.tell(&tally.close_second(sample, judge.wrong_answers())));
+                if let Some(period) =
+                    args.every().filter(|period| tally.seconds_closed().is_multiple_of(*period))
+                {
+                    writing.above(|| shoal_cluster::say(tally.close_period(period, judge.wrong_answers())));
+                }
                 writing.advance(1);
             }
             Ok(())
@@ -223,8 +231,14 @@ fn await_step(
     workers: usize,
     mut hear: impl FnMut(Option<(usize, Event)>, usize) -> Result<()>,
 ) -> Result<()> {
-    let (mut done, mut last_word) = (0, Instant::now());
-    while done + usize::from(team.crew.dismissed().is_some()) < workers {
+    let (mut finished, mut lost, mut last_word) = (BTreeSet::new(), 0, Instant::now());
+    loop {
+        let newly_lost = &team.lost[std::mem::replace(&mut lost, team.lost.len())..];
+        finished.extend(newly_lost.iter().flat_map(|lost| lost.nodes.clone()).map(|node| node as usize));
+        let done = finished.len();
+        if done + usize::from(team.crew.dismissed().is_some()) >= workers {
+            return Ok(());
+        }
         let Some((worker, event)) = team.listen()? else {
             ensure!(
                 last_word.elapsed() < PATIENCE,
@@ -241,10 +255,9 @@ fn await_step(
             continue;
         }
         match event.with_context(|| format!("the worker of node {worker} died"))? {
-            Event::StepDone => done += 1,
+            Event::StepDone => _ = finished.insert(worker),
             Event::Failed(why) => bail!("on node {worker}: {why}"),
             event => hear(Some((worker, event)), done)?,
         }
     }
-    Ok(())
 }

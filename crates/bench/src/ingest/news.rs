@@ -49,6 +49,11 @@ impl Reporter {
         }
         news
     }
+
+    /// The first machine has had all the news so far.
+    pub fn note_heard(&self, board: &Board) {
+        self.told.iter().for_each(|(writer, told)| board.post_told(*writer, told[2].changes));
+    }
 }
 
 impl News {
@@ -75,7 +80,7 @@ impl News {
     }
 }
 
-fn writers_on(job: &Job, nodes: &Range<u32>) -> impl Iterator<Item = u32> {
+pub fn writers_on(job: &Job, nodes: &Range<u32>) -> impl Iterator<Item = u32> {
     nodes.clone().flat_map(|node| job.writers_of(node))
 }
 

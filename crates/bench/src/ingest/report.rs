@@ -10,7 +10,7 @@ use shoal_disk::Traffic;
 use super::args::{Args, Shape};
 use super::costs::{LockCosts, StepCost};
 use super::judge::Verdicts;
-use super::machines::first::Contact;
+use super::machines::first::{Contact, Lost};
 use super::search_cost::SearchCost;
 use super::tally::{Second, Stalls, Tally};
 use super::workload::Job;
@@ -23,6 +23,8 @@ pub struct Report {
     run: String,
     nodes: u32,
     machines: usize,
+    /// Of those. Their nodes wrote and searched no more.
+    pub machines_lost: Vec<Lost>,
     secs: u64,
     via: Via,
     rate: Option<u64>,
@@ -233,6 +235,7 @@ impl Report {
             exchange_max_ms: contact.exchanges.quantile_ms(1.0),
             start_spread_ms: contact.start_spread.map(|spread| spread.as_micros() as f64 / 1000.0),
 
+            machines_lost: contact.lost,
             check_clean: None,
             problems: Vec::new(),
             check: None,
@@ -303,6 +306,9 @@ impl fmt::Display for Report {
             (changed > 0).then(|| format!("{changed} files of earlier runs retagged or deleted")),
         )?;
         line("Machines", self.contact())?;
+        for Lost { nodes, at_s, why, .. } in &self.machines_lost {
+            line("Lost", Some(format!("the machine with nodes {nodes:?}, at {at_s:.0} s: {why}")))?;
+        }
         line("Died", (!self.dead_processes.is_empty()).then(|| self.dead_processes.join(", ")))?;
         line("Cost", self.cost())?;
         let cpu: Vec<_> =

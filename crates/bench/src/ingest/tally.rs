@@ -110,6 +110,15 @@ pub struct Tally {
     pub retries: u64,
     pub scans: u64,
     pub scan_hits: u64,
+    period: Period,
+}
+
+/// What has been reported since the last summary.
+#[derive(Default)]
+struct Period {
+    files: u64,
+    syncs: Latencies,
+    searches: Latencies,
 }
 
 impl Tally {
@@ -122,6 +131,8 @@ impl Tally {
         match *event {
             Event::Synced { due, returned, files, changes } => {
                 self.files_written += files;
+                self.period.files += files;
+                self.period.syncs.record(due, returned);
                 self.last_synced = self.last_synced.max(returned);
                 if let Some(second) = self.second(due) {
                     second.slowest_sync_ms = second.slowest_sync_ms.max((returned - due).as_millis() as u64);
@@ -140,6 +151,7 @@ impl Tally {
                 second.slowest_search_ms = second.slowest_search_ms.max((returned - due).as_millis() as u64);
                 second.search_ms.add(returned - due);
                 self.searches.record(due, returned);
+                self.period.searches.record(due, returned);
                 self.search_hits += hits;
                 self.searches_by_kind[usize::from(is_and)].record(due, returned);
                 self.search_costs[usize::from(is_and)].extend(cost);
@@ -182,6 +194,24 @@ impl Tally {
 
     pub fn seconds_closed(&self) -> u64 {
         self.closed as u64
+    }
+
+    /// Sums up the last `secs` that were closed, in a line.
+    pub fn close_period(&mut self, secs: u64, wrong: u64) -> String {
+        let Period { files, syncs, searches } = std::mem::take(&mut self.period);
+        let seconds = &self.seconds[self.closed - secs as usize..self.closed];
+        let backlogs = || seconds.iter().filter_map(|second| second.cluster.backlog.as_ref());
+        let shown =
+            |value: Option<f64>, digits| value.map_or("-".into(), |value| format!("{value:.digits$}"));
+        format!(
+            "At {} s: {} files/s, sync p99 {} ms, search p99 {} ms, lag {} s, pressure {}, {wrong} wrong so far",
+            self.closed,
+            files / secs,
+            shown(syncs.quantile_ms(0.99), 0),
+            shown(searches.quantile_ms(0.99), 0),
+            shown(backlogs().map(|backlog| backlog.merge_lag_s).reduce(f64::max), 1),
+            shown(backlogs().map(|backlog| backlog.pressure).reduce(f64::max), 2),
+        )
     }
 
     /// Notes how the cluster stood at the end of the next second. Returns a line to go under [`HEADING`].

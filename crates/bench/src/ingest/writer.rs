@@ -3,6 +3,9 @@
 //! No file is changed twice, so the order of changes never matters to an answer. That takes no
 //! agreement: of every writer's files each writer may change a different stride, and remembers
 //! which of those it has. [`earlier`](super::earlier) shares out the files of earlier runs likewise.
+//!
+//! On any machine but the first, a change is made only once the first has been told of it, and files are written
+//! meanwhile. So if the machine is lost, it is known exactly which files it may have changed.
 
 use std::time::Duration;
 
@@ -15,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::board::{Edit, Progress, Stage};
 use super::costs::Spent;
+use super::machines::LOST_TIME;
 use super::pen::Pen;
 use super::worker::{Event, Worker};
 use super::workload::{Change, FileId};
@@ -48,6 +52,8 @@ pub struct Writer<'a, C: Client> {
     earlier: Vec<(usize, u64)>,
     rng: SmallRng,
     done: Progress,
+    /// How many changes have been picked, and posted as begun.
+    picked: u64,
     changed: HashSet<(Option<usize>, FileId)>,
     pen: Pen<'a, C>,
     spent: Spent,
@@ -66,6 +72,7 @@ impl<'a, C: Client> Writer<'a, C> {
             earlier: earlier.collect(),
             rng: SmallRng::seed_from_u64(mix(worker.orders.job.seed) ^ u64::from(id)),
             done: Progress::default(),
+            picked: 0,
             changed: HashSet::default(),
             pen: Pen::new(&worker.workload, &worker.client, &worker.places),
             spent: Spent::default(),
@@ -78,7 +85,7 @@ impl<'a, C: Client> Writer<'a, C> {
         while self.wait_for_turn(clock) {
             let file = FileId::new(self.id, self.done.files);
             self.done.files += 1;
-            board.post(self.id, Stage::Begun, self.done);
+            self.post_begun();
             let mut began = (clock.now(), waits_so_far());
             if let Some(count) = orders.names_ahead.filter(|count| file.serial().is_multiple_of(*count)) {
                 self.pen.announce((0..count).map(|nth| FileId::new(self.id, file.serial() + nth)));
@@ -88,24 +95,43 @@ impl<'a, C: Client> Writer<'a, C> {
             began = self.time(step, began, clock)?;
 
             // A change for which there is no file yet stays owed.
-            while self.done.changes < self.done.files * orders.job.shape.change_percent / 100
+            while self.picked < self.done.files * orders.job.shape.change_percent / 100
                 && let Some(edit) = self.pick_change()
             {
-                board.note_change(self.id, self.done.changes, edit)?;
-                self.done.changes += 1;
-                board.post(self.id, Stage::Begun, self.done);
-                self.change(edit).or_else(|error| self.excuse(edit, error)).with_context(|| {
-                    format!(
-                        "can't change {} ({:?})",
-                        self.worker.run(edit.earlier).0.name(edit.file),
-                        edit.change
-                    )
-                })?;
-                board.post(self.id, Stage::Done, self.done);
-                began = self.time(Step::Change, began, clock)?;
+                board.note_change(self.id, self.picked, edit)?;
+                self.picked += 1;
+                self.post_begun();
             }
+            self.make_changes(began, clock)?;
+        }
+        while self.done.changes < self.picked {
+            // An error ends the wait if the benchmark on this machine is gone.
+            say(&Event::Spent(Spent::default()))?;
+            std::thread::sleep(SHORTEST_SLEEP);
+            self.make_changes((clock.now(), waits_so_far()), clock)?;
         }
         say(&Event::Spent(self.spent))
+    }
+
+    fn post_begun(&self) {
+        self.worker.board.post(self.id, Stage::Begun, Progress { changes: self.picked, ..self.done });
+    }
+
+    /// Those that have been picked, and that the first machine knows of.
+    fn make_changes(&mut self, mut began: (Duration, u64), clock: Clock) -> Result<()> {
+        let (orders, board) = (&self.worker.orders, &self.worker.board);
+        let known = if orders.job.local_nodes.contains(&0) { self.picked } else { board.told(self.id) };
+        while self.done.changes < known {
+            let edit = board.change(self.id, self.done.changes);
+            self.change(edit).or_else(|error| self.excuse(edit, error, clock)).with_context(|| {
+                let name = self.worker.run(edit.earlier).0.name(edit.file);
+                format!("can't change {name} ({:?})", edit.change)
+            })?;
+            self.done.changes += 1;
+            board.post(self.id, Stage::Done, self.done);
+            began = self.time(Step::Change, began, clock)?;
+        }
+        Ok(())
     }
 
     /// Counts a step, and reports it if it has stalled. Gives the time and the waits at which the next begins.
@@ -174,14 +200,26 @@ impl<'a, C: Client> Writer<'a, C> {
         client.replace_xattr(top, &path, label.xattr(), &workload.tag(label).value())
     }
 
-    /// A file, or its tag, may be missing if its node was struck before it had synced it.
-    fn excuse(&self, Edit { earlier, file, .. }: Edit, error: std::io::Error) -> std::io::Result<()> {
-        let saved = earlier.is_none().then(|| self.worker.board.saved_by_lost(file.writer())).flatten();
+    /// A file, or its tag, may be missing if its node was struck or lost before it had synced it.
+    fn excuse(
+        &self,
+        Edit { earlier, file, .. }: Edit,
+        error: std::io::Error,
+        clock: Clock,
+    ) -> std::io::Result<()> {
+        let (job, board, owner) = (&self.worker.orders.job, &self.worker.board, file.writer());
         let is_missing = matches!(errno(&error), Some(Errno::NOENT | Errno::STALE | Errno::NODATA));
-        if is_missing && saved.is_some_and(|saved| file.serial() >= saved.files) {
-            Ok(())
-        } else {
-            Err(error)
+        // The cluster gives up on a machine sooner than the benchmark does.
+        let is_ours = job.local_nodes.contains(&job.node_of(owner));
+        let deadline = clock.now() + if is_ours { Duration::ZERO } else { 3 * LOST_TIME };
+        while is_missing && earlier.is_none() {
+            match board.saved_by_lost(owner) {
+                Some(saved) if file.serial() >= saved.files => return Ok(()),
+                _ if file.serial() < board.progress(owner, Stage::Synced).files => break,
+                _ if clock.now() >= deadline => break,
+                _ => std::thread::sleep(SHORTEST_SLEEP),
+            }
         }
+        Err(error)
     }
 }

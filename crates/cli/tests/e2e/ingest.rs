@@ -181,7 +181,7 @@ fn a_machine_notices_that_another_machines_files_lost_their_tags() {
 }
 
 #[test]
-fn machines_that_disagree_or_are_lost_end_the_run() {
+fn machines_that_disagree_end_the_run() {
     let scratch = Scratch::new();
     let part = format!("shoal bench ingest --mounts . --rate 100 --total-nodes 3 --meet {}", meeting(4));
     for (flags, reason) in [("--secs 2 --first-node 2", "was given"), ("--secs 1 --first-node 1", "overlap")]
@@ -190,14 +190,60 @@ fn machines_that_disagree_or_are_lost_end_the_run() {
         scratch.refuses(&script, 1, reason);
         scratch.ok(&format!("until grep -q '{reason}' other; do sleep 0.1; done"));
     }
-    scratch.ok(&format!(
-        "{part} --secs 200 --nodes 2 2> log & first=$!
-        {part} --secs 200 --first-node 2 &
-        until grep -qs '^ *1  ' log; do kill -0 $first; sleep 0.1; done
-        kill $!
-        if wait $first; then exit 1; fi
-        grep 'lost the machine with nodes 2..3' log"
+}
+
+/// The third machine's benchmark and mount are killed together, with files and changes that nobody has heard of.
+/// `meanwhile` runs once the first machine has said that it is lost.
+fn lose_a_machine(test: u16, shape: &str, meanwhile: &str) -> (Option<i32>, Value, String) {
+    let scratch = Scratch::up("--nodes 3");
+    let flags = format!("--run r --secs 14 --rate 900 {shape} --total-nodes 3 --meet {}", meeting(test));
+    let part = format!("shoal bench ingest --json --every 2 {flags}");
+    let output = scratch.run(&format!(
+        "mount=$(shoal ps --dir D | awk '$1 == \"node-2\" {{ print $2 }}')
+        {part} --mounts D/mnt/0 2> log & first=$!
+        {part} --mounts D/mnt/1 --first-node 1 &
+        {part} --mounts D/mnt/2 --first-node 2 2> /dev/null &
+        until grep -qs '^At 4 s' log; do kill -0 $first; sleep 0.1; done
+        kill -9 $! $mount
+        until grep -qs 'going on without it' log; do kill -0 $first; sleep 0.1; done
+        {meanwhile}
+        status=0; wait $first || status=$?
+        cat log >&2; exit $status"
     ));
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    (output.status.code(), serde_json::from_slice(&output.stdout).expect(&said), said)
+}
+
+#[test]
+fn a_run_outlives_a_machine_and_names_it() {
+    let (status, report, said) = lose_a_machine(8, "--change-percent 20", "");
+    assert_eq!((status, &report["wrong_answers"]), (Some(0), &0.into()), "{said}");
+    assert_eq!(report["machines_lost"][0]["nodes"], serde_json::json!({ "start": 2, "end": 3 }));
+    assert!(report["answers_checked"].as_u64() > Some(1000));
+    assert!(said.contains("At 14 s: ") && said.contains("search p99"), "{said}");
+}
+
+#[test]
+fn what_a_lost_machine_had_synced_is_still_owed() {
+    // The first machine is held, so that its audit comes after the damage.
+    let damage = "kill -STOP $first
+        find D/mnt/1 -name '0004-000000*' -exec setfattr -x user.tag.station {} + 2> /dev/null || true
+        sync D/mnt/1; kill -CONT $first";
+    let (status, report, said) = lose_a_machine(9, "--change-percent 20 --delete-percent 100", damage);
+    assert_eq!(status, Some(1), "{said}");
+    let examples = report["wrong_answer_examples"].as_array().unwrap();
+    assert!(
+        examples.iter().any(|example| example.as_str().unwrap().contains("/0004-000000")),
+        "{examples:?}"
+    );
+}
+
+#[test]
+fn a_crowd_of_nodes_outlives_its_leader() {
+    let flags = "--dir D --nodes 100 --secs 6 --period 1 --kill-leader-at 1";
+    let report = Scratch::new().json(&format!("shoal bench crowd --json {flags}"));
+    assert_eq!([&report["syncs"], &report["fenced"]], [600, 0]);
+    assert!(report["failovers"].as_u64() > Some(0));
 }
 
 #[test]

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
 
-use super::{Bulletin, Hello, Link, POLL, Phase, Reply, Usage, Welcome};
+use super::{Bulletin, Hello, LOST_TIME, Link, POLL, Phase, Reply, Usage, Welcome};
 use crate::clock::Clock;
 use crate::crew::{Crew, frame};
 use crate::ingest::board::{Board, Stage};
 use crate::ingest::earlier::Earlier;
-use crate::ingest::news::{News, Reporter};
+use crate::ingest::news::{News, Reporter, writers_on};
 use crate::ingest::tally::Latencies;
 use crate::ingest::worker::Event;
 use crate::ingest::workload::Job;
@@ -41,6 +42,19 @@ pub struct Team {
     /// Since the start.
     exchanges: Latencies,
     start_spread: Option<Duration>,
+    clock: Option<Clock>,
+    /// These are no longer among the `others`.
+    pub lost: Vec<Lost>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Lost {
+    pub nodes: Range<u32>,
+    /// When it was last asked for its news.
+    pub at_s: f64,
+    pub why: String,
+    #[serde(skip)]
+    usage: Usage,
 }
 
 pub struct Machine {
@@ -56,6 +70,7 @@ pub struct Contact {
     pub start_spread: Option<Duration>,
     /// Of each other machine.
     pub usages: Vec<Usage>,
+    pub lost: Vec<Lost>,
 }
 
 pub fn listen(address: &str) -> Result<TcpListener> {
@@ -108,17 +123,33 @@ pub fn welcome(machines: &mut [Machine], job: &Job, earlier: &[Earlier]) -> Resu
 
 impl Team {
     pub fn new(crew: Crew<Event>, others: Vec<Machine>, job: Job, board: Arc<Board>) -> Self {
-        let (news, unsettled, settled, exchanges, start_spread) = Default::default();
+        let (news, unsettled, settled, exchanges, start_spread, clock, lost) = Default::default();
         let reporter = Reporter::new(&job);
-        Self { crew, others, job, board, reporter, news, unsettled, settled, exchanges, start_spread }
+        Self {
+            crew,
+            others,
+            job,
+            board,
+            reporter,
+            news,
+            unsettled,
+            settled,
+            exchanges,
+            start_spread,
+            clock,
+            lost,
+        }
     }
 
     /// The next word from any worker. Waits only briefly. Other machines hear news only while this is called.
     pub fn listen(&mut self) -> Result<Option<Heard>> {
-        if self.others.is_empty() {
+        if self.others.is_empty() && self.lost.is_empty() {
             return self.crew.listen();
         }
         if self.settled.is_empty() {
+            if self.others.is_empty() {
+                self.unsettled.extend(self.crew.listen()?);
+            }
             self.exchange(None)?;
         }
         Ok(self.settled.pop_front())
@@ -132,6 +163,7 @@ impl Team {
             self.exchange(Some(Phase::Writing))?;
             self.start_spread = Some(began.elapsed());
         }
+        self.clock = Some(clock);
         Ok(clock)
     }
 
@@ -143,16 +175,17 @@ impl Team {
 
     pub fn disband(mut self) -> Result<Contact> {
         self.broadcast(Some(Phase::Over))?;
-        let usages = self.others.into_iter().map(|machine| machine.usage).collect();
-        Ok(Contact { exchanges: self.exchanges, start_spread: self.start_spread, usages })
+        let usages = self.others.into_iter().map(|machine| machine.usage);
+        let usages = usages.chain(self.lost.iter().map(|lost| lost.usage.clone())).collect();
+        Ok(Contact { exchanges: self.exchanges, start_spread: self.start_spread, usages, lost: self.lost })
     }
 
+    /// A machine that can't be told won't answer either.
     fn broadcast(&mut self, phase: Option<Phase>) -> Result<()> {
         self.news.push(self.reporter.news(&self.board));
-        let bulletin = frame(&Bulletin { news: std::mem::take(&mut self.news), phase })?;
-        for Machine { link, nodes, .. } in &mut self.others {
-            link.send_frame(&bulletin).with_context(|| lost(nodes))?;
-        }
+        let lost = self.lost.iter().map(|lost| lost.nodes.clone()).collect();
+        let bulletin = frame(&Bulletin { news: std::mem::take(&mut self.news), phase, lost })?;
+        self.others.iter_mut().for_each(|machine| drop(machine.link.send_frame(&bulletin)));
         Ok(())
     }
 
@@ -162,27 +195,47 @@ impl Team {
         let mut ended = std::mem::take(&mut self.unsettled);
         ended.extend(self.crew.heard());
         self.broadcast(phase)?;
-        for machine in &mut self.others {
-            let Reply { events, news, usage } =
-                machine.link.receive(PATIENCE).with_context(|| lost(&machine.nodes))?;
-            news.post(&self.job, &self.board)?;
-            self.news.push(news);
-            self.unsettled.extend(events);
-            if let Some(usage) = usage {
-                machine.usage = usage;
+        let (asked, at) = (Instant::now(), self.clock.map(Clock::now));
+        let patience = if at.is_some() { LOST_TIME } else { PATIENCE };
+        for mut machine in std::mem::take(&mut self.others) {
+            match (machine.link.receive(patience.saturating_sub(asked.elapsed())), at) {
+                (Ok(Reply { events, news, usage }), _) => {
+                    news.post(&self.job, &self.board)?;
+                    self.news.push(news);
+                    self.unsettled.extend(events);
+                    machine.usage = usage.unwrap_or(machine.usage);
+                    self.others.push(machine);
+                }
+                (Err(error), None) => return Err(error).context(lost(&machine.nodes)),
+                (Err(error), Some(at)) => {
+                    interrupt::check()?;
+                    let Machine { nodes, usage, .. } = machine;
+                    shoal_cluster::say(format_args!("shoal: {}: {error}; going on without it", lost(&nodes)));
+                    writers_on(&self.job, &nodes).for_each(|writer| self.board.lose(writer));
+                    self.lost.push(Lost { nodes, at_s: at.as_secs_f64(), why: error.to_string(), usage });
+                }
             }
         }
-        if self.start_spread.is_some() {
+        if self.start_spread.is_some() && !self.others.is_empty() {
             self.exchanges.record(Duration::ZERO, began.elapsed());
         }
 
         for (node, event) in &mut ended {
             let Some(bounds) = event.as_mut().and_then(Event::bounds_mut) else { continue };
             // Of the writers on its own machine, the worker knew exactly.
-            let mut machines = self.others.iter().map(|machine| &machine.nodes);
+            let lost = || self.lost.iter().map(|lost| &lost.nodes);
+            let mut machines = self.others.iter().map(|machine| &machine.nodes).chain(lost());
             let own = machines.find(|nodes| nodes.contains(&(*node as u32))).unwrap_or(&self.job.local_nodes);
             for writer in (0..self.job.writers()).filter(|&writer| !own.contains(&self.job.node_of(writer))) {
                 bounds.possible[writer as usize] = self.board.progress(writer, Stage::Begun);
+            }
+            // Nobody knows how many more files these wrote. The worker may not have heard of their loss.
+            for writer in lost().filter(|nodes| *nodes != own).flat_map(|nodes| writers_on(&self.job, nodes))
+            {
+                let (sure, saved) =
+                    (&mut bounds.sure[writer as usize], self.board.progress(writer, Stage::Synced));
+                (sure.files, sure.changes) = (sure.files.min(saved.files), sure.changes.min(saved.changes));
+                bounds.possible[writer as usize].files = u64::MAX;
             }
         }
         self.settled.extend(ended);

@@ -6,6 +6,9 @@
 //! - What an operation *must* see is read from its own machine's board before it begins, which is never ahead.
 //! - What it *may* see of other machines' work comes from an exchange that began after it was reported.
 //!
+//! Once the writing has begun, a machine that doesn't answer is *lost*, and its nodes count as [struck](super::blows).
+//! All that it had reported as synced is still owed, and only the changes that it had announced can have been made.
+//!
 //! Only counters, answers and timings travel. What a machine runs, and where it writes, is on its own command line.
 
 pub mod first;
@@ -27,6 +30,8 @@ use super::worker::Event;
 use crate::crew::{frame, read_message};
 use crate::interrupt;
 
+/// A machine that is silent for this long is lost. Until then no other hears any news.
+pub const LOST_TIME: Duration = Duration::from_secs(15);
 /// How often a wait for another machine looks whether it has been interrupted.
 const POLL: Duration = Duration::from_millis(100);
 
@@ -53,6 +58,8 @@ enum Phase {
 struct Bulletin {
     news: Vec<News>,
     phase: Option<Phase>,
+    /// The nodes of each machine that has been lost so far.
+    lost: Vec<Range<u32>>,
 }
 
 /// Another machine's half.
@@ -67,7 +74,7 @@ struct Reply {
 }
 
 /// What a machine's own processes have used, by role.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub cpu_s: BTreeMap<String, f64>,
     pub peak_rss_mib: BTreeMap<String, f64>,

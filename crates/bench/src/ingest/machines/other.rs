@@ -10,7 +10,7 @@ use super::{Bulletin, Hello, Link, POLL, Phase, Reply, Usage, Welcome};
 use crate::clock::Clock;
 use crate::crew::Crew;
 use crate::ingest::board::Board;
-use crate::ingest::news::Reporter;
+use crate::ingest::news::{Reporter, writers_on};
 use crate::ingest::workload::Job;
 use crate::ingest::{Args, NOTICE, PATIENCE, orders};
 use crate::interrupt;
@@ -38,8 +38,10 @@ pub fn take_part(args: &Args, address: &str) -> Result<()> {
     }
     let (mut reporter, mut meter) = (Reporter::new(&job), None);
     loop {
-        let Bulletin { news, phase } = link.receive(PATIENCE).context(LOST)?;
+        let Bulletin { news, phase, lost } = link.receive(PATIENCE).context(LOST)?;
         news.iter().filter(|news| news.nodes != nodes).try_for_each(|news| news.post(&job, &board))?;
+        reporter.note_heard(&board);
+        lost.iter().flat_map(|nodes| writers_on(&job, nodes)).for_each(|writer| board.lose(writer));
         match phase {
             Some(Phase::Writing) => {
                 let clock = Clock::starting_in(NOTICE);
