@@ -45,12 +45,37 @@ Appends of 100 bytes a second, from Python, in three runs each, alternately, on 
 
 The first row's difference is noise. A paused follower now holds up the file's readers for a lease, as it does its writer.
 
+## An `lseek` that has been answered
+
+We had listed this as a matter of a moment. An independent check then found it five times in two minutes on a loaded machine: `lseek` took 15 to 20 ms and gave the size of an append that hadn't returned,
+and `sendfile` on another node then stopped one record short. `stat` shows our answer, but `lseek` reads the kernel's size once its caller runs again. The moment is a whole wait for a processor,
+and it begins just as the lock moves on to the next appender. A test in `untold.py` starves such a caller, and failed in the same way.
+
+| Option | |
+|---|---|
+| Raise sizes in two rounds: all followers first learn that one is coming | Doubles the cost of each append, and the second round still lands at different times |
+| Take the inode's lock before each raise, since `lseek` holds it | Would cover a cached `lseek` too. But its holder is often an `lseek` or write that waits for the writer, and it takes a thread and a request each time |
+| **Raise a size only once the last `lseek` that we answered has run** | Chosen (`fuse/seekers.rs`). It costs nothing unless one was answered since the last raise |
+
+We see that in `/proc`, as for setters, or by the file's next `lseek`. An answer that a larger size overtakes before it is sent is worked out again; no test holds a node up at that point.
+For a caller that `/proc` doesn't show we fall back on the second option, for 250 ms at most. The price is that a follower's starved `lseek` holds up the file's appenders.
+
+Appends of 100 bytes a second, in three runs each, alternately, on a very busy machine. The noise is greater than any difference:
+
+| On another node | Before | After |
+|---|---|---|
+| The file is only open | 1,110, 1,330, 1,000 | 1,340, 850, 1,010 |
+| An `lseek` every millisecond | 950, 660, 880 | 620, 1,130, 1,190 |
+| `lseek` in a tight loop | 970, 990, 1,080 | 800, 890, 1,200 |
+| The same, from outside the process namespace | 1,080, 1,910, 800 | 540, 950, 1,820 |
+
 ## What is left
 
 All by reading; none has a test.
 
 | Case | |
 |---|---|
-| A call that shows its kernel's own size | Kernels can't be raised at one instant. `FIONREAD` and `AT_STATX_DONT_SYNC` never ask. `lseek` and a cached `stat` read the size a moment after they have found it valid, and a whole append could begin in that moment |
+| A call that shows its kernel's own size | Kernels can't be raised at one instant. `FIONREAD` and `AT_STATX_DONT_SYNC` never ask. An `lseek` or `stat` that is served from the cache reads the size a few instructions after it has found it valid. We never hear of that thread, and a whole append could begin if it is preempted just there |
+| An `lseek` that has its answer, and isn't waited for | It is asleep at a page, which the kernel drops when the size changes, and whose read may need the writer's lock. Or it is outside our process namespace, and starves for over 250 ms |
 | The writer dies, and is fenced before a follower has answered | Its notices are sent before its commits, so that follower must be a whole lease late and yet keep its own. The leader could make the fence wait |
 | An answer to `CREATE` on the writer's own node that is taken in after that kernel was told | It lowered the size until the write returned. That kernel is [now](114-the-end-of-the-list.md#sizes-out-of-step) told only afterwards |

@@ -118,14 +118,26 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
 ///
 /// The answer woke it, and it doesn't sleep again before it is done, which takes microseconds. So it is done once it is
 /// no longer runnable, or has had a processor for a millisecond.
-pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) {
-    let (enough, began) = (time_run(thread).map(|time| time + ENOUGH), RealHost::now());
-    let has_had_time = || {
-        if enough.is_some() { time_run(thread) >= enough } else { RealHost::now() - began > UNCOUNTED_TIME }
-    };
-    while is_awaited() && is_runnable(thread) && !has_had_time() {
+///
+/// False if it was found asleep where no signal can wake it. That may be at a page, just after the answer has gone in.
+pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool {
+    let mut first = None;
+    while is_awaited() {
+        let status = read(thread, "status").unwrap_or_default();
+        if !status.contains("\nState:\tR") {
+            return !status.contains("\nState:\tD");
+        }
+        let (run, now) = (time_run(thread), RealHost::now());
+        let has_had_time = match *first.get_or_insert((run, now)) {
+            (Some(before), _) => run >= Some(before + ENOUGH),
+            (None, began) => now - began > UNCOUNTED_TIME,
+        };
+        if has_had_time {
+            break;
+        }
         std::thread::sleep(10 * NAP);
     }
+    true
 }
 
 /// How much processor time a thread had had when we first looked, after its answer was sent.

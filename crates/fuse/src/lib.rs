@@ -36,6 +36,7 @@ mod requests;
 mod retries;
 mod revoker;
 mod rings;
+mod seekers;
 mod setters;
 mod sweep;
 mod unflushed;

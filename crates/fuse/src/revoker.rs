@@ -27,6 +27,7 @@ use crate::entrance::Entrance;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
 use crate::requests::Requests;
+use crate::seekers::Seekers;
 use crate::setters::Setters;
 use crate::{outside, raising};
 
@@ -42,6 +43,7 @@ pub struct Revoker {
     pub answers: Arc<Answers>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
+    pub seekers: Arc<Seekers>,
     pub setters: Arc<Setters>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
@@ -62,6 +64,7 @@ impl Revoker {
             env: env.clone(),
             answers: Arc::new(Answers::new(env)?),
             kept_sizes: Arc::default(),
+            seekers: Arc::new(Seekers::new(entrance.clone())),
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())),
             entrance,
             open_files,
@@ -218,7 +221,11 @@ impl OuterCache for Revoker {
 
     fn raise_size(&self, ino: Ino, size: u64) -> BoxFuture<'static, ()> {
         let revoker = self.clone();
-        async move { _ = revoker.push_size(ino, size).await }.boxed()
+        let raising = async move {
+            revoker.seekers.before_raising(&revoker.env, ino, size).await;
+            revoker.push_size(ino, size).await;
+        };
+        raising.boxed()
     }
 
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {

@@ -172,7 +172,7 @@ impl Setters {
         let is_awaited = || self.change(ino, |file| file.on_its_way) == Some(Some(answer));
         match answer.mark {
             Some(mark) => mark.wait_until_seen(&self.entrance, ino, answer.proof == Proof::Lock, is_awaited),
-            None => callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
+            None => _ = callers::wait_until_it_has_run(answer.setter.thread, is_awaited),
         }
         self.change(ino, |file| file.on_its_way.take_if(|last| *last == answer));
     }

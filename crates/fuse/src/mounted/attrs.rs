@@ -11,6 +11,7 @@ use super::Mounted;
 use crate::outside;
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
+use crate::seekers::Seek;
 
 impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
@@ -27,13 +28,18 @@ impl Mounted {
 
     /// The same, for `lseek`, which goes by the kernel's size and not by our answer. If the file was made
     /// endless while the request waited, the kernel disregards that answer. So it must look again first.
-    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        let mut lapses = self.warden.lapses();
+    /// The [`Seek`] must be kept until the answer has been sent.
+    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek)> {
+        let (seek, mut lapses) = (self.revoker.seekers.begin(ino, asker.thread), self.warden.lapses());
         loop {
             let attr = self.get_attr(asker, ino).await?;
             match self.warden.lapses() {
                 None => self.node.env().sleep(self.node.settings().heartbeat / 16).await,
-                now if now == lapses => return Ok(attr),
+                now if now == lapses => {
+                    if seek.may_answer(attr.size) {
+                        return Ok((attr, seek));
+                    }
+                }
                 _ if self.kept_size(ino).await.is_none() => return Err(Error::EndUnknown),
                 now => {
                     Box::pin(self.node.show_size(ino)).await;
@@ -51,6 +57,7 @@ impl Mounted {
         by: Option<FileHandle>,
     ) -> Result<Attr> {
         if outside::is_looking(asker.thread) {
+            self.revoker.seekers.lock_was_taken(ino);
             return self.node.stat(ino).await;
         }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {

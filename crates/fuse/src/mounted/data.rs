@@ -44,6 +44,9 @@ impl Mounted {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.held.write_back(&self.node, ino, offset, data).await;
         }
+        if asker.thread == 0 {
+            self.revoker.seekers.lock_was_taken(ino);
+        }
         let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let end = offset + data.len() as u64;
         self.write_in_place(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;

@@ -105,6 +105,7 @@ impl Mounted {
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
         self.revoker.setters.forget(&gone);
+        self.revoker.seekers.forget(&gone);
         self.warden.forget(gone.into_iter());
     }
 }

@@ -89,9 +89,9 @@ impl Filesystem for Requests {
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| match by {
-            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await,
-            None => fs.get_mode(asker, ino(file)).await,
-        }, |attr| fs.attr(reply, asker.thread, &attr));
+            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
+            None => fs.get_mode(asker, ino(file)).await.map(|attr| (attr, None)),
+        }, |(attr, _seek)| fs.attr(reply, asker.thread, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.

@@ -135,6 +135,7 @@ scenarios! {
     untold {
         no_call_shows_an_end_that_a_paused_follower_lacks: "--nodes 3 --set lease=60s",
         no_call_shows_an_end_that_the_writers_own_kernel_lacks: "--nodes 2 --set lease=60s",
+        a_starved_seek_shows_no_end_that_a_paused_follower_lacks: "--nodes 3 --set lease=60s",
         a_follower_answers_while_its_last_page_waits_for_the_writer: "--nodes 2",
     }
     users {

@@ -9,6 +9,7 @@ import aio
 from cluster import *
 from ends import mount_without_root
 from pages import paused
+from setters import starved
 from sizes import by_sendfile
 
 A, B = M[:2]
@@ -88,6 +89,27 @@ def no_call_shows_an_end_that_the_writers_own_kernel_lacks():
         finally:
             flags[is_over] = 1
         hog.result(), writer.result()
+
+
+def a_starved_seek_shows_no_end_that_a_paused_follower_lacks():
+    """It was answered before the append began, but goes by its kernel's size when it next runs."""
+
+    def prepare():
+        own = os.open(f"{B}/log", os.O_RDONLY)
+        # Only the writer has the lock now, so the seek must ask.
+        os.truncate(f"{A}/log", 5)
+        return lambda: shown.__setitem__(0, os.lseek(own, 0, os.SEEK_END))
+
+    write(f"{A}/log", b"first")
+    behind, shown = os.open(f"{M[2]}/log", os.O_RDONLY | os.O_DIRECT), mmap.mmap(-1, 1)
+    log = os.open(f"{A}/log", os.O_WRONLY | os.O_APPEND)
+    with ThreadPoolExecutor(2) as pool, starved(pid_of("node-1"), prepare, b"fuse_file_llseek") as let_it_run:
+        with paused(pid_of("node-2")):
+            wait([appending := pool.submit(os.write, log, b"second")], 2)
+            same(shown[0], 0)
+            let_it_run(), eventually(lambda: shown[0])
+            wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
+    same((appending.result(), last_byte.result()), (6, b"firstsecond"[: shown[0]][-1:]))
 
 
 def follows_by_its_last_page(mount):
