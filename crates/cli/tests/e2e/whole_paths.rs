@@ -24,3 +24,21 @@ fn a_deep_path_costs_a_mount_one_request_and_shows_what_is_not_synced() {
     assert!(matches!(counts, [1, 1 | 2]), "{counts:?}");
     assert!(requests("0s").iter().all(|count| *count >= 5));
 }
+
+#[test]
+fn a_new_directory_costs_one_request_and_so_does_the_next_path_through_its_parent() {
+    // No lock goes for being idle, so each count is of one call's own.
+    let flags = format!(
+        "--nodes 3 --servers 1 {NO_TIMED_COMMITS} --set whole_path_wait=1h --set lock_idle_time=100h"
+    );
+    let cluster = Scratch::up(&flags);
+    let asked = || cluster.status()["marks"]["lock_request"].as_u64().unwrap();
+    // The second mount then has inode numbers, and the root. The third has the names in `a` committed.
+    cluster.ok("cd D/mnt; mkdir -p 0/a/b/c/d 0/a/e/f 1/own; touch 0/a/b/c/d/file; stat 1/. 1/a/e/f; ls 2/a");
+    let requests = ["mkdir D/mnt/1/a/new", "stat D/mnt/1/a/b/c/d/file"].map(|call| {
+        let before = asked();
+        cluster.ok(call);
+        asked() - before
+    });
+    assert_eq!(requests, [1, 1]);
+}

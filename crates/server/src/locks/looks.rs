@@ -44,7 +44,7 @@ impl Locks {
 
     /// The items at the start of `keys`. With a busy directory's inode comes the holder's stamp.
     pub(super) async fn read_granted(&self, holder: Holder, keys: KeyRange, mode: Mode) -> Vec<Found> {
-        let slot = || self.state.lock().connection(holder).map(|connection| connection.slot).ok();
+        let slot = || self.lock().connection(holder).map(|connection| connection.slot).ok();
         let stamp = (mode == Mode::Joint).then(slot).flatten().and_then(|slot| mode.own_stamp(&keys, slot));
         let mut found = Vec::from_iter(self.read(keys, mode).await);
         if let Some(stamp) = stamp {

@@ -291,14 +291,17 @@ impl Locks {
         let mut ranges: Vec<Granted> = ranges.into_iter().map(bare).collect();
         let unread = ranges.first().filter(|first| !first.is_vacant).map(|first| first.mode);
         let Ok(connection) = state.connection(to) else { return };
-        let slot = connection.slot;
+        let (slot, is_looked) = (connection.slot, connection.looks.contains_key(&id));
         // This is most of a grant's cost, and needs no mutex.
         connection.outbox.draft(move |told| {
             for Granted { range, mode, runs, leaves, .. } in
                 ranges.iter_mut().filter(|granted| !granted.is_vacant)
             {
                 runs.extend(mode.parts_read(range, slot).iter().flat_map(|keys| items.runs(keys)));
-                if fresh.is_none() {
+                // A look brings all that there is of one name, and as a rule of a directory's inode.
+                let is_brought =
+                    is_looked && (range::is_single(range) || *range == range::body(range.start.ino));
+                if fresh.is_none() && !is_brought {
                     *leaves = items.leaves(&volume, range, LEAVES);
                 }
             }

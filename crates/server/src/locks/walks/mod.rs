@@ -93,7 +93,14 @@ impl Walker<'_> {
         if !is_settled {
             // The holder commits what it has changed there, and the name is then settled for those who follow.
             self.locks.env.mark(Mark::WalkWaited);
-            self.acquire(vec![exactly(keys.clone(), Intent::Read)]).await?;
+            let (granted, mode) = oneshot::channel();
+            self.locks.acquire(
+                self.holder,
+                self.id,
+                vec![exactly(keys.clone(), Intent::Read)],
+                Some(granted),
+            )?;
+            mode.await.map_err(|_| Disconnected)?;
         }
         Ok(self.entry_in(self.locks.read(keys, Mode::Shared).await.as_ref()))
     }
@@ -106,15 +113,13 @@ impl Walker<'_> {
         // A deletion needs to know that the file is open nowhere. A directory's names are other nodes' business.
         let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
         let need = Need { range: range::body(ino), intent, wish };
-        if !self.is_met(&need)? {
-            let mode = self.acquire(vec![need]).await?;
-            // Many paths lead to a directory, so its leaf is worth having here.
-            if mode.is_some() && file_type != FileType::Directory {
-                self.unread = self.locks.cold_leaf(&range::body(ino)).await;
-            }
-            if self.unread.is_none() {
-                self.found.extend(self.read_body(ino, mode).await);
-            }
+        let (_, mode) = self.acquire([need]).await?;
+        // Many paths lead to a directory, so its leaf is worth having here.
+        if mode.is_some() && file_type != FileType::Directory {
+            self.unread = self.locks.cold_leaf(&range::body(ino)).await;
+        }
+        if self.unread.is_none() {
+            self.found.extend(self.read_body(ino, mode).await);
         }
         Ok(())
     }
@@ -123,10 +128,7 @@ impl Walker<'_> {
     async fn lock_name(&mut self, name: Key, intents: [Intent; 2]) -> Result<Option<Entry>, Disconnected> {
         let of_dir = exactly(range::body(name.ino), intents[0]);
         let of_name = exactly(name.only(), intents[1]);
-        let (lacks_dir, lacks_name) = (!self.is_met(&of_dir)?, !self.is_met(&of_name)?);
-        let needs =
-            Vec::from_iter(lacks_dir.then_some(of_dir).into_iter().chain(lacks_name.then_some(of_name)));
-        let first_mode = if needs.is_empty() { None } else { self.acquire(needs).await? };
+        let ([lacks_dir, lacks_name], first_mode) = self.acquire([of_dir, of_name]).await?;
         if lacks_name && !lacks_dir && first_mode.is_none() {
             // The grant says that the name is vacant.
             return Ok(None);
@@ -144,11 +146,25 @@ impl Walker<'_> {
             .with_holder(self.holder, |state| state.table.serves(self.holder, &need.range.start, need.intent))
     }
 
-    /// Waits until the grant is on its way. Gives the mode of the first need, if there is anything to read there.
-    async fn acquire(&self, needs: Vec<Need>) -> Result<Option<Mode>, Disconnected> {
-        let (granted, mode) = oneshot::channel();
-        self.locks.acquire(self.holder, self.id, needs, Some(granted))?;
-        mode.await.map_err(|_| Disconnected)
+    /// Asks for those of `needs` that the node lacks, with one turn at the mutex, and waits until the grant is on its way.
+    /// Gives which it lacked, and the mode of the first of them if there is anything to read there.
+    async fn acquire<const N: usize>(
+        &self,
+        needs: [Need; N],
+    ) -> Result<([bool; N], Option<Mode>), Disconnected> {
+        let (holder, now, (granted, mode)) = (self.holder, self.locks.env.now(), oneshot::channel());
+        let lacks = self.locks.with(|state| {
+            state.connection(holder)?;
+            let lacks =
+                needs.each_ref().map(|need| !state.table.serves(holder, &need.range.start, need.intent));
+            let lacking = needs.into_iter().zip(lacks).filter_map(|(need, lacks)| lacks.then_some(need));
+            if lacks.contains(&true) {
+                state.connection(holder)?.looks.insert(self.id, granted);
+                state.table.acquire(holder, self.id, lacking.collect(), now);
+            }
+            Ok(lacks)
+        })?;
+        Ok((lacks, if lacks.contains(&true) { mode.await.map_err(|_| Disconnected)? } else { None }))
     }
 
     async fn read_body(&self, ino: Ino, mode: Option<Mode>) -> Vec<Found> {
