@@ -265,9 +265,9 @@ fn a_kernel_makes_a_directory_for_one_request_and_takes_no_name_that_exists() {
         mounted.create(a, "new", FileType::Directory).await.unwrap();
         assert_eq!(cost(cluster, before)[0], 1);
 
-        // One is committed, and the other isn't.
+        // The first isn't committed.
         look_up(&mounted, "a/b").await.unwrap();
-        for name in ["b", "new"] {
+        for name in ["new", "b"] {
             maker.node.lock_path(Ino::ROOT, format!("a/{name}").as_bytes(), Aim::Add, 0).await;
             assert!(!mounted.node.must_ask_for(a, name.as_bytes()), "{name} was taken");
         }
@@ -288,7 +288,8 @@ fn a_kernel_that_passes_once_is_soon_in_nobodys_way_and_one_that_stays_keeps_its
         visit(&passer).await;
         cluster.world.sleep(3 * cluster.shape.settings.heartbeat).await;
         let before = counts(cluster);
-        maker.create(a, "other", FileType::Regular).await.unwrap();
+        // The model knows what the kernel may still have.
+        maker.call(Op::Permit { ino: a, mode: 0o700, uid: 7 }).await.unwrap();
         maker.create(b, "other", FileType::Regular).await.unwrap();
         assert_eq!(cost(cluster, before)[2], 0);
         maker.sync().await.unwrap();
