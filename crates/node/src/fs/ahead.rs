@@ -1,5 +1,5 @@
-//! Reading ahead: through a file, in `strides` across one, through small files that follow one another on the disk,
-//! and `around` reads that keep missing.
+//! Reading ahead: through a file, in `strides` or `sweeps` across one, through small files that follow one another on
+//! the disk, and `around` reads that keep missing.
 //!
 //! What is fetched is known only by its address. It is verified when a pointer asks for it, so it
 //! needs no lock, is never stale, and fails no read if it is damaged or was fetched too soon.
@@ -21,7 +21,9 @@ use shoal_format::{DiskAddr, Extent, Ino, Ptr};
 
 use super::SectorCache;
 use super::around::Misses;
+use super::sectors::SHORT_READ;
 use super::strides::Strides;
+use super::sweeps::Sweeps;
 
 /// How far ahead a pass through a file starts. It then keeps twice as far ahead as it has come.
 const FIRST_LEAD: u64 = 512 << 10;
@@ -42,7 +44,16 @@ pub struct ReadAhead {
     in_files: Mutex<Passes>,
     on_disk: Mutex<Passes>,
     strides: Mutex<Strides>,
+    sweeps: Mutex<Sweeps>,
     fetches: Mutex<BTreeMap<DiskAddr, Fetch>>,
+}
+
+/// The bytes of a file whose sectors should be fetched.
+#[derive(Default)]
+pub struct Wanted {
+    pub bytes: Vec<Range<u64>>,
+    /// Some will be skipped, so they go into the cache. Otherwise they wait to be read.
+    pub is_sweep: bool,
 }
 
 type Sectors = Arc<[(Ptr, Bytes)]>;
@@ -94,14 +105,21 @@ pub fn stretches(ptrs: &[Ptr]) -> impl Iterator<Item = Extent> {
 
 impl ReadAhead {
     pub fn new(env: &Env, volume: &Volume, cache: &Arc<SectorCache>, most: u64) -> Self {
-        let (in_files, on_disk, strides, fetches) = Default::default();
+        let (in_files, on_disk, strides, sweeps, fetches) = Default::default();
         let (env, volume, cache, misses) =
             (env.clone(), volume.clone(), cache.clone(), Misses::new(cache.bytes));
-        Self { env, volume, cache, misses, most, in_files, on_disk, strides, fetches }
+        Self { env, volume, cache, misses, most, in_files, on_disk, strides, sweeps, fetches }
     }
 
-    /// Notes a read of a file, and gives the bytes after it whose sectors should be fetched.
-    pub fn after(&self, ino: Ino, read: Range<u64>) -> Vec<Range<u64>> {
+    /// Notes a read of a file, and gives what to fetch after it.
+    pub fn after(&self, ino: Ino, read: Range<u64>) -> Wanted {
+        // What is fetched must last in the cache until its turn.
+        if read.end - read.start <= SHORT_READ
+            && let Some(bytes) =
+                self.sweeps.lock().advance(ino, read.start, self.most.min(self.cache.bytes / 8))
+        {
+            return Wanted { bytes: Vec::from_iter((!bytes.is_empty()).then_some(bytes)), is_sweep: true };
+        }
         let starts_file = read.start == 0;
         let lead = |come: u64| match come {
             0 if !starts_file => 0,
@@ -109,7 +127,7 @@ impl ReadAhead {
         };
         let mut ahead = self.strides.lock().advance(ino, &read, self.most);
         ahead.extend(Some(self.in_files.lock().advance(ino, read, lead)).filter(|bytes| !bytes.is_empty()));
-        ahead
+        Wanted { bytes: ahead, is_sweep: false }
     }
 
     /// Notes that a whole file has been read from here. Files that were written in turn lie in

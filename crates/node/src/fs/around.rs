@@ -15,13 +15,13 @@ use shoal_format::{Ino, Key, Ptr};
 
 use crate::items::Items;
 
-const AREA_BYTES: u64 = 1 << 20;
+pub const AREA_BYTES: u64 = 1 << 20;
 /// Files that were made one after another, as a directory's mostly are, have numbers side by side.
 const AREA_FILES: u64 = 64;
 /// Small files are of any size up to a span, so an area of them is cut off here.
 const MOST_SECTORS: usize = (2 * AREA_BYTES / SECTOR) as usize;
 /// As many as cost about what an area does.
-const MISSES: u8 = 3;
+pub const MISSES: u8 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Area {

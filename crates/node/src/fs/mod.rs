@@ -25,6 +25,7 @@ mod sectors;
 mod seek;
 mod streak;
 mod strides;
+mod sweeps;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller, Covered, DEFAULT_ACL};

@@ -16,7 +16,7 @@ use shoal_format::{Ino, Ptr};
 use tracing::error;
 
 use super::File;
-use super::ahead::stretches;
+use super::ahead::{Wanted, stretches};
 use super::around::Area;
 use crate::locks::{BusyPages, PageUse};
 use crate::state::Core;
@@ -38,6 +38,7 @@ struct Plan {
     missing: Vec<Ptr>,
     places: Vec<usize>,
     ahead: Vec<Ptr>,
+    is_sweep: bool,
 }
 
 impl Plan {
@@ -99,7 +100,7 @@ impl Core {
         }
     }
 
-    fn plan_read(&self, txn: &mut Txn, ino: Ino, read: &Range<u64>, ahead: &[Range<u64>]) -> Step<Plan> {
+    fn plan_read(&self, txn: &mut Txn, ino: Ino, read: &Range<u64>, ahead: &Wanted) -> Step<Plan> {
         let file = File::load(txn, ino, Intent::Pass)?;
         file.check_regular()?;
         let bytes = read.start..read.end.min(file.size);
@@ -129,7 +130,8 @@ impl Core {
             }
         })?;
         let is_lacking = |ptr: &Ptr| txn.state.items.unwritten(ptr.addr).is_none() && !self.sectors.has(*ptr);
-        for bytes in ahead {
+        plan.is_sweep = ahead.is_sweep;
+        for bytes in &ahead.bytes {
             let later = bytes.start.div_ceil(SECTOR)..bytes.end.min(file.size).div_ceil(SECTOR);
             each_sector(txn, &file, later, |_, ptr| plan.ahead.extend(Some(ptr).filter(is_lacking)))?;
         }
@@ -160,7 +162,11 @@ impl Core {
     async fn read_planned(&self, plan: &Plan, suspect: &mut Option<Ptr>) -> Result<Option<Vec<Bytes>>> {
         let is_miss = plan.missing.first().is_some_and(|ptr| !self.ahead.is_fetching(ptr));
         let fetch_more = || {
-            self.ahead.fetch(&plan.ahead);
+            if plan.is_sweep {
+                self.ahead.fetch_into_cache(plan.ahead.clone());
+            } else {
+                self.ahead.fetch(&plan.ahead);
+            }
             if let Some(area) = plan.area.filter(|area| is_miss && self.ahead.misses.count(*area)) {
                 let mut around = self.with(|state| area.sectors(&state.items));
                 around.retain(|ptr| !plan.missing.contains(ptr));
@@ -230,7 +236,7 @@ impl Node {
                 }
                 Ok(Some(plan))
             });
-            let mut plan = match (planning.await, std::mem::take(&mut ahead).is_empty()) {
+            let mut plan = match (planning.await, std::mem::take(&mut ahead).bytes.is_empty()) {
                 // Damage that nobody asked for must not fail the read.
                 (Err(Error::Disk(_)), false) => continue,
                 (Err(error), _) => return Err(error),

@@ -12,7 +12,7 @@ use shoal_format::Ptr;
 use shoal_format::limits::SECTOR;
 
 /// What a longer read takes whole from a large file is unlikely to be wanted again.
-const SHORT_READ: u64 = 64 << 10;
+pub const SHORT_READ: u64 = 64 << 10;
 /// A file is large if fewer than this many of its size would fill the cache.
 const LARGE_FILES: u64 = 16;
 

@@ -151,6 +151,27 @@ fn reads_in_long_strides_are_fetched_ahead() {
 }
 
 #[test]
+fn reads_that_drift_forwards_in_no_exact_order_are_fetched_ahead() {
+    play(0..4, caching(), async |cluster, [writer, reader]| {
+        let ino = writer.create(Ino::ROOT, "chunked", FileType::Regular).await.unwrap();
+        for area in 0..8 {
+            writer.write(ino, area * MIB, noise(area, MIB)).await.unwrap();
+        }
+        let chunks = |area: u64| {
+            [1, 0, 4, 9, 7].map(|place| Op::Read { ino, offset: area * MIB + place * 100_000, len: 16_384 })
+        };
+        for read in (0..4).flat_map(chunks) {
+            reader.call(read).await.unwrap();
+        }
+        reads_without_its_store(cluster, &reader, (4..6).flat_map(chunks)).await;
+        writer.write(ino, 6 * MIB, noise(99, 4096)).await.unwrap();
+        for read in (6..8).flat_map(chunks) {
+            reader.call(read).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_file_that_is_written_in_odd_pieces_lies_in_order_and_is_read_in_one_request() {
     play(0..2, streaming(), async |_, [writer, reader]| {
         let ino = writer.create(Ino::ROOT, "unpacked", FileType::Regular).await.unwrap();
