@@ -36,7 +36,7 @@ So draining a ring costs no more than the library's calls do. The gap has three 
 | | |
 |---|---|
 | Not blocking signals | It needs every handler wrapped, or a program that has none. Python, `rsync` and any Rust program have some |
-| Keeping a directory's anchor, or a blank descriptor, between files | The first keeps the mount busy, and either must be checked at each use, which is most of what it would save |
+| Keeping a directory's anchor, or a blank descriptor, between files | The first keeps the mount busy, and either must be checked at each use. In a loop, a blank one saved 0.4 to 0.5 µs |
 | Leases longer than ten seconds | A writer comes to each shared directory every 2.4 s at the peak, so one such file in five renews its lease through the mount. But that is when the kernel judges the program again |
 | Retags through the ring | They are of other nodes' files, and a ring never waits for a lock ([104](104-three-rules-for-a-ring.md)) |
 | Spinning for the library's lock | Two threads met there for at most one file in ten |
