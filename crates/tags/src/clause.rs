@@ -52,20 +52,26 @@ impl Stream {
         Clause { condition, sources, overrides }: Clause,
         window_bytes: usize,
     ) -> Self {
-        let (feed, bodies) = match condition {
-            Condition::Exact(tag) => {
-                let bodies = sources
-                    .bodies
-                    .into_iter()
-                    .map(|parts| Lists::new(volume, parts, Scope::Tag(tag.clone())));
-                let bodies = bodies.chain([Lists::of_entries(volume, sources.recent)]).collect();
-                (Feed::Tag(tag), bodies)
-            }
-            many => {
-                (Feed::Sweep(Box::new(Sweep::new(volume, many, sources.bodies, window_bytes))), Vec::new())
-            }
+        let (feed, sources) = match condition {
+            Condition::Exact(tag) => (Feed::Tag(tag), Some(sources)),
+            many => (Feed::Sweep(Box::new(Sweep::new(volume, many, sources.bodies, window_bytes))), None),
         };
-        Self { volume: volume.clone(), feed, bodies, overrides: overrides.into(), from: Ino(0) }
+        let mut stream = Self {
+            volume: volume.clone(),
+            feed,
+            bodies: Vec::new(),
+            overrides: overrides.into(),
+            from: Ino(0),
+        };
+        sources.into_iter().for_each(|sources| stream.add(sources));
+        stream
+    }
+
+    /// Takes more entries of an exact tag. [`Stream::skip_to`] must follow, unless nothing is passed yet.
+    pub fn add(&mut self, Sources { bodies, recent }: Sources) {
+        let Feed::Tag(tag) = &self.feed else { unreachable!("a sweep has all its sources from the start") };
+        let bodies = bodies.into_iter().map(|parts| Lists::new(&self.volume, parts, Scope::Tag(tag.clone())));
+        self.bodies.extend(bodies.chain([Lists::of_entries(&self.volume, recent)]));
     }
 
     /// Takes over what a stream of the same condition had swept, from an earlier snapshot.

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use futures::future::try_join_all;
 use shoal_disk::{Error, Result, Volume};
 use shoal_format::filter::Condition;
+use shoal_format::wire::Sources;
 use shoal_format::{Filter, Ino};
 
 use crate::clause::{Clause, Stream};
@@ -50,7 +51,32 @@ pub struct Matches {
 }
 
 impl Matches {
-    pub fn new(volume: &Volume, filter: Filter<Clause>, Reach { after, end, window_bytes }: Reach) -> Self {
+    pub fn new(volume: &Volume, filter: Filter<Clause>, reach: Reach) -> Self {
+        let mut matches = Self::at_start(volume, filter, reach);
+        matches.leap();
+        matches
+    }
+
+    /// For exact tags, of which `later` gives further sources, in the order of the conditions. It reads the first leaves meanwhile.
+    pub async fn open(
+        volume: &Volume,
+        filter: Filter<Clause>,
+        reach: Reach,
+        later: impl Future<Output = Vec<Sources>>,
+    ) -> Result<Self> {
+        let mut matches = Self::at_start(volume, filter, reach);
+        let Some(from) = matches.from else { return Ok(matches) };
+        matches.streams.iter_mut().for_each(|stream| stream.skip_to(from));
+        let filling = try_join_all(matches.streams.iter_mut().map(Stream::fill).collect::<Vec<_>>());
+        let (filled, later) = futures::join!(filling, later);
+        filled?;
+        assert_eq!(later.len(), matches.streams.len());
+        matches.streams.iter_mut().zip(later).for_each(|(stream, sources)| stream.add(sources));
+        matches.leap();
+        Ok(matches)
+    }
+
+    fn at_start(volume: &Volume, filter: Filter<Clause>, Reach { after, end, window_bytes }: Reach) -> Self {
         let is_swept = |clause: &&Clause| !matches!(clause.condition, Condition::Exact(_));
         let window_bytes =
             window_bytes as usize / filter.conditions().into_iter().filter(is_swept).count().max(1);
@@ -60,7 +86,7 @@ impl Matches {
             streams.len() - 1
         });
         let (end, from) = ((!filter.is_anchored()).then_some(end), after.0.checked_add(1).map(Ino));
-        let mut matches = Self {
+        Self {
             filter,
             streams,
             end,
@@ -69,9 +95,7 @@ impl Matches {
             scout: Scout::default(),
             steps: 0,
             failure: None,
-        };
-        matches.leap();
-        matches
+        }
     }
 
     /// Keeps what an earlier attempt at the same filter had worked out at length.

@@ -50,7 +50,8 @@ pub fn shorten(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
 /// Takes the places in the main tree down to leaves, and keeps the inner pages that this reads. A tree that can't be
 /// read stays as it is.
 pub async fn shorten_by_reading(volume: &Volume, keys: &[Key], trails: &mut [Trail]) {
-    let visits = visits(trails, |_, trail| trail.runs..usize::MAX);
+    let has_tree = |trail: &Trail| trail.places.iter().any(|place| matches!(place, Place::Tree(_)));
+    let visits = visits(trails, |_, trail| if has_tree(trail) { trail.runs..usize::MAX } else { 0..0 });
     let descents = visits.chunk_by(|a, b| a.place == b.place).filter_map(|same| {
         let Place::Tree(root) = same[0].place else { return None };
         Some(async move { Some(same.iter().zip(leaves_of(volume, root, &encode(keys, same)).await.ok()?)) })

@@ -65,9 +65,10 @@ pub fn disks(core: &Core) -> &Volume {
     disks.get().unwrap_or_else(|| {
         let (env, volume, disks, pause) =
             (core.env.clone(), core.volume.clone(), disks.clone(), core.settings.lease);
-        let delay = core.settings.heartbeat;
+        let delay = core.settings.heartbeat + pause.mul_f64((env.random() % 100) as f64 / 100.0);
         let open = async move {
-            // The handshakes would share a thread with the search that is waiting now.
+            // The handshakes would share a thread with the search that is waiting now. And nodes that begin to search
+            // together would send each store hundreds at once.
             env.sleep(delay).await;
             loop {
                 match volume.open_all_beside(Access::Observer).await {

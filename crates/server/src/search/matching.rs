@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_disk::{Caching, Result, Volume};
+use shoal_disk::{Result, Volume};
 use shoal_env::Mark;
-use shoal_format::catalog::Position;
 use shoal_format::filter::Condition;
 use shoal_format::lock::Trail;
 use shoal_format::wire::{Cost, Matched, Matching, Reply, Sought, View};
@@ -29,28 +28,25 @@ const PATIENCE: Duration = Duration::from_millis(250);
 pub async fn first_matches(searches: &Searches, volume: &Volume, asked: Matching) -> Reply {
     let Matching { tags, after, most, trails: wants_trails } = asked;
     let sought: Vec<_> = tags.iter().map(|(tag, _)| Sought::Tag(tag.clone())).collect();
-    let (snapshot, items, news) = {
+    let (mut snapshot, items, news) = {
         let published = searches.published.read();
         let Some(snapshot) = Snapshot::of(searches, &published, &sought) else { return Reply::Busy };
         let news =
             searches.recent.lock().fetch(&searches.env, volume, &published, searches.settings.page_bytes);
         (snapshot, published.items(), news)
     };
-    // The sorted files' first leaves are fetched in the same round trip as the news.
-    let first_leaves = tags.iter().zip(snapshot.sources()).flat_map(|((tag, _), sources)| {
-        sources.bodies.iter().filter_map(|parts| parts.first()).map(|part| async {
-            let start = Position::of(tag, after).0.max(part.first.0.clone());
-            drop(shoal_tree::get(volume, part.root, &start, Caching::Keep).await);
-        })
-    });
-    futures::join!(join_all(first_leaves.collect::<Vec<_>>()), join_all(news));
-
-    let (sources, end) = snapshot.with_recent(searches, volume, &sought).await;
+    let (sources, end) = snapshot.take_sorted_files();
     let clause = |((tag, overrides), sources)| {
         Filter::Is(Clause { condition: Condition::Exact(tag), sources, overrides })
     };
     let filter = Filter::all(tags.into_iter().zip(sources).map(clause));
-    let mut matches = Matches::new(volume, filter, Reach { after, end, window_bytes: 0 });
+    // The sorted files' first leaves are read in the same round trip as the news.
+    let recent = async {
+        join_all(news).await;
+        snapshot.with_recent(searches, volume, &sought).await.0
+    };
+    let reach = Reach { after, end, window_bytes: 0 };
+    let Ok(mut matches) = Matches::open(volume, filter, reach, recent).await else { return Reply::Done };
     let until = searches.env.now() + PATIENCE;
     let Ok(inos) = matches.gather(most, || searches.env.now() < until).await else { return Reply::Done };
 

@@ -43,8 +43,32 @@ struct Chunk {
     entries: u64,
     /// How often searches have had to look into it.
     looks: AtomicU64,
-    /// The hashes of its tags, sorted.
-    filter: OnceLock<Box<[u32]>>,
+    filter: OnceLock<TagFilter>,
+}
+
+/// A Bloom filter that keeps all of a tag's bits in one word. A search asks hundreds, and misses the processor's cache
+/// once for each. With a word for every two tags, about one answer in two thousand is a false yes.
+struct TagFilter(Box<[u64]>);
+
+impl TagFilter {
+    fn of(hashes: &[u64]) -> Self {
+        let mut filter = Self(vec![0; hashes.len() / 2 + 1].into());
+        for hash in hashes {
+            let (word, bits) = filter.place(*hash);
+            filter.0[word] |= bits;
+        }
+        filter
+    }
+
+    fn may_have(&self, hash: u64) -> bool {
+        let (word, bits) = self.place(hash);
+        self.0[word] & bits == bits
+    }
+
+    fn place(&self, hash: u64) -> (usize, u64) {
+        let word = (u128::from(hash) * self.0.len() as u128) >> 64;
+        (word as usize, (0..6).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63)))
+    }
 }
 
 impl Recent {
@@ -107,13 +131,13 @@ impl Recent {
 impl Chunks {
     /// Those that may have `tag`.
     pub async fn with(&self, volume: &Volume, tag: &Tag, settings: &Settings) -> Vec<Part> {
-        let hash = hash(tag.as_bytes());
+        let hash = xxh3_64(tag.as_bytes());
         // So many may not all fit the cache, and then a look costs a read.
         let are_many = self.0.len() as u64 >= settings.backlog_chunks / 6;
         let (mut parts, mut to_build) = (Vec::new(), Vec::new());
         for chunk in self.0.iter() {
             match chunk.filter.get() {
-                Some(hashes) if hashes.binary_search(&hash).is_err() => continue,
+                Some(filter) if !filter.may_have(hash) => continue,
                 Some(_) => {}
                 None => {
                     let is_due = |looks| are_many || looks * ENTRIES_FOR_A_LOOK >= chunk.entries;
@@ -132,12 +156,9 @@ impl Chunks {
             parts.push(chunk.part.clone());
         }
         let built = join_all(to_build.iter().map(|chunk| build(volume, chunk.part.root))).await;
-        for (chunk, hashes) in to_build.into_iter().zip(built) {
+        for (chunk, built) in to_build.into_iter().zip(built) {
             // The search will meet any damage again, and deal with it.
-            if hashes
-                .ok()
-                .is_none_or(|hashes| chunk.filter.get_or_init(|| hashes).binary_search(&hash).is_ok())
-            {
+            if built.ok().is_none_or(|built| chunk.filter.get_or_init(|| built).may_have(hash)) {
                 parts.push(chunk.part.clone());
             }
         }
@@ -145,16 +166,26 @@ impl Chunks {
     }
 }
 
-fn hash(tag: &[u8]) -> u32 {
-    xxh3_64(tag) as u32
-}
-
-async fn build(volume: &Volume, root: Ptr) -> Result<Box<[u32]>> {
+async fn build(volume: &Volume, root: Ptr) -> Result<TagFilter> {
     let (mut cursor, mut hashes) = (Cursor::seek(volume, root, &[], Caching::Keep).await?, Vec::new());
     while let Some((key, _)) = cursor.item() {
-        hashes.push(hash(postings::decode_key(key)?.0));
+        hashes.push(xxh3_64(postings::decode_key(key)?.0));
         cursor.next().await?;
     }
-    hashes.sort_unstable();
-    Ok(hashes.into())
+    Ok(TagFilter::of(&hashes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_has_all_its_tags_and_few_others() {
+        let hashes: Vec<_> = (0..101_000u64).map(|tag| xxh3_64(&tag.to_le_bytes())).collect();
+        let (ours, others) = hashes.split_at(1000);
+        let filter = TagFilter::of(ours);
+        assert!(ours.iter().all(|hash| filter.may_have(*hash)));
+        let wrong = others.iter().filter(|hash| filter.may_have(**hash)).count();
+        assert!(wrong < 100, "{wrong}");
+    }
 }

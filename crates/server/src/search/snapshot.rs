@@ -49,9 +49,9 @@ impl Snapshot {
         Some(Self { sources: sources.collect(), chunks, end: published.state.accounts.next_ino })
     }
 
-    /// Without the chunks of exact tags.
-    pub fn sources(&self) -> &[Sources] {
-        &self.sources
+    /// Gives the sources that it has so far, which leaves only the chunks of exact tags.
+    pub fn take_sorted_files(&mut self) -> (Vec<Sources>, Ino) {
+        (self.sources.iter_mut().map(std::mem::take).collect(), self.end)
     }
 
     /// Hundreds of chunks wait at any time. Read once here, they serve every search.
