@@ -321,6 +321,13 @@ impl<'a> Batch<'a> {
         is_tried: bool,
     ) -> Result<()> {
         self.load(&level, &seen, is_tried).await?;
+        // Any that are loaded so far are our own changes. The leader must be asked at once for what is above those.
+        let mut above_own: Vec<_> = self
+            .inodes
+            .iter()
+            .filter(|(ino, _)| **ino != self.sifter.top && level.binary_search(ino).is_err())
+            .filter_map(|(_, dir)| Some(dir.as_ref()?.parent))
+            .collect();
         loop {
             let below_top = level.iter().filter(|ino| **ino != self.sifter.top);
             let loaded = below_top.filter_map(|ino| self.inodes[ino].as_ref());
@@ -332,15 +339,17 @@ impl<'a> Batch<'a> {
             }
             parents.sort_unstable();
             level = parents;
-            self.load_outlines(&level).await?;
+            self.load_outlines([&level[..], &std::mem::take(&mut above_own)].concat()).await?;
             self.load(&level, &seen, false).await?;
         }
     }
 
     /// Asks the leader for those of `dirs` that we don't have, and for all above them. It may leave any out.
     /// An outline has no tags, so the candidates must be loaded already.
-    async fn load_outlines(&mut self, dirs: &[Ino]) -> Result<()> {
-        let dirs: Vec<_> = dirs.iter().copied().filter(|dir| !self.inodes.contains_key(dir)).collect();
+    async fn load_outlines(&mut self, mut dirs: Vec<Ino>) -> Result<()> {
+        dirs.retain(|dir| !self.inodes.contains_key(dir));
+        dirs.sort_unstable();
+        dirs.dedup();
         if dirs.is_empty() {
             return Ok(());
         }

@@ -230,3 +230,20 @@ fn after_its_first_search_a_cold_server_reads_only_the_lowest_pages_of_deep_tree
         assert!(round_trips[0] > 5 && round_trips[1..].iter().all(|count| *count <= 5), "{round_trips:?}");
     });
 }
+
+#[test]
+fn a_directory_that_the_searcher_is_filling_costs_it_no_further_call() {
+    play(0..2, small(), async |_, [writer, reader]| {
+        for (node, name) in [(&writer, "theirs"), (&reader, "ours")] {
+            let above = directory(node, Ino::ROOT, name).await;
+            let dir = directory(node, above, "d").await;
+            file_in(node, dir, "f", "x").await;
+            node.sync().await.unwrap();
+            file_in(node, dir, "unsynced", "y").await;
+        }
+        let mut search = reader.node.search(Query::tags([tag("a=x")]));
+        assert_eq!(paths(search.next().await.map(Option::unwrap)), ["theirs/d/f", "ours/d/f"]);
+        // The matches, the term and the directories.
+        assert_eq!(search.cost().await.messages, 6);
+    });
+}
