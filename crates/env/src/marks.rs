@@ -36,6 +36,15 @@ pub enum Mark {
     DuplicateGrant,
     /// A message that asks for locks, or for items.
     LockRequest,
+    /// The leader has handed the locks to standbys, or taken them back.
+    LocksSpread,
+    LocksTakenBack,
+    /// A map has given a busy directory a lock server apart from its stripe.
+    DirectorySingledOut,
+    /// A lock server had to wait for a node's commit to reach its copy of the state.
+    LockServerBehind,
+    /// A path went on at another lock server.
+    WalkHandedOn,
     LockGranted,
     LockRecalled,
     LockReleased,

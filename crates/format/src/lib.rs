@@ -31,6 +31,7 @@ pub mod record;
 pub mod reservation;
 pub mod settings;
 pub mod shard;
+pub mod spread;
 pub mod state;
 pub mod status;
 pub mod superblock;

@@ -122,6 +122,11 @@ settings! {
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
     leader_commits_per_s: u64 = 100,
+    /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
+    /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
+    leader_locks_per_s: u64 = Settings::NEVER,
+    /// So many inodes in a row have the same lock server. Files that a node makes together should. Only tests change it.
+    lock_stripe: u64 = 16 * KIB,
 
     /// The server's cache of pages. The leader's cache of directories takes up to a quarter as much again.
     server_cache_bytes: u64 = 1024 * MIB,
@@ -236,6 +241,9 @@ pub struct BadSetting {
 }
 
 impl Settings {
+    /// A rate that is never reached.
+    pub const NEVER: u64 = 1_000_000_000;
+
     /// Applies `name=value`, such as `lease=2s` or `page_bytes=4KiB`.
     pub fn set(&mut self, assignment: &str) -> Result<(), BadSetting> {
         let bad = |why: String| BadSetting { assignment: assignment.into(), why };
@@ -258,6 +266,7 @@ impl Settings {
             self.commit_data_bytes,
             self.max_locks,
             self.inode_grant,
+            self.lock_stripe,
             self.trim_step_spans,
             self.shard_bytes,
             self.backlog_runs,

@@ -41,6 +41,8 @@ pub struct Status {
     pub traffic: Vec<Option<Traffic>>,
     pub locked_ranges: u64,
     pub lock_waiters: u64,
+    /// The standbys that grant the locks. With none, the leader does.
+    pub lock_servers: Vec<LockServerStatus>,
     /// The longest few, the longest first.
     pub waits: Vec<Wait>,
     /// How often each notable thing has happened in this process.
@@ -68,6 +70,17 @@ pub struct ServerStatus {
     /// The merges and compactions that it is doing, and those that it has done since it joined this leader.
     pub jobs: u64,
     pub jobs_done: u64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct LockServerStatus {
+    pub address: String,
+    /// Some node has yet to declare its locks there.
+    pub recovering: bool,
+    /// Since the locks were spread.
+    pub requests: u64,
+    pub locked_ranges: u64,
+    pub lock_waiters: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
 use crate::record::{Commit, Refusal};
 use crate::reservation::Progress;
 use crate::shard::{self, Shard, TreeUpdate};
+use crate::spread::LockMap;
 use crate::status::Status;
 use crate::tag::Change;
 use crate::{
@@ -68,6 +69,25 @@ pub enum Purpose {
     Follow {
         address: String,
     },
+    /// A standby, which listens at `address`, offers to grant locks. [`crate::spread`] has the rest.
+    ServeLocks {
+        address: String,
+    },
+    /// A node's connection to a lock server. It gets no greeting.
+    Locks(LocksHello),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LocksHello {
+    pub who: Incarnation,
+    /// The id of the map. The node has closed every connection that it had under an earlier one.
+    pub map: u64,
+    /// All that it holds of this server's stripes.
+    pub locks: Vec<(KeyRange, Mode)>,
+    /// As for [`Purpose::Resume`].
+    pub attempt: u64,
+    /// As for [`ToServer::After`].
+    pub after: CommitNo,
 }
 
 /// An operator's change to a running cluster. Each is safe to repeat.
@@ -124,6 +144,8 @@ pub struct Welcome {
     /// The longest [`Commit`] that the journal takes, encoded.
     pub max_commit: u64,
     pub news: News,
+    /// Who grants the locks for as long as this connection lasts, if the leader doesn't.
+    pub lock_map: Option<LockMap>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -164,6 +186,15 @@ pub enum ToServer {
         /// Those of the file that the kernel has.
         kept: Neighbours,
     },
+    /// To a lock server: the node's last commit that was acknowledged. Nothing that follows takes effect until the
+    /// server has that commit.
+    After(CommitNo),
+    /// To a lock server, in place of a heartbeat. Answered by [`ToNode::Pong`].
+    Ping {
+        stamped: Vec<Ino>,
+    },
+    /// To the leader: the node has lost the lock server at this place in the map.
+    LockServerLost(usize),
 }
 
 /// A path, from the directory `from`.
@@ -206,6 +237,8 @@ pub struct Walked {
     /// How many names were followed, and where they led.
     pub steps: usize,
     pub at: Ino,
+    /// It has stopped only because that directory is another lock server's.
+    pub goes_on: bool,
     /// For names and inodes that were granted on the way.
     pub found: Vec<Found>,
     /// In place of a [`Found`] for the file at the end: its items are just those that this leaf has in that range.
@@ -229,6 +262,9 @@ pub enum ToNode {
     Notice(Ticket, Notice),
     /// On a connection for searches: the leader is busy, and the server at this address would answer them.
     SearchAt(String),
+    /// Other servers grant the locks from now on. The node is to connect again.
+    LocksMoved,
+    Pong,
 }
 
 /// A change to something that kernels keep with no lock.
@@ -314,6 +350,7 @@ impl ToNode {
                 }
                 _ => true,
             },
+            ToNode::LocksMoved | ToNode::Pong => true,
             ToNode::Sweep(_) | ToNode::Doubt(_) | ToNode::Notice(..) | ToNode::SearchAt(_) => true,
         }
     }
@@ -341,8 +378,11 @@ pub enum Call {
     Commit(Commit, Vec<Progress>, DirectoryChanges),
     /// [`Reply::Space`] or [`Reply::Full`].
     Space(SpaceCall),
-    /// Answered by a [`Grant`] with `fresh` set.
+    /// Answered by a [`Grant`] with `fresh` set, or by [`Reply::Inodes`] if the locks are spread.
     Inodes { count: u64 },
+    /// To a lock server, for numbers that were given under the same map. Answered by a [`Grant`] with `fresh` set, or by
+    /// [`Reply::Busy`] if anybody has locked them.
+    Claim(Range<Ino>),
     /// Where these entries of the index are, as of the latest commit. [`Reply::Snapshot`] or [`Reply::Busy`].
     Snapshot(Vec<Sought>),
     /// The runs that touch these ranges, in the given view or else the latest. [`Reply::Located`],
@@ -449,6 +489,8 @@ pub enum Reply {
     },
     Space(ExtentSet),
     Full,
+    /// Numbers that were never used, all in one stripe. They have yet to be [claimed](Call::Claim).
+    Inodes(Range<Ino>),
     Snapshot {
         /// One for each that was sought.
         sources: Vec<Sources>,
@@ -540,6 +582,8 @@ pub struct Grant {
     /// Inode numbers that were never used, which the one range covers. They need no reading.
     pub fresh: Option<Range<Ino>>,
     pub main: TreeUpdate,
+    /// The last commit that the server had. What it reads for this request is as of that one, or later.
+    pub upto: CommitNo,
 }
 
 /// All the items in `keys`.

@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::channel::oneshot;
 use shoal_env::{Instant, Outbox};
 use shoal_format::key::range;
-use shoal_format::lock::{Need, Release};
+use shoal_format::lock::Need;
+use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Grant, Notice, Reply, ToNode, ToServer, Walk};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
+use crate::lock_servers::LockServers;
 use crate::locks::{OpId, Origin};
 use crate::look::Awaited;
 use crate::state::{Core, State};
@@ -28,8 +30,7 @@ pub struct Link {
     /// any number of them, for days.
     awaiting_close: BTreeMap<u64, Pending>,
     last_id: u64,
-    /// The serial of the last grant on this connection.
-    seen: u64,
+    pub lock_servers: LockServers,
     /// When this connection last gave us anything.
     pub last_heard: Instant,
     /// Busy directories that we have changed since the last heartbeat.
@@ -55,26 +56,42 @@ impl Link {
         self.outbox.is_some()
     }
 
-    /// An operation writes its own requests, which saves waking a thread. It does so once it has let go
-    /// of the mutex, which the answer will need.
-    pub fn outbox(&self) -> Option<Outbox> {
-        self.outbox.clone()
-    }
-
-    pub fn connect(&mut self, outbox: Outbox, now: Instant) {
+    pub fn connect(&mut self, outbox: Outbox, lock_map: Option<LockMap>, now: Instant) {
         self.pending.retain(|_, pending| {
             !matches!(pending.message, ToServer::Call { call: Call::Heartbeat { .. }, .. })
                 || !pending.answer.is_canceled()
         });
-        for pending in self.pending.values().chain(self.awaiting_close.values()) {
-            outbox.send(&pending.message);
+        self.lock_servers.begin(lock_map, &outbox);
+        for Pending { message, .. } in self.pending.values().chain(self.awaiting_close.values()) {
+            match self.lock_servers.place_for(message) {
+                Some(place) => self.lock_servers.send(place, message),
+                None => outbox.send(message),
+            }
         }
-        (self.outbox, self.seen, self.last_heard) = (Some(outbox), 0, now);
+        (self.outbox, self.last_heard) = (Some(outbox), now);
+    }
+
+    /// Sends a lock server, which has just had our hello, the requests that have waited for it.
+    pub fn send_waiting(&mut self, place: usize) {
+        for Pending { message, .. } in self.pending.values().chain(self.awaiting_close.values()) {
+            if self.lock_servers.place_for(message) == Some(place) {
+                self.lock_servers.send(place, message);
+            }
+        }
     }
 
     pub fn disconnect(&mut self) {
         self.outbox = None;
+        self.lock_servers.end();
         self.pending.retain(|_, pending| !pending.withdrawn);
+        // Under another map, these numbers might have been locked by a node that has yet to declare so.
+        for pending in self.pending.values_mut() {
+            if let ToServer::Call { call, .. } = &mut pending.message
+                && let Call::Claim(inos) = call
+            {
+                *call = Call::Inodes { count: inos.end.0.saturating_sub(inos.start.0) };
+            }
+        }
     }
 
     /// Of the latest request.
@@ -114,14 +131,6 @@ impl Link {
         self.request(|id| ToServer::Acquire { id, needs }, Some(op), now)
     }
 
-    /// With no connection there is nobody to tell: the next hello says what we hold.
-    pub fn release(&self, ranges: &[KeyRange], keep_shared: bool) {
-        let release = |range: &KeyRange| Release { range: range.clone(), keep_shared, seen: self.seen };
-        for some in ranges.chunks(Release::MAX_AT_ONCE) {
-            self.send(&ToServer::Release(some.iter().map(release).collect()));
-        }
-    }
-
     pub fn unanswered_count(&self) -> usize {
         self.pending.len()
     }
@@ -145,11 +154,12 @@ impl Link {
     fn request(&mut self, message: impl FnOnce(u64) -> ToServer, op: Option<OpId>, sent: Instant) -> Answer {
         self.last_id += 1;
         let (message, (answer, answered)) = (message(self.last_id), oneshot::channel());
-        match &self.outbox {
-            Some(outbox) if op.is_some() || matches!(message, ToServer::Walk { .. }) => {
-                outbox.queue(&message)
+        match self.lock_servers.place_for(&message) {
+            Some(place) if op.is_some() || matches!(message, ToServer::Walk { .. }) => {
+                self.lock_servers.queue(place, &message)
             }
-            _ => self.send(&message),
+            Some(place) => self.lock_servers.send(place, &message),
+            None => self.send(&message),
         }
         let awaits_close =
             matches!(&message, ToServer::Acquire { needs, .. } if needs.iter().any(Need::awaits_close));
@@ -161,7 +171,7 @@ impl Link {
         answered
     }
 
-    /// With no connection, this does nothing.
+    /// To the leader. With no connection, this does nothing.
     pub fn send(&self, message: &ToServer) {
         if let Some(outbox) = &self.outbox {
             outbox.send(message);
@@ -171,7 +181,8 @@ impl Link {
 
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
-        let stamped = std::mem::take(&mut self.link.stamped).into_iter().collect();
+        let is_for_leader = self.link.lock_servers.map().is_none();
+        let stamped = self.link.stamped.extract_if(.., |_| is_for_leader).collect();
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
         self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
     }
@@ -196,13 +207,13 @@ impl State {
         answer
     }
 
-    pub fn receive(&mut self, message: ToNode) {
-        self.link.last_heard = self.env.now();
+    /// `place` is the sender's among those who grant locks.
+    pub fn receive(&mut self, place: usize, message: ToNode) {
         match message {
             ToNode::Reply { id, reply } => self.receive_reply(id, reply),
-            ToNode::Grant(grant) => self.receive_grant(grant),
+            ToNode::Grant(grant) => self.receive_grant(place, grant),
             ToNode::Recall(recall) => self.recall(recall),
-            ToNode::SearchAt(_) => {}
+            ToNode::SearchAt(_) | ToNode::LocksMoved | ToNode::Pong => {}
             ToNode::Sweep(who) => self.sweep(who),
             ToNode::Doubt(doubt) => self.answer_doubt(doubt),
             ToNode::Notice(ticket, notice) => self.take_notice(ticket, notice),
@@ -220,7 +231,7 @@ impl State {
         if let Reply::Walked(mut walked) = reply {
             let unread = walked.unread.take().and_then(|leaf| Some((awaited.take(&leaf.range.start)?, leaf)));
             self.take_in(awaited, std::mem::take(&mut walked.found));
-            // A leader that has been replaced knows nothing of what its successor has granted. The successor
+            // A server that has been replaced knows nothing of what its successor has granted. The successor
             // grants nothing while we have a lease and haven't gone over to it.
             let is_true = self.has_lease(self.env.now());
             let tell = move || drop(answer.send(if is_true { Reply::Walked(walked) } else { Reply::Busy }));
@@ -242,11 +253,16 @@ impl State {
                 self.hear(news.clone());
             }
             (ToServer::Call { call: Call::Commit(commit, ..), .. }, Reply::Committed { number, news }) => {
+                self.link.lock_servers.committed = *number;
                 self.own_runs.extend(commit.run.map(|run| (*number, run)));
                 self.own_runs.retain(|(number, _)| *number > self.main.floor);
                 self.hear(news.clone());
                 self.finish_commit();
             }
+            (ToServer::Call { call: Call::Inodes { .. }, .. }, Reply::Inodes(inos)) => {
+                drop(self.link.call(Call::Claim(inos.clone()), self.env.now()))
+            }
+            (ToServer::Call { call: Call::Claim(_), .. }, _) => self.ask_for_inos(),
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
             (ToServer::Call { call: Call::Announce(ino, Notice::Owner), .. }, _) => {
                 self.owner_announced(ino, &reply)
@@ -262,8 +278,8 @@ impl State {
         let _ = answer.send(reply);
     }
 
-    fn receive_grant(&mut self, grant: Grant) {
-        self.link.seen = grant.serial;
+    fn receive_grant(&mut self, place: usize, grant: Grant) {
+        self.link.lock_servers.note_grant(place, grant.serial);
         self.adopt(&grant.main);
         let mut pending = self.link.take(grant.id);
         let (op, needs, looked_at) = match &mut pending {
@@ -298,7 +314,9 @@ impl State {
         }
         match pending {
             Some(mut pending) if !looked_at.is_empty() => {
-                looked_at.iter().for_each(|keys| self.await_items(&mut pending.awaited, keys));
+                if !self.link.lock_servers.may_lack_commit(grant.upto) {
+                    looked_at.iter().for_each(|keys| self.await_items(&mut pending.awaited, keys));
+                }
                 self.link.pending.insert(grant.id, pending);
             }
             Some(pending) => _ = pending.answer.send(Reply::Done),

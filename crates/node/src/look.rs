@@ -1,7 +1,8 @@
 //! Has the server read one name or one inode for us, along with granting its lock (`server/locks/looks.rs`).
 //!
 //! The server reads after it has sent the grant, so a fill that begins when the grant arrives is in
-//! time: any commit of ours that the server's view lacks is acknowledged behind the grant.
+//! time: any commit of ours that the server's view lacks is acknowledged behind the grant. A standby's grants keep no order
+//! with the leader's acknowledgements, so each says how far its view goes, and we don't use items that may lack a commit.
 
 use shoal_env::Lane;
 use shoal_format::key::range;

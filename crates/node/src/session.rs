@@ -12,12 +12,13 @@ use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::key::range;
 use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
 use tracing::{debug, info, warn};
 
 use crate::state::{Core, Ending, Life};
-use crate::{Error, Result, search};
+use crate::{Error, Result, lock_servers, search};
 
 pub struct Greeted {
     pub greeting: Greeting,
@@ -155,13 +156,17 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
     let Greeted { greeting, address, mut reader, outbox, writing } =
         greet(env, volume, patience, purpose).await?;
     let welcome = match greeting {
-        Greeting::Welcome(welcome) if welcome.news.main.0.is_sound() => welcome,
+        Greeting::Welcome(welcome)
+            if welcome.news.main.0.is_sound() && welcome.lock_map.iter().all(LockMap::is_sound) =>
+        {
+            welcome
+        }
         Greeting::Fenced { .. } if unsettled.take().is_some() => return Ok(()),
         Greeting::Fenced { counter } => return fenced(core, counter),
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),
     };
-    let (term, who) = (welcome.term, welcome.who);
+    let (term, who, lock_map) = (welcome.term, welcome.who, welcome.lock_map.clone());
     *unsettled = Some(welcome.who);
     if !settle_in(core, welcome, outbox).await? {
         return Ok(());
@@ -174,7 +179,13 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
             if !message.is_sound() {
                 return Err(std::io::Error::other("it sent nonsense"));
             }
-            core.with(|state| state.receive(message));
+            if let ToNode::LocksMoved = message {
+                return Ok(());
+            }
+            core.with(|state| {
+                state.link.last_heard = env.now();
+                state.receive(0, message)
+            });
         }
     };
     let broken = tokio::select! {
@@ -182,6 +193,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
         read = reading => read,
         written = writing => written,
         given_up = give_up(core, term) => return given_up,
+        never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},
     };
     broken.map_err(no_leader)
@@ -189,7 +201,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
 
 /// False if we were fenced before we could even open the disks.
 async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool> {
-    let Welcome { who, slot, term, lease, max_commit, news } = welcome;
+    let Welcome { who, slot, term, lease, max_commit, news, lock_map } = welcome;
     // A broken server's lease would overflow the times that are worked out from it. To trust one for less is always safe.
     let lease = lease.min(std::time::Duration::from_hours(24 * 365));
     let volume = match core.with(|state| state.life.as_ref().map(|life| life.volume.clone())) {
@@ -203,7 +215,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
     core.with(|state| {
         core.env.witness(shoal_env::Milestone::Became(who));
         state.life = Some(Life { who, slot, volume, lease, max_commit });
-        state.link.connect(outbox, core.env.now());
+        state.link.connect(outbox, lock_map, core.env.now());
         state.hear(news);
         drop(state.heartbeat());
         state.signals.orphans_wanted.raise();

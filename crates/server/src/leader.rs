@@ -1,6 +1,6 @@
 //! One server's time as the leader: it starts the parts, joins them to one another, and stops them. No part uses it.
 //!
-//! Mutexes nest only in this order: the roster, the locks, the view, and then the allocator or the backlog.
+//! Mutexes nest only in this order: the roster, the locks or the lock servers, the view, and then the allocator or the backlog.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use crate::pace::Holds;
 use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
 use crate::space::{self, Allocator, DiskAdder, Settler};
+use crate::spread::Spreader;
 use crate::status::Reporter;
 use crate::view::Publisher;
 use crate::workers::hiring::Hiring;
@@ -111,8 +112,14 @@ impl Leader {
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
-        let locks =
-            Locks::new(env, settings, published.clone(), [volume.clone(), prompt_volume.clone()], recovering);
+        let locks = Locks::new(
+            env,
+            settings,
+            published.clone(),
+            [volume.clone(), prompt_volume.clone()],
+            None,
+            recovering,
+        );
         let (locks, events) = (Arc::new(locks), Arc::new(Events::new(env)));
         let workers = Arc::new(Workers::new(env, settings, address));
         let hiring = Arc::new(Hiring {
@@ -182,6 +189,16 @@ impl Leader {
             workers,
         });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone());
+        let spreader = Arc::new(Spreader {
+            env: env.clone(),
+            settings: settings.clone(),
+            heartbeat: heartbeat.clone(),
+            published: published.clone(),
+            backlog: backlog.clone(),
+            locks: locks.clone(),
+            members: members.clone(),
+            offers: Default::default(),
+        });
         let writer = journal::Writer {
             env: env.clone(),
             journal: journal.clone(),
@@ -209,6 +226,7 @@ impl Leader {
             compactor,
             reporter,
             searches,
+            spreader,
         });
         Ok(Self { parts, writer, superblock, rewrite_checkpoint, beating })
     }
@@ -272,6 +290,7 @@ impl Leader {
             ),
             env.start(locks::LANE, members::reclaim(members.clone())),
             env.start(locks::LANE, locks.clone().run()),
+            env.start(locks::LANE, parts.spreader.clone().run()),
             env.start(Lane::Prompt, space::add_disks(parts.disk_adder.clone())),
             env.start(Lane::Bulk, checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, grow)),
             env.start(Lane::Bulk, space::settle(settler)),

@@ -2,25 +2,26 @@
 //!
 //! The leader handles pointers and does nothing per file. All that it must remember is on the disk, so any
 //! one server is enough. A standby holds nothing that matters, but takes merges, compactions and, when they are many,
-//! searches off the leader's hands.
+//! searches and locks off the leader's hands.
 //!
 //! Each part has its own state, and is handed the parts that it uses. It may use only those on the lines below its own:
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `leader` | Starts the parts, and stops them |
+//! | `leader`, `standby` | Start the parts, and stop them |
 //! | `sessions` | Connections, and their requests |
-//! | `status`, `search` | The leader's account of itself; its part in searches |
+//! | `status`, `search`, `spread` | The leader's account of itself; its part in searches; standbys that grant locks |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `workers` | The operator's log; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
-//! | `view`, `election`, `pace` | What is durable; who leads; the timing of background work |
+//! | `view`, `election`, `pace`, `duty` | What is durable; who leads; the timing of background work; what a standby is doing |
 
 mod backlog;
 mod compact;
+mod duty;
 mod election;
 mod events;
 mod journal;
@@ -33,6 +34,8 @@ mod pace;
 mod search;
 mod sessions;
 mod space;
+mod spread;
+mod standby;
 mod status;
 mod view;
 mod workers;
@@ -130,7 +133,7 @@ impl Server {
                     biased;
                     won = election::win(&self.env, &self.settings, &observer, &address) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
-                    never = search::stand_by(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
+                    never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
                 Leader::take_over(

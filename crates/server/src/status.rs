@@ -1,25 +1,21 @@
 //! The leader's account of itself, for operators.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use shoal_disk::{Traffic, Volume};
 use shoal_env::{Env, Instant};
-use shoal_format::status::{MemberStatus, Status, Tier, Wait};
+use shoal_format::spread::Round;
+use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
 
 use crate::backlog::Backlog;
 use crate::events::Events;
-use crate::locks::{Locks, Waiting};
+use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
 use crate::view::{self, Published};
 use crate::workers::Workers;
-
-/// The waits that are told of, and the holders that are named for each.
-const WAITS: usize = 32;
-const HOLDERS: usize = 4;
 
 /// It only reads these parts.
 pub struct Reporter {
@@ -48,7 +44,8 @@ pub async fn traffic(reporter: &Reporter) -> Vec<Option<Traffic>> {
 
 pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
     let (news, now) = (reporter.backlog.news(), reporter.env.now());
-    let locks = reporter.locks.report(WAITS);
+    let (locks, rounds) = (reporter.locks.report(), reporter.members.lock_servers.rounds());
+    let lock_servers = Vec::from_iter(rounds.iter().map(|round| round.status.clone()));
     let roster = reporter.members.roster.lock();
     let published = reporter.published.read();
     let catalog = &published.state.catalog;
@@ -86,7 +83,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         leader: reporter.address.clone(),
         term: reporter.term,
         led_s: (now - reporter.events.began).as_secs_f64(),
-        recovering: locks.is_recovering,
+        recovering: locks.is_recovering || lock_servers.iter().any(|server| server.recovering),
         members: members.collect(),
         fences: reporter.events.fences(now),
         committed: published.tally.all,
@@ -102,25 +99,28 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
         traffic,
-        locked_ranges: locks.ranges as u64,
-        lock_waiters: locks.waiters as u64,
-        waits: waits(locks.longest_waits, &roster, &published, now),
+        locked_ranges: lock_servers
+            .iter()
+            .map(|it| it.locked_ranges)
+            .fold(locks.ranges as u64, u64::saturating_add),
+        lock_waiters: lock_servers
+            .iter()
+            .map(|it| it.lock_waiters)
+            .fold(locks.waiters as u64, u64::saturating_add),
+        lock_servers,
+        waits: waits(locks, &rounds, &roster, &published, now),
         marks: reporter.env.marks().by_name(),
     }
 }
 
-fn waits(all: Vec<Waiting>, roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
+/// Ours and the lock servers' together.
+fn waits(locks: Report, rounds: &[Round], roster: &Roster, published: &Published, now: Instant) -> Vec<Wait> {
     let members = &published.state.accounts.members;
     let seated = roster.seats.iter().filter_map(|(who, seat)| Some((seat.holder?, &members.get(who)?.name)));
-    let names: BTreeMap<_, _> = seated.collect();
-    let name = |holder| names.get(&holder).map_or("a node that has left".into(), |name| name.to_string());
-    let describe = |Waiting { waiter, wants, ino, holders, since }| Wait {
-        waiter: name(waiter),
-        wants,
-        ino,
-        holder_count: holders.len() as u64,
-        holders: holders.into_iter().take(HOLDERS).map(name).collect(),
-        waited_s: (now - since).as_secs_f64(),
-    };
-    all.into_iter().map(describe).collect()
+    let mut waits = locks.waits(&seated.collect(), now);
+    waits.extend(rounds.iter().flat_map(|round| round.waits.clone()));
+    let is_idle = |wait: &Wait| wait.wants == Wanted::LastClose;
+    waits.sort_by(|a, b| is_idle(a).cmp(&is_idle(b)).then(b.waited_s.total_cmp(&a.waited_s)));
+    waits.truncate(WAITS);
+    waits
 }

@@ -62,6 +62,9 @@ pub enum Fault {
     /// Something befalls a helping server in the middle of a job. Only some seeds draw it.
     #[strum(disabled)]
     AmbushHelper,
+    /// Something befalls a standby that grants locks, or a node, often just as the locks move. Only some seeds draw it.
+    #[strum(disabled)]
+    AmbushLocks,
 }
 
 impl Fault {
@@ -150,6 +153,7 @@ impl Fault {
                 }));
             }
             Fault::Check => drop(cluster.check().await),
+            Fault::AmbushLocks => ambush_locks(cluster, random, time, node, store.machine).await,
             Fault::AmbushHelper => ambush_helper(cluster, random, time, store.machine).await,
         }
     }
@@ -191,5 +195,39 @@ async fn ambush_helper(cluster: &Cluster, random: &mut Random, time: Duration, s
             let stores = cluster.stores().map(|store| cluster.process(store));
             stores.chain([helper.clone()]).for_each(|process| process.strike(Blow::PowerLoss));
         }
+    }
+}
+
+/// Most of these are too brief for the leader to take the locks back, and only put a lock server behind.
+async fn ambush_locks(
+    cluster: &Cluster,
+    random: &mut Random,
+    time: Duration,
+    node: &Process,
+    store: Machine,
+) {
+    let world = &cluster.world;
+    let Some(leader) = cluster.prompt_leader().await else { return };
+    let standbys = Vec::from_iter(cluster.servers().filter(|server| *server != leader.machine));
+    let standby = cluster.process(one_of(random, &standbys));
+    if random.random_ratio(1, 4) {
+        let moves = || world.count(Mark::LocksSpread) + world.count(Mark::LocksTakenBack);
+        let (before, deadline) = (moves(), world.elapsed() + time);
+        while moves() == before && world.elapsed() < deadline {
+            world.sleep(Duration::from_millis(1)).await;
+        }
+    }
+    let moment = cluster.shape.settings.heartbeat.mul_f64(random.random_range(0.1..2.0));
+    let (sends, time) = (random.random_range(0..6), one_of(random, &[moment, moment, time]));
+    match random.random_range(0..12) {
+        0 => standby.strike_later(None, sends, one_of(random, &[Blow::Kill, Blow::PowerLoss])),
+        1 => standby.strike_later(None, sends, Blow::Pause(time)),
+        2 => node.strike_later(None, sends, Blow::Pause(time)),
+        3 => world.cut(standby.machine, leader.machine, time),
+        4 => world.cut(standby.machine, store, time),
+        5 => world.cut(standby.machine, node.machine, time),
+        6 => world.cut(node.machine, standby.machine, time),
+        7 => world.cut(leader.machine, node.machine, time),
+        _ => world.cut(leader.machine, standby.machine, time),
     }
 }

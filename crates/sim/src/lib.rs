@@ -22,7 +22,9 @@ mod world;
 pub use batch::Batch;
 pub use client::{Client, Searching};
 pub use cluster::{Cluster, Shape};
-pub use plan::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, RING_SEEDS, WALK_SEEDS};
+pub use plan::{
+    HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, RING_SEEDS, SPREAD_SEEDS, WALK_SEEDS,
+};
 pub use program::Program;
 pub use run::{run, run_with};
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

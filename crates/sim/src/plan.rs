@@ -35,6 +35,9 @@ pub const HELPER_SEEDS: Range<u64> = 1 << 37..OLD_STORE_SEEDS.start;
 /// In these seeds directories are made and moved more often, and many calls follow whole paths.
 pub const WALK_SEEDS: Range<u64> = 1 << 36..HELPER_SEEDS.start;
 
+/// In these seeds standbys grant the locks whenever they can, and faults are aimed at them.
+pub const SPREAD_SEEDS: Range<u64> = 1 << 35..WALK_SEEDS.start;
+
 /// In these seeds the applications are programs under `shoal run`, and make more new files.
 pub const RING_SEEDS: Range<u64> = 1 << 33..1 << 34;
 
@@ -111,6 +114,12 @@ impl Plan {
             let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
             faults.push((Fault::AmbushHelper, 1 + all * one_of(random, &[1, 1, 8])));
         }
+        if SPREAD_SEEDS.contains(&seed) {
+            shape.servers = random.random_range(2..=4);
+            deeds.extend([(Deed::Follow, one_of(random, &[0, 1 + all / 2])), (Deed::Mkdir, 1 + all / 16)]);
+            let all: u32 = faults.iter().map(|(_, weight)| weight).sum();
+            faults.push((Fault::AmbushLocks, 1 + all * one_of(random, &[1, 4, 100])));
+        }
         if RING_SEEDS.contains(&seed) {
             deeds.push((Deed::Ingest, 1 + all / 4));
         }
@@ -131,7 +140,7 @@ impl Plan {
             has_kernels: random.random_ratio(1, 3),
             fault_gap: lease.mul_f64(one_of(random, &[0.05, 0.2, 0.2, 0.7, 2.0])),
             has_queries,
-            has_rings: RING_SEEDS.contains(&seed),
+            has_rings: RING_SEEDS.contains(&seed) || SPREAD_SEEDS.contains(&seed) && seed.is_multiple_of(8),
             shape,
             deeds,
             fills,
@@ -165,6 +174,9 @@ fn suited(mut settings: Settings, seed: u64, random: &mut Random) -> Settings {
         settings.merge_delay = millis(random, &[0, 20, 100, 500]);
         settings.deferral = one_of(random, &[Deferral::Always, Deferral::ByCost, Deferral::ByCost]);
         settings.test_misdeed = one_of(random, &[Misdeed::None, Misdeed::Any]);
+    }
+    if SPREAD_SEEDS.contains(&seed) {
+        (settings.leader_locks_per_s, settings.lock_stripe) = (0, one_of(random, &[256, 256, KIB]));
     }
     if QUERY_SEEDS.contains(&seed) {
         settings.search_window_bytes = one_of(random, &[0, 128, 16 * MIB]);

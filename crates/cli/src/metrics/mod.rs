@@ -165,6 +165,7 @@ fn leader(page: &mut Page, status: &Status) {
 
     page.gauge("shoal_locked_ranges", "Ranges of keys that nodes hold", status.locked_ranges);
     page.gauge("shoal_lock_waiters", "Requests for locks that wait", status.lock_waiters);
+    page.gauge("shoal_lock_servers", "Standbys that grant the locks", status.lock_servers.len() as u64);
     // Programs may wait for one another, and a deleted file stay open, for as long as they like.
     let is_ours = |wants| !matches!(wants, Wanted::FileLock | Wanted::LastClose);
     let longest = status.waits.iter().find(|wait| is_ours(wait.wants)).map_or(0.0, |wait| wait.waited_s);

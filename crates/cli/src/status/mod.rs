@@ -77,6 +77,14 @@ fn describe(status: &status::Status, all: bool) -> Result<String> {
         "Locks    {} ranges held, {} requests waiting",
         status.locked_ranges, status.lock_waiters
     )?;
+    for server in &status.lock_servers {
+        let (address, requests) = (words::name(&server.address), server.requests);
+        writeln!(
+            text,
+            "         {address} grants {} of them, and has had {requests} requests",
+            server.locked_ranges
+        )?;
+    }
     let unmended = Vec::from_iter(status.members.iter().filter(|member| member.has_unsafe_sendfile));
     if let Some(first) = unmended.first() {
         let (name, others) = (words::name(&first.name), unmended.len() - 1);

@@ -103,7 +103,7 @@ impl Core {
         let mut all = pin!(all);
         let polling = poll_fn(|context| {
             let poll = Outbox::holding_writes(|| all.as_mut().poll(context));
-            self.with(|state| state.link.outbox()).inspect(Outbox::write_here);
+            self.with(|state| state.link.lock_servers.outboxes()).write_here();
             poll
         });
         polling.await

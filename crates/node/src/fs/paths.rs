@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
-use shoal_env::Instant;
+use shoal_env::{Instant, Mark};
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::limits::MAX_NAME;
@@ -81,6 +81,16 @@ impl State {
         }
     }
 
+    /// For the rest of a path that has come to another lock server's directory.
+    fn hand_walk_on(&mut self, from: Ino, names: &[&[u8]], aim: Aim) -> Next {
+        let (names, aim) = leaders_part(names, aim);
+        if names.is_empty() || self.locks.is_exclusive(&Key::entry(from, names[0])) || !self.may_look() {
+            return Next::Lock;
+        }
+        self.env.mark(Mark::WalkHandedOn);
+        self.ask_for_walk(from, names, aim, None)
+    }
+
     fn ask_for_walk(&mut self, from: Ino, names: &[&[u8]], aim: Aim, for_user: Option<u32>) -> Next {
         let names = names.iter().map(|name| name.to_vec()).collect();
         Next::Leader(self.walk(Walk { from, names, aim, for_user }))
@@ -107,19 +117,25 @@ impl Node {
         let names = names_in(path);
         let (mut at, mut rest, mut may_ask) = (from, &names[..], true);
         let end = usize::from(aim.changes_name());
-        while rest.len() > end {
-            let next = if may_ask { self.plan(|state| state.plan_walk(at, rest, aim))? } else { Next::Lock };
+        let mut is_handed_on = false;
+        while rest.len() > end || is_handed_on {
+            let next = match std::mem::take(&mut is_handed_on) {
+                true => self.plan(|state| state.hand_walk_on(at, rest, aim))?,
+                false if may_ask => self.plan(|state| state.plan_walk(at, rest, aim))?,
+                false => Next::Lock,
+            };
             match next {
                 // An answer that is lost with our incarnation, or comes after our lease, tells nothing.
                 Next::Leader(answer) => {
-                    if let Ok(Reply::Walked(Walked { steps, at: reached, .. })) = answer.await {
+                    if let Ok(Reply::Walked(Walked { steps, at: reached, goes_on, .. })) = answer.await {
                         (at, rest) = (reached, rest.get(steps..).ok_or_else(Error::unexpected)?);
+                        is_handed_on = goes_on && steps > 0;
                     }
                 }
                 Next::Lock => {}
                 Next::LockAll => may_ask = false,
             }
-            if rest.len() > end {
+            if rest.len() > end && !is_handed_on {
                 let must_be_directory = rest.len() > 1 || aim == Aim::Pass;
                 (at, rest) = (self.step(at, rest[0], must_be_directory).await?, &rest[1..]);
             }
@@ -145,28 +161,33 @@ impl Node {
     /// [`Aim::Add`] for making the last name.
     ///
     /// It changes no answer, and may be given up at any time.
-    pub async fn lock_path(&self, from: Ino, path: &[u8], aim: Aim, user: u32) {
+    pub async fn lock_path(&self, mut from: Ino, path: &[u8], aim: Aim, user: u32) {
         let names = names_in(path);
-        let (names, aim) = leaders_part(&names, aim);
-        let ask = |state: &mut State| match state.may_look() && !names.is_empty() {
-            true => state.ask_for_walk(from, names, aim, Some(user)),
-            false => Next::Lock,
-        };
-        if let Ok(Next::Leader(answer)) = self.plan(ask) {
-            let _ = answer.await;
+        let (mut names, aim) = leaders_part(&names, aim);
+        loop {
+            let ask = |state: &mut State| match state.may_look() && !names.is_empty() {
+                true => state.ask_for_walk(from, names, aim, Some(user)),
+                false => Next::Lock,
+            };
+            let Ok(Next::Leader(answer)) = self.plan(ask) else { return };
+            let Ok(Reply::Walked(Walked { steps: steps @ 1.., at, goes_on: true, .. })) = answer.await else {
+                return;
+            };
+            self.core.env.mark(Mark::WalkHandedOn);
+            (from, names) = (at, names.get(steps..).unwrap_or_default());
         }
     }
 
     /// Sends any request that `plan` makes. A node that can't ask goes by locks, and waits or fails there.
     fn plan(&self, plan: impl FnOnce(&mut State) -> Next) -> Result<Next> {
-        let (next, outbox) = self.core.with(|state| {
+        let (next, outboxes) = self.core.with(|state| {
             state.check_alive()?;
             let is_ready = !state.leaving && state.has_lease(state.env.now());
             let next = if is_ready { plan(state) } else { Next::Lock };
-            let outbox = matches!(next, Next::Leader(_)).then(|| state.link.outbox()).flatten();
-            Ok::<_, Error>((next, outbox))
+            let outboxes = matches!(next, Next::Leader(_)).then(|| state.link.lock_servers.outboxes());
+            Ok::<_, Error>((next, outboxes))
         })?;
-        outbox.inspect(|outbox| outbox.write_here());
+        outboxes.inspect(|outboxes| outboxes.write_here());
         Ok(next)
     }
 

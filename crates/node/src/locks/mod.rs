@@ -100,6 +100,10 @@ impl Locks {
         self.held.range(..=key).next_back().map(|(_, lock)| lock).filter(|lock| *key < lock.end)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (KeyRange, Mode)> {
+        self.held.iter().map(|(start, lock)| (start.clone()..lock.end.clone(), lock.mode))
+    }
+
     pub fn is_exclusive(&self, key: &Key) -> bool {
         self.at(key).is_some_and(|lock| lock.mode == Mode::Exclusive)
     }
@@ -377,7 +381,7 @@ impl State {
             (self.locks.shed_from, self.locks.held_before) = (None, 0);
             self.shed_down_to(most);
         }
-        self.locks.held.iter().map(|(start, lock)| (start.clone()..lock.end.clone(), lock.mode)).collect()
+        self.locks.all().collect()
     }
 
     fn shed_down_to(&mut self, most: usize) {
@@ -423,6 +427,6 @@ impl State {
                 }
             }
         }
-        self.link.release(ranges, keep_shared);
+        self.link.lock_servers.release(ranges, keep_shared);
     }
 }

@@ -19,8 +19,10 @@ impl State {
         !self.unused_inos.is_empty() || self.life.is_none()
     }
 
-    fn ask_for_inos(&mut self) {
-        if self.life.is_some() && !self.link.awaits(|call| matches!(call, Call::Inodes { .. })) {
+    pub fn ask_for_inos(&mut self) {
+        if self.life.is_some()
+            && !self.link.awaits(|call| matches!(call, Call::Inodes { .. } | Call::Claim(_)))
+        {
             // Doubling keeps the numbers dense, though a node that goes away takes some with it.
             let count = self.purse.inos_granted.max(INODE_GROUP).min(self.settings.inode_grant);
             drop(self.link.call(Call::Inodes { count }, self.env.now()));

@@ -121,7 +121,7 @@ impl Core {
         let mut op = Op::new(self, pages_of);
         op.among = among;
         loop {
-            let (wait, outbox) = {
+            let (wait, outboxes) = {
                 let state = &mut *Shut::new(self.state.lock());
                 op.untold.take().inspect(|untold| state.end_waiting(*untold));
                 let mut txn = Txn::new(state, &op);
@@ -131,12 +131,12 @@ impl Core {
                     Err(Stop::Missed(miss)) => {
                         let used = std::mem::take(&mut txn.used);
                         drop(txn);
-                        (op.prepare(state, *miss, used), state.link.outbox())
+                        (op.prepare(state, *miss, used), state.link.lock_servers.outboxes())
                     }
                 }
             };
-            if let (Wait::Grant(_) | Wait::GrantOrPages(..), Some(outbox)) = (&wait, outbox) {
-                outbox.write_here();
+            if let Wait::Grant(_) | Wait::GrantOrPages(..) = &wait {
+                outboxes.write_here();
             }
             // Boxed, so that the future of an operation that never waits stays small.
             Box::pin(op.wait(wait, effect)).await?;

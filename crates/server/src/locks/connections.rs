@@ -164,6 +164,21 @@ impl Locks {
         self.with(|state| state.depart(holders));
     }
 
+    /// The locks on keys go to other servers, or come back from them. No connection is served any more, and nothing
+    /// is granted until every node has made a new one.
+    pub fn start_over(&self) {
+        self.with(|state| {
+            for (holder, connection) in &mut state.connections {
+                if let Stage::Open(_) = connection.stage {
+                    connection.stage = Stage::Broken;
+                    state.file_locks.hang_up(*holder);
+                }
+            }
+            state.table.begin_recovery();
+            state.name_filters.distrust(self.env.now());
+        });
+    }
+
     /// Every node has declared its locks, or is fenced.
     pub fn end_recovery(&self) {
         self.with(|state| {

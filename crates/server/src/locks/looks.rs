@@ -30,12 +30,15 @@ impl Locks {
             _ => None,
         });
         let is_given = |entry: &Entry| entry.ino < self.published.read().state.accounts.next_ino;
-        let offered = named.filter(is_given).and_then(|Entry { ino, file_type }| {
-            // Somebody who only passes through a directory should not be in the way of those who add to it.
-            let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
-            let need = Need { range: range::body(ino), intent: Intent::Pass, wish };
-            Some((range::body(ino), self.offer(holder, id, need)?))
-        });
+        let offered = named.filter(|entry| self.grants(entry.ino)).filter(is_given).and_then(
+            |Entry { ino, file_type }| {
+                // Somebody who only passes through a directory should not be in the way of those who add to it.
+                let wish =
+                    if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
+                let need = Need { range: range::body(ino), intent: Intent::Pass, wish };
+                Some((range::body(ino), self.offer(holder, id, need)?))
+            },
+        );
         if let Some((keys, mode)) = offered {
             found.extend(self.read_granted(holder, keys, mode).await);
         }

@@ -1,4 +1,5 @@
-//! The leader's locks: on keys (`table`), and those that programs take on files (`file_locks`).
+//! Locks on keys (`table`), and those that programs take on files (`file_locks`). The leader has both. While the first
+//! kind is spread (`crate::spread`), each lock server has a part of them, and runs this same code.
 //!
 //! Both are plain state machines. [`Locks`] keeps them under one mutex, which covers nothing else, and
 //! sends what they decide. So messages leave in the order in which they were decided, and renewing a
@@ -12,6 +13,7 @@ mod connections;
 mod file_locks;
 mod looks;
 mod name_filter;
+mod requests;
 mod table;
 mod walks;
 
@@ -22,20 +24,22 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shoal_disk::Volume;
-use shoal_env::{Env, Lane, Mark, Signal};
+use shoal_env::{Env, Instant, Lane, Mark, Signal};
 use shoal_format::file_lock::LockCall;
 use shoal_format::key::range;
 use shoal_format::lock::{Granted, Mode, Need, Release};
 use shoal_format::shard::TreeUpdate;
-use shoal_format::status::Wanted;
+use shoal_format::spread::LockMap;
+use shoal_format::status::{Wait, Wanted};
 use shoal_format::wire::{Grant, Ticket, ToNode};
-use shoal_format::{Ino, KeyRange, Settings};
+use shoal_format::{Ino, Key, KeyRange, Settings};
 use tokio::sync::oneshot;
 
 pub use self::connections::Declared;
 use self::connections::{Connection, Wakeup, Wakeups};
 use self::file_locks::FileLocks;
 use self::name_filter::NameFilters;
+pub use self::requests::{Request, broken, serve_connection};
 use self::table::{Action, Table};
 pub use self::table::{Holder, Waiting};
 use crate::view;
@@ -51,6 +55,10 @@ const SPINS: u32 = 4000;
 /// Between two steps of a long task, so that others get the mutex and the thread.
 const PAUSE: Duration = Duration::from_micros(200);
 
+/// The waits that an operator is told of, and the holders that are named for each.
+pub const WAITS: usize = 32;
+const HOLDERS: usize = 4;
+
 pub struct Locks {
     env: Env,
     published: view::Reader,
@@ -58,6 +66,8 @@ pub struct Locks {
     volume: Volume,
     /// For the reads that a node is waiting for.
     prompt_volume: Volume,
+    /// For a lock server: the map, and its place there.
+    part: Option<(LockMap, usize)>,
     state: Mutex<State>,
     /// The busy directories that heartbeats have named since the last tick.
     stamped: Mutex<Vec<(Holder, Ino)>>,
@@ -88,6 +98,21 @@ pub struct Report {
     pub longest_waits: Vec<Waiting>,
 }
 
+impl Report {
+    pub fn waits(self, names: &BTreeMap<Holder, &String>, now: Instant) -> Vec<Wait> {
+        let name = |holder| names.get(&holder).map_or("a node that has left".into(), |name| name.to_string());
+        let describe = |Waiting { waiter, wants, ino, holders, since }| Wait {
+            waiter: name(waiter),
+            wants,
+            ino,
+            holder_count: holders.len() as u64,
+            holders: holders.into_iter().take(HOLDERS).map(name).collect(),
+            waited_s: (now - since).as_secs_f64(),
+        };
+        self.longest_waits.into_iter().map(describe).collect()
+    }
+}
+
 /// The connection has ended, or its node has connected again or is fenced.
 #[derive(Debug)]
 pub struct Disconnected;
@@ -99,6 +124,7 @@ impl Locks {
         settings: &Settings,
         published: view::Reader,
         [volume, prompt_volume]: [Volume; 2],
+        part: Option<(LockMap, usize)>,
         recovering: bool,
     ) -> Self {
         let state = Mutex::new(State {
@@ -109,7 +135,27 @@ impl Locks {
             wakeups: Wakeups::new(),
         });
         let (stamped, fell_behind) = Default::default();
-        Self { env: env.clone(), published, volume, prompt_volume, state, stamped, fell_behind }
+        Self { env: env.clone(), published, volume, prompt_volume, part, state, stamped, fell_behind }
+    }
+
+    /// Whether this inode's keys are granted here.
+    pub fn grants(&self, ino: Ino) -> bool {
+        self.part.as_ref().is_none_or(|(map, place)| map.place_of(ino) == *place)
+    }
+
+    /// Whether all these keys are, and none is of an inode that nobody was given.
+    pub fn may_hold(&self, keys: &KeyRange) -> bool {
+        keys.end <= Key::inode(self.published.read().state.accounts.next_ino)
+            && self.grants(keys.start.ino)
+            && self
+                .part
+                .as_ref()
+                .is_none_or(|(map, _)| keys.end <= Key::inode(map.stretch(keys.start.ino).end))
+    }
+
+    /// Up to `most`, in order.
+    pub fn busy_directories(&self, most: usize) -> Vec<Ino> {
+        self.state.lock().table.busy_directories().take(most).collect()
     }
 
     /// Does the work that calls have left over. It never returns.
@@ -130,9 +176,14 @@ impl Locks {
         &self,
         holder: Holder,
         id: u64,
-        needs: Vec<Need>,
+        mut needs: Vec<Need>,
         looked: Option<oneshot::Sender<Option<Mode>>>,
     ) -> Result<(), Disconnected> {
+        if let Some((map, _)) = &self.part {
+            for need in &mut needs {
+                need.wish = range::clip(&need.wish, &range::inodes(map.stretch(need.range.start.ino)));
+            }
+        }
         let now = self.env.now();
         self.with(|state| {
             state.connection(holder)?.looks.extend(looked.map(|looked| (id, looked)));
@@ -204,13 +255,12 @@ impl Locks {
         self.state.lock().table.openers(ino)
     }
 
-    /// With up to `most` waits.
-    pub fn report(&self, most: usize) -> Report {
+    pub fn report(&self) -> Report {
         let State { table, file_locks, .. } = &*self.state.lock();
-        let mut longest_waits = table.longest_waits(most);
-        longest_waits.extend(file_locks.longest_waits(most));
+        let mut longest_waits = table.longest_waits(WAITS);
+        longest_waits.extend(file_locks.longest_waits(WAITS));
         longest_waits.sort_by_key(|waiting| (waiting.wants == Wanted::LastClose, waiting.since));
-        longest_waits.truncate(most);
+        longest_waits.truncate(WAITS);
         let (ranges, waiters) = table.counts();
         let waiters = waiters + file_locks.waiter_count();
         Report { is_recovering: table.is_recovering(), ranges, waiters, longest_waits }
@@ -305,9 +355,9 @@ impl Locks {
                     *leaves = items.leaves(&volume, range, LEAVES);
                 }
             }
-            let mut main = TreeUpdate(items.main);
+            let (mut main, upto) = (TreeUpdate(items.main), items.upto);
             main.trim(told);
-            ToNode::Grant(Grant { id, serial, ranges, fresh, main })
+            ToNode::Grant(Grant { id, serial, ranges, fresh, main, upto })
         });
         let wakeup = match connection.looks.remove(&id) {
             Some(look) => Wakeup::Look(look, unread),

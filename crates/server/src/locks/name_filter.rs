@@ -144,6 +144,12 @@ impl NameFilters {
         is_vacant
     }
 
+    /// Any name may be made from now on without our hearing of it, until the next grant. Only grants make a filter due.
+    pub fn distrust(&mut self, now: Instant) {
+        self.grant(&range::all(), Mode::Exclusive, now);
+        self.due.clear();
+    }
+
     /// Forgets some of the directories that have gone quiet.
     fn look_over(&mut self, now: Instant) {
         let from = self.next_looked_over;

@@ -8,6 +8,7 @@
 //! can be repeated, so a new leader just carries on.
 
 mod leases;
+mod lock_servers;
 mod notices;
 mod outages;
 mod roster;
@@ -21,11 +22,13 @@ use shoal_disk::{Result, Volume};
 use shoal_env::{Env, Instant, Mark, Milestone, Signal};
 use shoal_format::accounts::Standing;
 use shoal_format::record::Record;
+use shoal_format::spread::LockMap;
 use shoal_format::wire::ToNode;
 use shoal_format::{ExtentSet, Incarnation, Settings};
 use tracing::warn;
 
 use self::leases::with_slack;
+pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
 pub use self::notices::Posted;
 use self::outages::Outages;
@@ -49,6 +52,7 @@ pub struct Members {
     events: Arc<Events>,
     pub roster: Mutex<Roster>,
     pub notices: Notices,
+    pub lock_servers: LockServers,
     /// A member has been closed.
     closed: Signal,
 }
@@ -71,15 +75,42 @@ impl Members {
         took_lead: Instant,
     ) -> Self {
         let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
-        let (notices, closed) = Default::default();
-        let members =
-            Self { env, settings, volume, published, journal, locks, events, roster, notices, closed };
+        let (notices, lock_servers, closed) = Default::default();
+        let members = Self {
+            env,
+            settings,
+            volume,
+            published,
+            journal,
+            locks,
+            events,
+            roster,
+            notices,
+            lock_servers,
+            closed,
+        };
         members.announce_closed();
         members
     }
 
     pub fn with_roster<T>(&self, change: impl FnOnce(&mut Roster) -> T) -> T {
         change(&mut self.roster.lock())
+    }
+
+    /// Has the servers of `map` grant the locks on keys, or with `None` ourselves. To the nodes it is like a failover.
+    pub fn move_locks(&self, map: Option<LockMap>) {
+        self.with_roster(|roster| {
+            self.locks.start_over();
+            roster.move_locks(map);
+            self.end_recovery_if_due(roster);
+        });
+    }
+
+    /// Under the roster's mutex, or the locks might have moved meanwhile.
+    fn end_recovery_if_due(&self, roster: &Roster) {
+        if roster.have_all_declared() {
+            self.locks.end_recovery();
+        }
     }
 
     /// For each batch that is published.
@@ -196,9 +227,9 @@ fn judge(
 
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
-        let is_needed = seat
-            .holder
-            .map_or(seat.undeclared && awaited.undeclared, |holder| awaited.holders.contains(&holder));
+        let is_needed = seat.undeclared && awaited.undeclared
+            || seat.holder.is_some_and(|holder| awaited.holders.contains(&holder))
+            || members.lock_servers.await_node(*who);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
@@ -252,12 +283,9 @@ pub async fn reclaim(members: Arc<Members>) -> Result<()> {
         let pieces = members.closed.until(unfinished).await;
         let closed: Vec<Incarnation> = pieces.iter().map(|(who, _)| *who).collect();
         try_join_all(members.volume.disks().map(|disk| disk.fence(&closed))).await?;
-        let (holders, have_all_declared) =
-            members.with_roster(|roster| (roster.remove(&closed), roster.have_all_declared()));
+        let holders = members.with_roster(|roster| roster.remove(&closed));
         members.locks.depart(&holders);
-        if have_all_declared {
-            members.locks.end_recovery();
-        }
+        members.with_roster(|roster| members.end_recovery_if_due(roster));
         let records =
             pieces.into_iter().map(|(who, space)| members.journal.append(Record::Reclaimed { who, space }));
         try_join_all(records).await.expect("a closed member's grant changes only here");

@@ -5,7 +5,7 @@
 //! they keep one for as long as a program has it open or stands in it. So a new owner waits for all.
 //!
 //! Some calls end a file at the size that the kernel last saw. Those need it open, and a lock does say
-//! who may have it open.
+//! who may have it open. If the locks are spread, we ask that lock's server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use shoal_env::Signal;
 use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode};
 use shoal_format::{Incarnation, Ino};
+use tokio::sync::oneshot;
 
 use super::Members;
 use super::roster::{Roster, Seat};
@@ -53,14 +54,29 @@ pub struct Posted {
     ticket: Ticket,
     notice: Notice,
     told: BTreeSet<Holder>,
+    openers: Openers,
     answers: Arc<Answers>,
     /// Those that it may concern, with and without a lease.
     awaited: Vec<Incarnation>,
     lapsed: Vec<Incarnation>,
 }
 
+/// Who may have the file open.
+enum Openers {
+    /// Our own table says.
+    Here,
+    Asked(oneshot::Receiver<Vec<Incarnation>>),
+    These(Vec<Incarnation>),
+    All,
+}
+
 impl Drop for Posted {
     fn drop(&mut self) {
+        // The sender has gone, but the commit that followed its notice may well be in.
+        if let Openers::Asked(_) = self.openers {
+            self.openers = Openers::All;
+            self.members.clone().with_roster(|roster| self.tell(roster));
+        }
         self.members.notices.posted.lock().remove(&self.ticket.number);
     }
 }
@@ -71,18 +87,28 @@ impl Posted {
             (Ticket { ino, number: members.env.random() }, Default::default());
         let answers = Arc::<Answers>::default();
         members.notices.posted.lock().insert(ticket.number, answers.clone());
+        let openers = match &roster.lock_map {
+            _ if notice == Notice::Owner => Openers::All,
+            Some(map) => Openers::Asked(members.lock_servers.ask_for_openers(map.place_of(ino), ino)),
+            None => Openers::Here,
+        };
         let mut posted =
-            Self { members: members.clone(), by, ticket, notice, told, answers, awaited, lapsed };
+            Self { members: members.clone(), by, ticket, notice, told, openers, answers, awaited, lapsed };
         posted.tell(roster);
         posted
     }
 
     fn tell(&mut self, roster: &Roster) {
         let (openers, now) = (self.members.locks.openers(self.ticket.ino), self.members.env.now());
-        let is_opener = |seat: &Seat| seat.holder.map_or(seat.undeclared, |holder| openers.contains(&holder));
+        let is_opener = |who: &Incarnation, seat: &Seat| match &self.openers {
+            Openers::Here => seat.undeclared || seat.holder.is_some_and(|holder| openers.contains(&holder)),
+            Openers::Asked(_) => false,
+            Openers::These(openers) => openers.contains(who),
+            Openers::All => true,
+        };
         let others = roster.seats.iter().filter(|(who, _)| **who != self.by);
         (self.awaited, self.lapsed) = Default::default();
-        for (who, seat) in others.filter(|(_, seat)| self.notice == Notice::Owner || is_opener(seat)) {
+        for (who, seat) in others.filter(|(who, seat)| is_opener(who, seat)) {
             let is_past = |stretch| now > roster.leases.end(*who, seat.last_heard, stretch);
             // Whatever its clock, it will know that it was away, and look at its open files by itself.
             let is_spared = self.notice != Notice::Owner && is_past(|lease| lease.saturating_mul(2));
@@ -97,6 +123,10 @@ impl Posted {
     /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
     pub async fn answered(mut self) -> Reply {
         let members = self.members.clone();
+        if let Openers::Asked(answer) = &mut self.openers {
+            self.openers = answer.await.map_or(Openers::All, Openers::These);
+            members.with_roster(|roster| self.tell(roster));
+        }
         loop {
             let all_noted = self.answers.arrived.until(|| {
                 let noted = self.answers.noted.lock();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use shoal_env::{Instant, Outbox};
 use shoal_format::accounts::Accounts;
+use shoal_format::spread::LockMap;
 use shoal_format::wire::ToNode;
 use shoal_format::{Incarnation, Settings};
 
@@ -18,6 +19,9 @@ pub struct Roster {
     pub sweepers: BTreeMap<Incarnation, Holder>,
     /// How many seats are undeclared.
     undeclared: usize,
+    /// Who grants the locks on keys, if we don't, and how often that has changed.
+    pub lock_map: Option<LockMap>,
+    pub moves: u64,
 }
 
 pub struct Seat {
@@ -25,7 +29,7 @@ pub struct Seat {
     pub holder: Option<Holder>,
     /// Every lease that it has was asked for before this.
     pub last_heard: Instant,
-    /// It may hold locks from an earlier leader, and hasn't said which.
+    /// It may hold locks from an earlier leader or map, and hasn't said which.
     pub undeclared: bool,
     /// It is being fenced, and gets no more leases.
     pub closing: bool,
@@ -53,12 +57,22 @@ impl Roster {
         let seat = |(who, _)| (who, Seat { undeclared: true, ..Seat::new(took_lead) });
         let seats: BTreeMap<_, _> = accounts.open_nodes().map(seat).collect();
         let leases = Leases::new(accounts, settings.lease, took_lead);
-        Self { undeclared: seats.len(), seats, leases, outboxes: BTreeMap::new(), sweepers: BTreeMap::new() }
+        Self {
+            undeclared: seats.len(),
+            seats,
+            leases,
+            outboxes: BTreeMap::new(),
+            sweepers: BTreeMap::new(),
+            lock_map: None,
+            moves: 0,
+        }
     }
 
     /// The seat of `who`, if `holder` still speaks for it.
     pub fn seat(&mut self, who: Incarnation, holder: Holder) -> Option<&mut Seat> {
-        self.seats.get_mut(&who).filter(|seat| seat.holder == Some(holder) && !seat.closing)
+        self.seats
+            .get_mut(&who)
+            .filter(|seat| seat.holder == Some(holder) && !seat.closing && !seat.undeclared)
     }
 
     /// Whether `who` is being fenced, or has connected again since it sent this hello.
@@ -91,6 +105,14 @@ impl Roster {
         let holders = Vec::from_iter(seats.iter().filter_map(|seat| seat.holder));
         holders.iter().for_each(|holder| _ = self.outboxes.remove(holder));
         holders
+    }
+
+    /// Has every node that was welcomed connect again, under `map`.
+    pub fn move_locks(&mut self, map: Option<LockMap>) {
+        (self.lock_map, self.moves) = (map, self.moves + 1);
+        self.outboxes.values().for_each(|outbox| outbox.send(&ToNode::LocksMoved));
+        self.seats.values_mut().for_each(|seat| seat.undeclared |= seat.holder.is_some());
+        self.undeclared = self.seats.values().filter(|seat| seat.undeclared).count();
     }
 
     pub fn have_all_declared(&self) -> bool {

@@ -10,20 +10,19 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::channel::mpsc::{self, UnboundedSender};
 use parking_lot::Mutex;
 use shoal_disk::recover::HeadStart;
 use shoal_disk::{Access, Meter, Volume};
-use shoal_env::{Env, FrameReader, Lane, Listener, Outbox, Side, Signal, Stream};
+use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
 use shoal_format::follow::{CatchUp, Update};
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Cost, Greeting, Hello, Invitation, Purpose};
-use shoal_format::{Settings, Term, codec};
+use shoal_format::{Settings, Term};
 use tracing::{debug, info};
 
 use super::{Role, SearchThreads, Searches};
+use crate::duty::Duty;
 use crate::view::{Publisher, Reader};
 
 /// The questions to the leader, by number.
@@ -73,53 +72,16 @@ impl Followed {
     }
 }
 
-/// Follows whoever leads, until it is dropped. It accepts connections only while it has a copy.
-pub async fn stand_by(
-    env: &Env,
-    settings: &Settings,
-    observer: &Volume,
-    address: &str,
-    followed: &Followed,
-    listener: &mut dyn Listener,
-) -> Infallible {
-    let (copies, mut next_copy) = mpsc::unbounded();
-    let follower = Follower {
-        env: env.clone(),
-        settings: settings.clone(),
-        observer: observer.clone(),
-        address: address.into(),
-        copies,
-        followed: followed.clone(),
-    };
-    let _following = env.start(Lane::Prompt, follower.run());
-    let mut copy: Option<Arc<Searches>> = None;
-    loop {
-        let serving = async {
-            let Some(searches) = copy else { return std::future::pending().await };
-            shoal_env::serve(env, listener, |stream| admit(searches.clone(), stream)).await
-        };
-        copy = tokio::select! {
-            biased;
-            Some(next) = next_copy.next() => next,
-            never = serving => match never {},
-        };
-    }
-}
-
-/// Anybody who takes us for the leader is hung up on.
-async fn admit(searches: Arc<Searches>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
-    let mut stream = searches.env.secure(stream, Side::Server).await?;
-    shoal_env::write_frame(&mut stream, &Invitation).await?;
-    let (mut reader, outbox, writing) = shoal_env::split(stream);
-    let ours = searches.threads.volumes[0].id();
-    let who = match codec::decode(&reader.read_bytes().await?, "hello") {
-        Ok(Hello { version: PROTOCOL_VERSION, volume, purpose: Purpose::Search(who) }) if volume == ours => {
-            who
-        }
-        _ => return Err(io::Error::other("we answer only searches")),
-    };
-    outbox.send(&Greeting::Searching);
-    Ok(async move { drop(super::serve(searches, who, reader, outbox, writing).await) })
+/// Follows whoever leads, until it is dropped. `copy` has what to answer from, while there is any.
+pub async fn follow(
+    env: Env,
+    settings: Settings,
+    observer: Volume,
+    address: String,
+    copy: Arc<Duty<Searches>>,
+    followed: Followed,
+) {
+    Follower { env, settings, observer, address, copy, followed }.run().await
 }
 
 struct Follower {
@@ -127,7 +89,7 @@ struct Follower {
     settings: Settings,
     observer: Volume,
     address: String,
-    copies: UnboundedSender<Option<Arc<Searches>>>,
+    copy: Arc<Duty<Searches>>,
     followed: Followed,
 }
 
@@ -138,7 +100,7 @@ impl Follower {
             if let Some(leader) = lead.address.filter(|leader| *leader != self.address) {
                 let Err(why) = self.connect(&leader).await;
                 debug!("not following {leader}: {why}");
-                let _ = self.copies.unbounded_send(None);
+                self.copy.set(None);
             }
             // Sending the whole state is dear, so a follower that keeps failing must not ask for it often.
             self.env.sleep(self.settings.leader_timeout).await;
@@ -194,7 +156,7 @@ impl Follower {
             unreachable!()
         };
         info!(event = "answering_searches", term = term.0, "answering searches for the leader");
-        let _ = self.copies.unbounded_send(Some(searches.clone()));
+        self.copy.set(Some(searches.clone()));
 
         loop {
             let (number, count) = {
@@ -205,7 +167,7 @@ impl Follower {
             let Update::Changes { directories, batches, last_batch } =
                 ask(CatchUp { has_state: true, searches: count }).await?
             else {
-                let _ = self.copies.unbounded_send(None);
+                self.copy.set(None);
                 return Ok(());
             };
             for (commit, changes) in directories.iter().map(|noted| &**noted) {

@@ -33,7 +33,7 @@ use self::directories::Directories;
 use self::followers::Followers;
 pub use self::followers::feed;
 use self::following::Freshness;
-pub use self::following::{Followed, stand_by};
+pub use self::following::{Followed, follow};
 use self::recent::Recent;
 use self::upper::UpperPages;
 use crate::view;

@@ -44,7 +44,8 @@ impl Session<'_> {
                 Err(error) => return Err(broken(error)),
             },
             Call::Space(call) => space::grant(&parts.allocator, self.who, call).await,
-            Call::Inodes { count } => return self.grant_inodes(id, count).await.map(|()| None),
+            Call::Inodes { count } => return self.grant_inodes(id, count).await,
+            Call::Claim(_) => return Err(broken("a call for a lock server")),
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)
@@ -117,15 +118,24 @@ impl Session<'_> {
         Ok(Reply::Committed { number, news: self.parts.backlog.news() })
     }
 
-    async fn grant_inodes(&self, id: u64, count: u64) -> io::Result<()> {
-        let count = count.clamp(1, 1 << 24).next_multiple_of(INODE_GROUP);
+    async fn grant_inodes(&self, id: u64, count: u64) -> io::Result<Option<Reply>> {
+        let mut count = count.clamp(1, 1 << 24).next_multiple_of(INODE_GROUP);
         let journal = &self.parts.journal;
+        if let Some(map) = &self.lock_map {
+            let next = journal.ahead(|accounts| accounts.next_ino).0;
+            count = count.min(map.stretch(next).end.0 - next.0);
+        }
         loop {
             let (end, ticket) =
                 journal.enqueue(Record::InodesGranted { count }, |a| a.next_ino).await.map_err(broken)?;
             journal.durable(ticket).await;
-            if self.parts.locks.grant_fresh(self.holder, id, Ino(end.0 - count)..end)? {
-                return Ok(());
+            let start = Ino(end.0 - count);
+            if let Some(map) = &self.lock_map {
+                // Another grant may have come between.
+                return Ok(Some(Reply::Inodes(start..end.min(map.stretch(start).end))));
+            }
+            if self.parts.locks.grant_fresh(self.holder, id, start..end)? {
+                return Ok(None);
             }
         }
     }

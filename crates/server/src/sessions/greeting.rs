@@ -8,8 +8,9 @@ use shoal_env::{Mark, Outbox};
 use shoal_format::accounts::Standing;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::record::Record;
+use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
-use shoal_format::{Incarnation, Key, codec};
+use shoal_format::{Incarnation, codec};
 use tracing::{error, info};
 
 use super::{Parts, broken, changes};
@@ -22,7 +23,9 @@ const COMMIT_OVERHEAD: u64 = 64;
 
 /// Whom a hello leaves connected.
 pub enum Peer {
-    Node(Incarnation, Holder),
+    Node(Incarnation, Holder, Option<LockMap>),
+    /// A standby that would grant locks at this address.
+    LockServer(String),
     /// A member's connection for searches.
     Searcher(Incarnation),
     /// A standby that would answer searches at this address.
@@ -57,6 +60,10 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
                 outbox.send(&Greeting::Searching);
                 return Ok(Some(Peer::Follower(address)));
             }
+            Hello { purpose: Purpose::ServeLocks { address }, .. } => {
+                return Ok(Some(Peer::LockServer(address)));
+            }
+            Hello { purpose: Purpose::Locks(_), .. } => return Err(broken("a hello for a lock server")),
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(parts, order).await)
             }
@@ -110,14 +117,21 @@ async fn welcome(
     outbox: &Outbox,
 ) -> io::Result<Option<Peer>> {
     // Unused numbers are granted on the assumption that nobody holds them.
-    let unused = Key::inode(parts.published.read().state.accounts.next_ino);
-    if declared.locks.iter().any(|(keys, _)| keys.end > unused) {
+    if !declared.locks.iter().all(|(keys, _)| parts.locks.may_hold(keys)) {
         return Err(broken("the node claims inodes that nobody was given"));
+    }
+    let (moves, lock_map) = parts.members.with_roster(|roster| (roster.moves, roster.lock_map.clone()));
+    if lock_map.is_some() {
+        declared.locks = &[];
     }
     let slot_if_in_time = |roster: &Roster| {
         // Looked up under the roster's mutex, or a member fenced just now would get a seat again.
         let slot = parts.published.read().state.accounts.open(who).map_err(broken)?.slot;
-        if roster.is_too_late(who, attempt) { Err(broken("the hello is too late")) } else { Ok(slot) }
+        if roster.is_too_late(who, attempt) || roster.moves != moves {
+            Err(broken("the hello is too late"))
+        } else {
+            Ok(slot)
+        }
     };
     let declaration = parts.locks.begin_declaration(who);
     while !declared.is_empty() {
@@ -139,11 +153,19 @@ async fn welcome(
         let (slot, holder) = (slot_if_in_time(roster)?, declaration.holder());
         let earlier = roster.connect(who, holder, attempt, outbox.clone(), parts.env.now());
         let (term, lease) = (parts.term, parts.settings.lease);
-        outbox.send(&Greeting::Welcome(Welcome { who, slot, term, lease, max_commit, news }));
+        outbox.send(&Greeting::Welcome(Welcome {
+            who,
+            slot,
+            term,
+            lease,
+            max_commit,
+            news,
+            lock_map: lock_map.clone(),
+        }));
         declaration.accept(earlier, slot, outbox.clone());
         if roster.have_all_declared() {
             parts.locks.end_recovery();
         }
-        Ok(Some(Peer::Node(who, holder)))
+        Ok(Some(Peer::Node(who, holder, lock_map)))
     })
 }

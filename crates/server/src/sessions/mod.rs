@@ -7,20 +7,15 @@ mod calls;
 mod changes;
 mod greeting;
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, future};
 use shoal_disk::Volume;
-use shoal_env::{Env, FrameReader, Mark, Outbox, Side, Stream};
-use shoal_format::key::range;
-use shoal_format::limits::MAX_NAME;
-use shoal_format::lock::{Intent, Mode, Need, Release};
-use shoal_format::record::Refusal;
-use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer, Walk};
-use shoal_format::{Incarnation, Ino, KeyRange, Settings, Term};
-use tokio::sync::{mpsc, oneshot};
+use shoal_env::{Env, FrameReader, Outbox, Side, Stream};
+use shoal_format::spread::LockMap;
+use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
+use shoal_format::{Incarnation, Settings, Term};
 use tracing::debug;
 
 use self::greeting::{Peer, greet};
@@ -28,19 +23,15 @@ use crate::backlog::Backlog;
 use crate::compact::Compactor;
 use crate::election::Heartbeat;
 use crate::journal::{Journal, Notes};
-use crate::locks::{Disconnected, Holder, Locks};
+use crate::locks::{Disconnected, Holder, Locks, Request, broken, serve_connection};
 use crate::members::{Members, Posted, Roster};
 use crate::merge::Merger;
 use crate::search::{self, Searches};
 use crate::space::{Allocator, DiskAdder};
+use crate::spread::Spreader;
 use crate::status::Reporter;
 use crate::view;
 use crate::workers::hiring::Hiring;
-
-/// Calls of one connection that are in progress at once. Beyond it, we stop reading.
-const MAX_CALLS: usize = 4096;
-/// After reading so many messages we let others have the thread, and heartbeats be answered.
-const MESSAGES_AT_ONCE: usize = 64;
 
 /// Those that a request can be for.
 pub struct Parts {
@@ -62,6 +53,7 @@ pub struct Parts {
     pub compactor: Arc<Compactor>,
     pub reporter: Arc<Reporter>,
     pub searches: Arc<Searches>,
+    pub spreader: Arc<Spreader>,
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
@@ -96,7 +88,13 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
     };
     let reading = async move {
         match peer {
-            Some(Peer::Node(who, holder)) => Session { parts, who, holder, outbox }.run(reader).await,
+            Some(Peer::Node(who, holder, lock_map)) => {
+                Session { parts, who, holder, lock_map, outbox }.run(reader).await
+            }
+            Some(Peer::LockServer(address)) => {
+                parts.spreader.offer(address, reader, outbox);
+                Ok(())
+            }
             Some(Peer::Helper { name, threads }) => parts.hiring.employ(name, threads, reader, outbox).await,
             _ => Ok(()),
         }
@@ -105,31 +103,19 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
     futures::try_join!(reading, writing).map(drop)
 }
 
-fn broken(why: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
-}
-
-impl From<Disconnected> for io::Error {
-    fn from(_: Disconnected) -> Self {
-        broken("the node has reconnected, or is fenced")
-    }
-}
-
 /// What a message leaves to be done.
 enum Errand {
     Call(Call),
     Notice(Box<Posted>),
-    /// A request to lock an inode that there has never been.
-    Refuse(Ino),
-    /// Once the keys are granted, if they had to be.
-    Look(KeyRange, Option<oneshot::Receiver<Option<Mode>>>),
-    Walk(Walk),
+    Locks(Request),
 }
 
 struct Session<'a> {
     parts: &'a Arc<Parts>,
     who: Incarnation,
     holder: Holder,
+    /// The map that it was welcomed under.
+    lock_map: Option<LockMap>,
     outbox: Outbox,
 }
 
@@ -141,28 +127,12 @@ impl Drop for Session<'_> {
 }
 
 impl Session<'_> {
-    async fn run(&self, mut reader: FrameReader) -> io::Result<()> {
-        let (queue, mut queued) = mpsc::channel(MAX_CALLS);
-        let reading = async {
-            loop {
-                for _ in 0..MESSAGES_AT_ONCE {
-                    if let Some(call) = self.receive(reader.read().await?)? {
-                        queue.send(call).await.map_err(broken)?;
-                    }
-                }
-                shoal_env::yield_now().await;
-            }
-        };
-        let answering = async {
-            let mut calls = FuturesUnordered::new();
-            loop {
-                tokio::select! {
-                    biased;
-                    Some(answered) = calls.next() => answered?,
-                    Some((id, call)) = queued.recv(), if calls.len() < MAX_CALLS => calls.push(self.reply(id, call)),
-                }
-            }
-        };
+    async fn run(&self, reader: FrameReader) -> io::Result<()> {
+        let serving = serve_connection(
+            reader,
+            |message| ready(self.receive(message)),
+            |(id, errand)| self.reply(id, errand),
+        );
         // A peer that vanished without a word would otherwise keep this task for ever.
         let watching = async {
             loop {
@@ -172,8 +142,7 @@ impl Session<'_> {
         };
         tokio::select! {
             biased;
-            ended = reading => ended,
-            ended = answering => ended,
+            ended = serving => ended,
             ended = watching => ended,
         }
     }
@@ -182,21 +151,9 @@ impl Session<'_> {
         let reply = match errand {
             Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
             Errand::Notice(posted) => Some(Box::pin(posted.answered()).await),
-            Errand::Refuse(ino) => {
-                // A successor may have given out that number, while the node's lease from us still runs.
-                Box::pin(self.parts.heartbeat.confirm()).await;
-                Some(Reply::Refused(Refusal(format!("there is no inode {ino}"))))
-            }
-            Errand::Walk(walk) => {
-                Some(Reply::Walked(Box::pin(self.parts.locks.walk(self.holder, id, walk)).await?))
-            }
-            Errand::Look(keys, granted) => {
-                let mode = match granted {
-                    Some(granted) => granted.await.map_err(broken)?,
-                    None => Some(Mode::Shared),
-                };
-                let found = mode.map(|mode| self.parts.locks.look(self.holder, id, keys, mode));
-                Some(Reply::Found(future::OptionFuture::from(found).await.unwrap_or_default()))
+            Errand::Locks(request) => {
+                let confirm = async { _ = self.parts.heartbeat.confirm().await };
+                Some(self.parts.locks.answer(self.holder, id, request, confirm).await?)
             }
         };
         match reply {
@@ -226,9 +183,6 @@ impl Session<'_> {
     /// Handles what needs no waiting, and gives back the rest.
     fn receive(&self, message: ToServer) -> io::Result<Option<(u64, Errand)>> {
         let (locks, holder) = (&self.parts.locks, self.holder);
-        if let ToServer::Acquire { .. } | ToServer::Look { .. } | ToServer::Walk { .. } = message {
-            self.parts.env.mark(Mark::LockRequest);
-        }
         match message {
             ToServer::Call { id, call: Call::FileLock(call) } => {
                 if call.subject().1.is_empty() {
@@ -248,59 +202,14 @@ impl Session<'_> {
             }
             // When a partition heals, a connection that the node has given up delivers what it still held.
             ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
-            ToServer::Release(releases) => {
-                if releases.len() > Release::MAX_AT_ONCE || releases.iter().any(|it| it.range.is_empty()) {
-                    return Err(broken("an empty release, or too many"));
-                }
-                locks.release(holder, releases)?
+            ToServer::LockServerLost(place) => {
+                self.with_roster(|roster| self.parts.members.lock_servers.note_lost(roster, place, self.who))?
             }
-            ToServer::Acquire { id, needs } => {
-                if let Some(ino) = self.unused_inode(&needs)? {
-                    return Ok(Some((id, Errand::Refuse(ino))));
-                }
-                locks.acquire(holder, id, needs, None)?;
-            }
-            ToServer::Walk { id, walk } => {
-                if walk.names.len() > Walk::MAX_NAMES || walk.names.iter().any(|name| name.len() > MAX_NAME) {
-                    return Err(broken("too long a path"));
-                }
-                let is_unused = walk.from >= self.parts.published.read().state.accounts.next_ino;
-                return Ok(Some((
-                    id,
-                    if is_unused { Errand::Refuse(walk.from) } else { Errand::Walk(walk) },
-                )));
-            }
-            ToServer::Look { keys, .. } if keys.is_empty() => return Err(broken("an empty look")),
-            ToServer::Look { id, keys, need: None } => return Ok(Some((id, Errand::Look(keys, None)))),
-            ToServer::Look { id, keys, need: Some(need) } => {
-                if let Some(ino) = self.unused_inode(std::slice::from_ref(&need))? {
-                    return Ok(Some((id, Errand::Refuse(ino))));
-                }
-                let (granted, mode) = oneshot::channel();
-                locks.acquire(holder, id, vec![need], Some(granted))?;
-                return Ok(Some((id, Errand::Look(keys, Some(mode)))));
+            _ if self.lock_map.is_some() => return Err(broken("the locks are spread")),
+            message => {
+                return Ok(locks.receive(holder, message)?.map(|(id, request)| (id, Errand::Locks(request))));
             }
         }
         Ok(None)
     }
-
-    /// The inode that these are for, if its number hasn't been given out.
-    fn unused_inode(&self, needs: &[Need]) -> io::Result<Option<Ino>> {
-        let ino = inode_of(needs).ok_or_else(|| broken("a malformed request for locks"))?;
-        // Unused numbers are granted without a look at who holds them, even during recovery.
-        Ok((ino >= self.parts.published.read().state.accounts.next_ino).then_some(ino))
-    }
-}
-
-/// The one inode that a well-formed request is about.
-fn inode_of(needs: &[Need]) -> Option<Ino> {
-    let ino = needs.first()?.range.start.ino;
-    let is_sound = |need: &Need| {
-        !need.range.is_empty()
-            && range::covers(&range::whole(ino), &need.range)
-            && range::covers(&need.wish, &need.range)
-            && range::covers(&range::group(ino), &need.wish)
-            && (matches!(need.intent, Intent::Read | Intent::Write) || need.range == range::body(ino))
-    };
-    (needs.len() <= 64 && needs.iter().all(is_sound)).then_some(ino)
 }

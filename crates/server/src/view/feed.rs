@@ -35,6 +35,11 @@ impl<T: Clone> Feed<T> {
 }
 
 impl<T> Subscription<T> {
+    /// `None` once any is missing.
+    pub async fn next(&mut self) -> Option<T> {
+        self.0.recv().await
+    }
+
     /// All that was sent since the last time, or `None` if any is missing.
     pub fn drain(&mut self) -> Option<Vec<T>> {
         let mut all = Vec::new();

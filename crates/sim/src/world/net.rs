@@ -113,6 +113,18 @@ impl World {
         }
     }
 
+    /// Breaks the connections between two machines at once.
+    pub fn reset_between(&self, one: Machine, other: Machine) {
+        for [there, back] in self.connections_of(one) {
+            if there.route.0 == other || there.route.1 == other {
+                for (read, written) in [(&there, &back), (&back, &there)] {
+                    read.end(self, self.now(), true);
+                    written.refuse(self, self.now());
+                }
+            }
+        }
+    }
+
     /// Ends all cuts and jams.
     pub fn heal(&self) {
         self.network.lock().cuts.clear();

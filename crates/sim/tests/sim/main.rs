@@ -29,6 +29,7 @@ mod searches;
 mod seeds;
 mod sizes;
 mod space;
+mod spread;
 mod stores;
 mod streams;
 mod takeovers;

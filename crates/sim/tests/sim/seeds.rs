@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_env::Mark;
-use shoal_sim::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, WALK_SEEDS, run};
+use shoal_sim::{HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, SPREAD_SEEDS, WALK_SEEDS, run};
 
 use crate::pass;
 
@@ -52,6 +52,15 @@ fn seeds_with_many_shards_and_troubled_helping_servers_keep_every_promise() {
     let batch = pass(HELPER_SEEDS.start..HELPER_SEEDS.start + 300, run);
     let of_shards = [ShardSplit, ShardsJoined, ShardsMergedTogether, MiddleLevel];
     for mark in of_shards.into_iter().chain([HelperJobDone, HelperJobRedone, HelperRefused, HelperTooSlow]) {
+        assert!(batch.seeds_with.get(mark) > 30, "{mark:?} in {} seeds", batch.seeds_with.get(mark));
+    }
+}
+
+#[test]
+fn seeds_in_which_standbys_grant_the_locks_keep_every_promise() {
+    use Mark::*;
+    let batch = pass(SPREAD_SEEDS.start..SPREAD_SEEDS.start + 300, run);
+    for mark in [LocksSpread, DirectorySingledOut, LocksTakenBack, LockServerBehind, WalkHandedOn] {
         assert!(batch.seeds_with.get(mark) > 30, "{mark:?} in {} seeds", batch.seeds_with.get(mark));
     }
 }

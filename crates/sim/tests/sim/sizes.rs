@@ -36,7 +36,7 @@ impl OuterCache for Kernel {
     }
 }
 
-async fn followed_file(writer: &Client, follower: &Client) -> (Ino, Arc<AtomicU64>) {
+pub async fn followed_file(writer: &Client, follower: &Client) -> (Ino, Arc<AtomicU64>) {
     let (ino, kept) = (writer.create(Ino::ROOT, "log", FileType::Regular).await.unwrap(), Arc::default());
     follower.node.attach_cache(Kernel(follower.node.clone(), Arc::clone(&kept)));
     follower.node.find(ino).await.unwrap();

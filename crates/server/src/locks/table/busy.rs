@@ -29,6 +29,10 @@ impl Table {
         }
     }
 
+    pub fn busy_directories(&self) -> impl Iterator<Item = Ino> {
+        self.busy.keys().copied()
+    }
+
     /// For a request that has just arrived.
     pub(super) fn note_crowd(&mut self, request: &Request) {
         let (dir, stamps, passes) = (request.ino(), request.has(Intent::Stamp), request.has(Intent::Pass));

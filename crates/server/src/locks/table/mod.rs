@@ -189,6 +189,10 @@ impl Table {
         }
     }
 
+    pub fn begin_recovery(&mut self) {
+        self.recovering = true;
+    }
+
     pub fn end_recovery(&mut self) {
         if std::mem::take(&mut self.recovering) {
             self.sweep();

@@ -44,12 +44,22 @@ impl Locks {
         let mut walker = Walker { locks: self, holder, id, found: Vec::new(), unread: None };
         if let Some(user) = walk.for_user {
             self.env.mark(Mark::PathLocked);
-            walker.lock_path(&walk, user).await?;
-            return Ok(Walked { steps: 0, at: walk.from, found: walker.found, unread: walker.unread });
+            let handed_on = walker.lock_path(&walk, user).await?;
+            let (steps, at) = handed_on.unwrap_or((0, walk.from));
+            return Ok(Walked {
+                steps,
+                at,
+                goes_on: handed_on.is_some(),
+                found: walker.found,
+                unread: walker.unread,
+            });
         }
         self.env.mark(Mark::Walk);
         let (mut steps, mut at) = (0, walk.from);
         for name in &walk.names {
+            if !self.grants(at) {
+                return Ok(Walked { steps, at, goes_on: true, found: walker.found, unread: walker.unread });
+            }
             let aim = if steps + 1 == walk.names.len() { walk.aim } else { Aim::Pass };
             let key = Key::entry(at, name);
             if aim.changes_name() {
@@ -71,7 +81,7 @@ impl Locks {
             }
             (steps, at) = (steps + 1, entry.ino);
         }
-        Ok(Walked { steps, at, found: walker.found, unread: walker.unread })
+        Ok(Walked { steps, at, goes_on: false, found: walker.found, unread: walker.unread })
     }
 }
 
@@ -110,6 +120,9 @@ impl Walker<'_> {
         Entry { ino, file_type }: Entry,
         intent: Intent,
     ) -> Result<(), Disconnected> {
+        if !self.locks.grants(ino) {
+            return Ok(());
+        }
         // A deletion needs to know that the file is open nowhere. A directory's names are other nodes' business.
         let wish = if file_type == FileType::Directory { range::body(ino) } else { range::whole(ino) };
         let need = Need { range: range::body(ino), intent, wish };

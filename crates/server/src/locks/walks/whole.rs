@@ -19,8 +19,13 @@ const WRITE: u16 = 0o2;
 const STICKY: u16 = 0o1000;
 
 impl Walker<'_> {
-    /// The kernel has let `user` search the first directory.
-    pub(super) async fn lock_path(&mut self, walk: &Walk, user: u32) -> Result<(), Disconnected> {
+    /// The kernel has let `user` search the first directory. If the path comes to another lock server's directory, this gives
+    /// the number of names that led there, and the directory.
+    pub(super) async fn lock_path(
+        &mut self,
+        walk: &Walk,
+        user: u32,
+    ) -> Result<Option<(usize, Ino)>, Disconnected> {
         let (mut dir, mut rest) = (walk.from, &walk.names[..]);
         while let Some(name) = rest.split_off_first() {
             let name = Key::entry(dir, name);
@@ -35,11 +40,15 @@ impl Walker<'_> {
             let Some(entry) = self.lock_name(name, intents).await? else { break };
             let goes_on = entry.file_type == FileType::Directory && !rest.is_empty();
             if !goes_on || !self.plainly_may(user, SEARCH, entry.ino).await {
-                return self.lock_file(entry, if removes { Intent::Write } else { Intent::Pass }).await;
+                self.lock_file(entry, if removes { Intent::Write } else { Intent::Pass }).await?;
+                break;
             }
             dir = entry.ino;
+            if !self.locks.grants(dir) {
+                return Ok(Some((walk.names.len() - rest.len(), dir)));
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Whether removing a file is likely to succeed. A call that fails must take no name for writing: a directory

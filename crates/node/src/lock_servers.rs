@@ -1,0 +1,218 @@
+//! Who grants our locks: the leader, on the session's own connection, or standbys, on one each (`server/spread/`).
+//!
+//! Invariants:
+//! - These connections end with the session. So when we declare our locks under a new map, no server of an earlier one
+//!   can reach us any more.
+//! - A standby hears of our last acknowledged commit before anything that we say after it.
+//!
+//! A connection that fails isn't made again. We tell the leader, which takes the locks back. Commits go on meanwhile.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_env::{Outbox, Side};
+use shoal_format::limits::PROTOCOL_VERSION;
+use shoal_format::lock::Release;
+use shoal_format::spread::LockMap;
+use shoal_format::wire::{Call, Hello, Invitation, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::{CommitNo, Incarnation, KeyRange};
+use smallvec::SmallVec;
+use tracing::debug;
+
+use crate::state::{Core, State};
+
+#[derive(Default)]
+pub struct LockServers {
+    map: Option<LockMap>,
+    /// By place in the map. With no map, the only one is the leader's.
+    connections: Vec<Option<Connection>>,
+    /// Our last commit that was acknowledged.
+    pub committed: CommitNo,
+}
+
+struct Connection {
+    outbox: Outbox,
+    /// The serial of its last grant.
+    seen: u64,
+    /// The last commit of ours that it has been told of.
+    told: CommitNo,
+}
+
+/// An operation writes its own requests, which saves waking a thread. It does so once it has let go
+/// of the mutex, which the answer will need.
+pub struct Outboxes(SmallVec<[Outbox; 4]>);
+
+impl Outboxes {
+    pub fn write_here(&self) {
+        self.0.iter().for_each(Outbox::write_here);
+    }
+}
+
+impl LockServers {
+    /// For a new session.
+    pub fn begin(&mut self, map: Option<LockMap>, leader: &Outbox) {
+        self.connections = match &map {
+            Some(map) => map.servers.iter().map(|_| None).collect(),
+            None => vec![Some(Connection { outbox: leader.clone(), seen: 0, told: CommitNo(u64::MAX) })],
+        };
+        self.map = map;
+    }
+
+    pub fn end(&mut self) {
+        self.connections.clear();
+    }
+
+    pub fn map(&self) -> Option<&LockMap> {
+        self.map.as_ref()
+    }
+
+    pub fn outboxes(&self) -> Outboxes {
+        Outboxes(self.connections.iter().flatten().map(|connection| connection.outbox.clone()).collect())
+    }
+
+    /// `None` for a request that is the leader's whoever grants the locks.
+    pub fn place_for(&self, request: &ToServer) -> Option<usize> {
+        let ino = match request {
+            ToServer::Acquire { needs, .. } => needs.first()?.range.start.ino,
+            ToServer::Look { keys, .. } => keys.start.ino,
+            ToServer::Walk { walk, .. } => walk.from,
+            ToServer::Call { call: Call::Claim(inos), .. } => inos.start,
+            _ => return None,
+        };
+        Some(self.map.as_ref().map_or(0, |map| map.place_of(ino)))
+    }
+
+    /// With no connection, this does nothing.
+    pub fn queue(&mut self, place: usize, message: &ToServer) {
+        if let Some(Some(connection)) = self.connections.get_mut(place) {
+            if connection.told < self.committed {
+                connection.told = self.committed;
+                connection.outbox.queue(&ToServer::After(self.committed));
+            }
+            connection.outbox.queue(message);
+        }
+    }
+
+    pub fn send(&mut self, place: usize, message: &ToServer) {
+        self.queue(place, message);
+        if let Some(Some(connection)) = self.connections.get(place) {
+            connection.outbox.flush();
+        }
+    }
+
+    /// With no connection there is nobody to tell: the next hello says what we hold.
+    pub fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
+        for place in 0..self.connections.len() {
+            let Some(Connection { seen, .. }) = self.connections[place] else { continue };
+            let parts: Vec<KeyRange> = match &self.map {
+                Some(map) => ranges.iter().flat_map(|keys| map.parts_at(place, keys)).collect(),
+                None => ranges.to_vec(),
+            };
+            let mut releases = parts.into_iter().map(|range| Release { range, keep_shared, seen });
+            while releases.len() > 0 {
+                self.send(place, &ToServer::Release(releases.by_ref().take(Release::MAX_AT_ONCE).collect()));
+            }
+        }
+    }
+
+    pub fn note_grant(&mut self, place: usize, serial: u64) {
+        if let Some(Some(connection)) = self.connections.get_mut(place) {
+            connection.seen = serial;
+        }
+    }
+
+    /// Whether what is read with a grant that went `upto` may lack a commit that we no longer lay over it.
+    pub fn may_lack_commit(&self, upto: CommitNo) -> bool {
+        self.map.is_some() && upto < self.committed
+    }
+}
+
+impl State {
+    /// Says hello, and from that moment sends this server all that concerns it.
+    fn declare_to(&mut self, core: &Core, map: &LockMap, place: usize, who: Incarnation, outbox: Outbox) {
+        let mut locks = Vec::new();
+        for (keys, mode) in self.locks.all() {
+            locks.extend(map.parts_at(place, &keys).map(|part| (part, mode)));
+        }
+        let (attempt, after) = (self.link.next_attempt(), self.link.lock_servers.committed);
+        let purpose = Purpose::Locks(LocksHello { who, map: map.id, locks, attempt, after });
+        outbox.send(&Hello { version: PROTOCOL_VERSION, volume: core.volume.id(), purpose });
+        self.link.lock_servers.connections[place] = Some(Connection { outbox, seen: 0, told: after });
+        self.link.send_waiting(place);
+    }
+}
+
+/// Runs for as long as the session's connection.
+pub async fn stay_connected(core: &Core, map: Option<&LockMap>, who: Incarnation) -> Infallible {
+    if let Some(map) = map {
+        let tend = async |place: usize| {
+            let is_heard = AtomicBool::new(false);
+            let Err(why) = tokio::select! {
+                biased;
+                broken = converse(core, map, place, who, &is_heard) => broken,
+                silent = ping(core, map, place, &is_heard) => silent,
+            };
+            debug!("lost the lock server at {}: {why}", map.servers[place]);
+            core.with(|state| {
+                state.link.lock_servers.connections[place] = None;
+                state.link.send(&ToServer::LockServerLost(place));
+            });
+        };
+        join_all(Vec::from_iter((0..map.servers.len()).map(tend))).await;
+    }
+    std::future::pending().await
+}
+
+async fn converse(
+    core: &Core,
+    map: &LockMap,
+    place: usize,
+    who: Incarnation,
+    is_heard: &AtomicBool,
+) -> io::Result<Infallible> {
+    let stream = core.env.secure(core.env.connect(&map.servers[place]).await?, Side::Client).await?;
+    let (mut reader, outbox, writing) = shoal_env::split(stream);
+    let reading = async {
+        let Invitation = reader.read().await?;
+        core.with(|state| state.declare_to(core, map, place, who, outbox));
+        loop {
+            let message: ToNode = reader.read().await?;
+            if !message.is_sound() {
+                return Err(io::Error::other("it sent nonsense"));
+            }
+            is_heard.store(true, Relaxed);
+            core.with(|state| state.receive(place, message));
+        }
+    };
+    tokio::select! {
+        biased;
+        read = reading => read,
+        written = writing => written.and(Err(io::ErrorKind::ConnectionAborted.into())),
+    }
+}
+
+/// Fails once the server has been silent for a lease. Only time in which we heard the leader counts, since otherwise
+/// it may be we who are paused or cut off.
+async fn ping(core: &Core, map: &LockMap, place: usize, is_heard: &AtomicBool) -> io::Result<Infallible> {
+    let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
+    let mut silence = Duration::ZERO;
+    while silence <= lease {
+        let since = core.env.now();
+        core.env.sleep(interval).await;
+        let has_heard_leader = core.with(|State { link, .. }| {
+            let stamped = link.stamped.extract_if(.., |dir| map.place_of(*dir) == place).collect();
+            link.lock_servers.send(place, &ToServer::Ping { stamped });
+            link.last_heard >= since
+        });
+        if is_heard.swap(false, Relaxed) {
+            silence = Duration::ZERO;
+        } else if has_heard_leader {
+            silence += interval;
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}

@@ -1,0 +1,66 @@
+//! What the leader knows of the standbys that grant locks. `crate::spread` keeps it up to date.
+
+use parking_lot::Mutex;
+use shoal_env::Signal;
+use shoal_format::spread::Round;
+use shoal_format::{Incarnation, Ino};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Roster;
+
+/// Who may have this file open.
+pub type Question = (Ino, oneshot::Sender<Vec<Incarnation>>);
+
+#[derive(Default)]
+pub struct LockServers {
+    known: Mutex<Known>,
+    lost: Signal,
+}
+
+#[derive(Default)]
+struct Known {
+    /// By place in the map: where to send it questions, and its last report.
+    servers: Vec<(mpsc::UnboundedSender<Question>, Round)>,
+    complaint: Option<String>,
+}
+
+impl LockServers {
+    /// Forgets all that was known of the last map's.
+    pub fn replace(&self, servers: Vec<(mpsc::UnboundedSender<Question>, Round)>) {
+        *self.known.lock() = Known { servers, complaint: None };
+    }
+
+    pub fn note_round(&self, place: usize, mut round: Round) {
+        round.awaited.sort_unstable();
+        self.known.lock().servers[place].1 = round;
+    }
+
+    pub fn rounds(&self) -> Vec<Round> {
+        self.known.lock().servers.iter().map(|(_, round)| round.clone()).collect()
+    }
+
+    /// Whether a request at any of them is waiting for `who`.
+    pub fn await_node(&self, who: Incarnation) -> bool {
+        self.known.lock().servers.iter().any(|(_, round)| round.awaited.binary_search(&who).is_ok())
+    }
+
+    /// The answer is cancelled if the server fails.
+    pub fn ask_for_openers(&self, place: usize, ino: Ino) -> oneshot::Receiver<Vec<Incarnation>> {
+        let (answer, answered) = oneshot::channel();
+        self.known.lock().servers.get(place).map(|(questions, _)| questions.send((ino, answer)));
+        answered
+    }
+
+    /// The roster has vouched that `who` was welcomed under the present map.
+    pub fn note_lost(&self, roster: &Roster, place: usize, who: Incarnation) {
+        if let Some(address) = roster.lock_map.as_ref().and_then(|map| map.servers.get(place)) {
+            self.known.lock().complaint = Some(format!("incarnation {who} can't reach {address}"));
+            self.lost.raise();
+        }
+    }
+
+    /// Returns once a node has lost one of them.
+    pub async fn complaint(&self) -> String {
+        self.lost.until(|| self.known.lock().complaint.clone()).await
+    }
+}

@@ -1,0 +1,124 @@
+//! The leader's end of its connection to a lock server.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_env::{FrameReader, Outbox};
+use shoal_format::record::Record;
+use shoal_format::spread::{LockMap, Report, Word};
+use tokio::sync::mpsc;
+
+use super::Spreader;
+use crate::locks::broken;
+use crate::members::Question;
+use crate::view::Subscription;
+
+/// One that has our state, but for the batches since.
+pub struct Standby {
+    pub address: String,
+    reader: FrameReader,
+    outbox: Outbox,
+    batches: Subscription<Arc<[Record]>>,
+}
+
+fn too_far_behind() -> io::Error {
+    io::Error::other("it has fallen too far behind")
+}
+
+impl Standby {
+    /// This is the slow part, and the locks are still ours meanwhile.
+    pub async fn prepare(
+        spreader: &Spreader,
+        address: String,
+        (mut reader, outbox): (FrameReader, Outbox),
+    ) -> io::Result<Self> {
+        let (batches, state) = {
+            let published = spreader.published.read();
+            (published.batches.subscribe(), Box::new(published.state.clone()))
+        };
+        outbox.draft(move |_| Word::State(state));
+        outbox.flush();
+        let Report::Ready = reader.read().await? else { return Err(broken("it reports too soon")) };
+        Ok(Self { address, reader, outbox, batches })
+    }
+
+    /// To be run once `map` is the present one. Gives what went wrong.
+    pub async fn feed(
+        mut self,
+        spreader: &Spreader,
+        map: &LockMap,
+        place: usize,
+        questions: mpsc::UnboundedReceiver<Question>,
+    ) -> String {
+        let Err(why) = self.converse(spreader, map, place, questions).await;
+        format!("{}: {why}", self.address)
+    }
+
+    async fn converse(
+        &mut self,
+        spreader: &Spreader,
+        map: &LockMap,
+        place: usize,
+        mut questions: mpsc::UnboundedReceiver<Question>,
+    ) -> io::Result<Infallible> {
+        let Self { reader, outbox, batches, .. } = self;
+        let Spreader { env, settings, members, .. } = spreader;
+        for batch in batches.drain().ok_or_else(too_far_behind)? {
+            outbox.queue(&Word::Batch(batch));
+        }
+        outbox.send(&Word::Begin { map: map.clone(), place });
+
+        let (outbox, asked) = (&*outbox, Mutex::new(VecDeque::new()));
+        let (rounds, mut reported) = mpsc::channel(1);
+        let sending = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    batch = batches.next() => outbox.queue(&Word::Batch(batch.ok_or_else(too_far_behind)?)),
+                    Some((ino, answer)) = questions.recv() => {
+                        asked.lock().push_back(answer);
+                        outbox.queue(&Word::WhoHasOpen(ino));
+                    }
+                }
+                outbox.write_here();
+            }
+        };
+        let reading = async {
+            loop {
+                match reader.read().await? {
+                    Report::Round(round) => {
+                        rounds.try_send(round).map_err(|_| broken("a report that wasn't asked for"))?
+                    }
+                    Report::Openers(openers) => {
+                        _ = asked
+                            .lock()
+                            .pop_front()
+                            .ok_or_else(|| broken("an answer to no question"))?
+                            .send(openers)
+                    }
+                    Report::Ready => return Err(broken("it is ready twice")),
+                }
+            }
+        };
+        let asking = async {
+            loop {
+                outbox.send(&Word::Round {
+                    silent: spreader.silent(),
+                    last_disk: spreader.backlog.news().last_disk,
+                });
+                let round = env.timeout(settings.leader_timeout, reported.recv()).await?;
+                members.lock_servers.note_round(place, round.expect("the sender is still here"));
+                futures::join!(env.sleep(settings.heartbeat), spreader.heartbeat.confirm());
+            }
+        };
+        tokio::select! {
+            biased;
+            failed = sending => failed,
+            failed = reading => failed,
+            failed = asking => failed,
+        }
+    }
+}
