@@ -20,7 +20,8 @@ The new leader reads the journal from the last batch that its copy holds. That b
 tells the same story as the copy. The batch is checked and repaired like any other, and what it says of the disks' progress is demanded. In every other case the state is loaded as before.
 Rot in the parts that weren't read would go unnoticed, so a checkpoint is made at once.
 
-`sim/tests/sim/takeovers.rs` has a copy that lacks the last commits, and one that lacks a whole checkpoint. It caught a planted bug, which skipped one batch too many. The gain in time has not been measured.
+`sim/tests/sim/takeovers.rs` has a copy that lacks the last commits, and one that lacks a whole checkpoint. It caught a planted bug, which skipped one batch too many.
+With 60 nodes on one machine and a journal of 17 s, loading took 8 ms from the copy and 67 without (one run each). It has not been timed on a large volume.
 
 We didn't open the leader's connections in advance. They are made beside the reading, and their handshakes got cheaper, as below.
 
