@@ -3,7 +3,7 @@
 ## The problem
 
 `shoal search … | shoal tag set …` made 5,000 to 12,000 files a second, and the aim is 50,000 ([93](93-tagging-what-a-search-found.md)). Each file cost two requests from the kernel, which the mount's one
-thread answers in turn. A file that lay apart from the others also cost the leader a lock and a leaf, so no number of nodes could get far past 11,000 a second.
+thread answers in turn. A file that lay apart from the others also cost the leader a lock and a leaf, which bounds the rate of all nodes together.
 
 ## The options
 
@@ -24,11 +24,34 @@ A file whose attributes the kernel has cached goes back too, or it would show th
 
 ## Measured
 
-Not yet on a quiet machine. `bench/rare.py` takes the figures.
+One run each, on a fill of 8 to 10 million files, without link-time optimisation. The machine had one to five runnable threads for each core, so the rates are low and the times rough.
+`bench/rare.py` takes the figures at full size.
+
+`shoal search | shoal tag set` on one mount, with the search and the sync. The runs before had 15,000 to 40,000 files, and those after 35,000 to 300,000:
+
+| The files | Files a second: before, after | µs for a file in the node | In the servers |
+|---|---|---|---|
+| Whole directories | 11,900, 71,200 | 95, 20 | 40, 8 |
+| One in 45 of all | 5,100, 28,600 | 270, 59 | 115, 16 |
+| One in 225 of all | 5,800, 11,900 | 237, 106 | 172, 22 |
+
+**The aim is met only for whole directories.** A file that lies alone needs a lock and a leaf of its own, and most of another leaf for its name. The node's one thread for messages spends 30 to 40 µs on that,
+so one node won't pass 30,000 of those a second.
+
+`shoal bench retag`, six library nodes, files picked at random from the whole fill:
+
+| | Files a second | µs for a file: all processes | The leader alone |
+|---|---|---|---|
+| Thousands of numbers in a call | 69,600 | 125 | 12 |
+| Thousands of paths | 27,100 | 304 | 27 |
+| One path at a time, from 16 threads a node | 15,800 | 366 | 90 |
+
+At those costs 200,000 a second takes 25 cores by number and 60 by path. That hasn't been run, nor has a volume of 100 million files, where merging costs more.
 
 ## What failed
 
-- **A thread for each batch**, from the pool for blocking work. Four of them fought over the node's mutex and doubled its processor time. They also inherited real-time priority, which no user's batch should have.
+- **Threads from the pool for blocking work** inherit real-time priority, which no user's batch should have. Each batch now starts a plain thread.
+- **Four batches at a time** fought over the node's mutex. With one, two and four, a file of whole directories cost the node 16, 20 and 27 µs, and one in 45 went at 23,000, 29,000 and 30,000 a second. `shoal tag` sends two.
 - **Looking for idle locks** compared each with every waiting operation's pins. With 128 operations that was a tenth of the node's time.
 
 ## Planted bugs

@@ -53,10 +53,11 @@ impl State {
 
         let granted = lock.whereabouts.runs.iter().filter(|run| run.commit > self.main.floor);
         let granted = granted.filter(|run| range::overlap(&run.range, &window));
-        let own = self.own_runs.iter().filter_map(|(commit, run)| {
-            let range = run.touches_within(&window).first()?.keys.start.clone()..window.end.clone();
-            Some(RunRef { commit: *commit, root: run.root, range })
-        });
+        let own =
+            self.own_runs.iter().filter(|(commit, _)| *commit > shard.through).filter_map(|(commit, run)| {
+                let range = run.touches_within(&window).first()?.keys.start.clone()..window.end.clone();
+                Some(RunRef { commit: *commit, root: run.root, range })
+            });
         let runs = granted.cloned().chain(own).collect();
         let Whereabouts { leaves, leaves_of, .. } = &*lock.whereabouts;
         let leaves = if shard.version <= *leaves_of { leaves.clone() } else { Vec::new() };

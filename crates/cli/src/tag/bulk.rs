@@ -15,8 +15,8 @@ use super::batches;
 
 /// With fewer files there is little to gain.
 const FEWEST: usize = 64;
-/// While one part waits for the leader or the disk, the node works on another.
-const THREADS: usize = 4;
+/// The node works on one part while the other waits. More would mostly wait for its mutex.
+const THREADS: usize = 2;
 
 /// A batch, from the deepest directory that all its paths start with.
 pub struct Offer<'a> {

@@ -67,9 +67,16 @@ async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<T
     Ok(tagger)
 }
 
+/// The node's one thread for slow work also has the commits, and often the search that finds these files. So a batch has
+/// a thread of its own, which ends with the conversation. It is started from that one, to inherit its ordinary priority.
 async fn skipped(node: Node, top: Ino, paths: Bytes, retag: Retag, by: Tagger) -> Result<Told, Error> {
-    let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
-    let outcomes = node.retag_paths(top, &paths, &retag, &by).await?;
+    let (work, outcomes) = FutureExt::remote_handle(async move {
+        let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
+        node.retag_paths(top, &paths, &retag, &by).await
+    });
+    let thread = std::thread::Builder::new().name("retag".into());
+    thread.spawn(move || futures::executor::block_on(work)).map_err(|_| Error::Retry)?;
+    let outcomes = outcomes.await?;
     Ok(Told::Skipped((0..outcomes.len()).filter(|at| outcomes[*at].is_err()).collect()))
 }
 
