@@ -38,5 +38,7 @@ pub enum Update {
         batches: Vec<Arc<[Record]>>,
         /// Where in the journal the last batch of all is, whether or not it is among these.
         last_batch: Range<JournalPos>,
+        /// The standbys that are to answer searches, and whether each is ready.
+        chosen: Vec<(String, bool)>,
     },
 }

@@ -118,7 +118,7 @@ settings! {
     /// trips. More than the default is no more. 0: never.
     search_leader_matches: u64 = KIB,
     /// Above this many searches a second, the leader has the standbys answer them. That costs a search one or two
-    /// more round trips. 0: always.
+    /// more round trips. One more standby answers for each as many again. 0: always, and all of them.
     leader_searches_per_s: u64 = 500,
     /// Likewise for any searches above this many commits a second, when round trips to the leader are the slowest.
     leader_commits_per_s: u64 = 100,

@@ -186,9 +186,9 @@ impl Leader {
             term,
             address: address.to_owned(),
             events,
-            workers,
+            workers: workers.clone(),
         });
-        let searches = Searches::for_leader(env, settings, term, threads, published.clone());
+        let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
         let spreader = Arc::new(Spreader {
             env: env.clone(),
             settings: settings.clone(),

@@ -123,8 +123,11 @@ pub async fn stay_connected(core: &Core, address: &str, who: Incarnation) -> Inf
         let pause = settings.lease.mul_f64((1 + env.random() % 100) as f64 / 100.0);
         let _ = env.timeout(pause, connections.changed.when(|| connections.leader.lock().is_wanted)).await;
         let mut ended = connect(core, address, who, stays_until).await;
-        if let Ok(standby) = &ended {
-            ended = connect(core, standby, who, stays_until).await;
+        if ended.is_ok() {
+            while let Ok(standby) = &ended {
+                // Two standbys may disagree for a moment, and send us to and fro.
+                ended = connect(core, standby, who, env.now() + settings.heartbeat).await;
+            }
             stays_until = env.now() + settings.lease * SHUNNING;
         }
         debug!("the connection for searches has ended: {ended:?}");

@@ -58,9 +58,11 @@ async fn answer_all(
         loop {
             // A peer that vanished without a word would otherwise keep this task for ever.
             let offer = env.timeout(settings.lease, async {
-                let Role::Leader(followers) = role else { return std::future::pending().await };
                 env.sleep_until(next_offer).await;
-                followers.ready_for(who).await
+                match role {
+                    Role::Leader(followers) => followers.ready_for(who).await,
+                    Role::Follower(_, colleagues) => colleagues.other_for(who).await,
+                }
             });
             if let Ok(address) = offer.await {
                 outbox.send(&ToNode::SearchAt(address));

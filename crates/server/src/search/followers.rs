@@ -2,6 +2,9 @@
 //!
 //! While searches and commits are few the standbys rest, since the leader answers a round trip sooner. A leader that takes
 //! many commits has queues on its link, which a search there would meet at each of its calls and reads.
+//!
+//! Only as many standbys answer as the rate needs. Each of those reads every new chunk, and is spared merges, whose bursts
+//! would fill its link.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,12 +21,13 @@ use shoal_format::{CommitNo, Incarnation};
 use super::directories::Noted;
 use super::{Role, Searches};
 use crate::view::Subscription;
+use crate::workers::Workers;
 
 /// The standbys go on for this long after the last second that had too many searches.
 const LINGER: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub struct Followers {
+    workers: Arc<Workers>,
     demand: Mutex<Demand>,
     /// By connection: the address, and whether it has the state.
     connected: Mutex<BTreeMap<u64, (String, bool)>>,
@@ -35,16 +39,24 @@ struct Demand {
     second_ends: Instant,
     searches: u64,
     is_high_until: Instant,
+    /// How many standbys are to answer, and until when it stays so many though fewer would do.
+    wanted: usize,
+    wanted_until: Instant,
     /// As the second began, and whether there were many in the one before.
     last_commit: CommitNo,
     is_busy: bool,
 }
 
 impl Followers {
+    pub fn new(workers: Arc<Workers>) -> Self {
+        let (demand, connected, changed) = Default::default();
+        Self { workers, demand, connected, changed }
+    }
+
     /// Counts searches, whoever answered them.
     pub fn count(&self, Searches { env, settings, published, .. }: &Searches, searches: u64) {
         let last_commit = published.read().state.accounts.last_commit;
-        let (now, demand) = (env.now(), &mut *self.demand.lock());
+        let (now, mut demand) = (env.now(), self.demand.lock());
         if now >= demand.second_ends {
             let commits =
                 last_commit.0.saturating_sub(std::mem::replace(&mut demand.last_commit, last_commit).0);
@@ -54,21 +66,45 @@ impl Followers {
             (demand.second_ends, demand.searches) = (now + Duration::from_secs(1), 0);
         }
         demand.searches = demand.searches.saturating_add(searches);
+        let mut wanted = 0;
         if demand.searches >= settings.leader_searches_per_s || demand.is_busy && searches > 0 {
             demand.is_high_until = now + LINGER;
+            wanted = demand
+                .searches
+                .checked_div(settings.leader_searches_per_s)
+                .map_or(usize::MAX, |full| (full as usize).saturating_add(1));
         }
+        if wanted >= demand.wanted || now >= demand.wanted_until {
+            let wanted = wanted.max((now < demand.is_high_until).into());
+            demand.wanted_until = now + LINGER;
+            if std::mem::replace(&mut demand.wanted, wanted) != wanted {
+                drop(demand);
+                self.note_change();
+            }
+        }
+    }
+
+    /// Those that are to answer, each with whether it has the state.
+    fn chosen(&self) -> Vec<(String, bool)> {
+        let wanted = self.demand.lock().wanted;
+        self.connected.lock().values().take(wanted).cloned().collect()
+    }
+
+    fn note_change(&self) {
+        self.workers.spare(|| self.chosen().into_iter().map(|(address, _)| address).collect());
+        self.changed.raise();
     }
 
     /// Waits until the standby whose turn this node is has the state. Were any that is ready taken, the first would get all.
     pub async fn ready_for(&self, who: Incarnation) -> String {
-        let ready = || {
-            let connected = self.connected.lock();
-            let (address, has_state) =
-                connected.values().nth((who.0 as usize).checked_rem(connected.len())?)?;
-            has_state.then(|| address.clone())
-        };
-        self.changed.until(ready).await
+        self.changed.until(|| standby_for(who, &self.chosen())).await
     }
+}
+
+/// Which of the `chosen` is to answer `who`, if that one is ready.
+pub fn standby_for(who: Incarnation, chosen: &[(String, bool)]) -> Option<String> {
+    let (address, has_state) = &chosen[(who.0 as usize).checked_rem(chosen.len())?];
+    has_state.then(|| address.clone())
 }
 
 /// A follower's entry, for as long as its connection lasts.
@@ -78,7 +114,7 @@ impl Entry<'_> {
     fn set(&self, address: &str, has_state: bool) {
         let before = self.0.connected.lock().insert(self.1, (address.into(), has_state));
         if before.is_none_or(|(_, had_state)| had_state != has_state) {
-            self.0.changed.raise();
+            self.0.note_change();
         }
     }
 }
@@ -86,7 +122,7 @@ impl Entry<'_> {
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
         self.0.connected.lock().remove(&self.1);
-        self.0.changed.raise();
+        self.0.note_change();
     }
 }
 
@@ -120,7 +156,7 @@ async fn answer_all(
         let is_needed = env.now() < followers.demand.lock().is_high_until;
         let update = match copy.take().filter(|_| has_state) {
             None if is_needed && !has_state => Some(Replica::begin(&searches)),
-            Some(copy) if is_needed => Replica::update(copy, &searches),
+            Some(copy) if is_needed => Replica::update(copy, &searches, followers.chosen()),
             _ => None,
         };
         entry.set(&address, has_state && update.is_some());
@@ -146,7 +182,7 @@ impl Replica {
     }
 
     /// `None` if it has fallen too far behind.
-    fn update(mut self, searches: &Searches) -> Option<(Self, Update)> {
+    fn update(mut self, searches: &Searches, chosen: Vec<(String, bool)>) -> Option<(Self, Update)> {
         // Under the lock, so that whatever anybody may have been told is among them.
         let published = searches.published.read();
         let batches = self.batches.drain()?;
@@ -154,6 +190,6 @@ impl Replica {
         drop(published);
         // Afterwards, since a commit's changes to directories are noted before it is published.
         let directories = self.directories.drain()?;
-        Some((self, Update::Changes { directories, batches, last_batch }))
+        Some((self, Update::Changes { directories, batches, last_batch, chosen }))
     }
 }

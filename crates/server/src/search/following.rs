@@ -18,9 +18,10 @@ use shoal_format::follow::{CatchUp, Update};
 use shoal_format::journal::JournalPos;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Cost, Greeting, Hello, Invitation, Purpose};
-use shoal_format::{Settings, Term};
+use shoal_format::{Incarnation, Settings, Term};
 use tracing::{debug, info};
 
+use super::followers::standby_for;
 use super::{Role, SearchThreads, Searches};
 use crate::duty::Duty;
 use crate::view::{Publisher, Reader};
@@ -31,6 +32,29 @@ pub struct Freshness {
     questions: Mutex<Questions>,
     wanted: Signal,
     answered: Signal,
+}
+
+/// Which standbys the leader has chosen to answer searches, as of its last word.
+#[derive(Default)]
+pub struct Colleagues {
+    own_address: String,
+    chosen: Mutex<Vec<(String, bool)>>,
+    changed: Signal,
+}
+
+impl Colleagues {
+    /// Waits until another standby is to answer `who`, and is ready.
+    pub async fn other_for(&self, who: Incarnation) -> String {
+        let other = || standby_for(who, &self.chosen.lock()).filter(|address| *address != self.own_address);
+        self.changed.until(other).await
+    }
+
+    fn hear(&self, chosen: Vec<(String, bool)>) {
+        if *self.chosen.lock() != chosen {
+            *self.chosen.lock() = chosen;
+            self.changed.raise();
+        }
+    }
 }
 
 #[derive(Default)]
@@ -149,10 +173,13 @@ impl Follower {
         };
         let threads = env.timeout(settings.lease, opening).await?.map_err(io::Error::other)?;
         let mut publisher = Publisher::new(*state, JournalPos(0), env.now());
-        let role = Role::Follower(Freshness::default());
+        let role = Role::Follower(
+            Freshness::default(),
+            Colleagues { own_address: self.address.clone(), ..Colleagues::default() },
+        );
         let searches =
             Searches::new(env, settings, term, role, threads, publisher.reader(), directories_after);
-        let Role::Follower(Freshness { questions, wanted, answered }) = &searches.role else {
+        let Role::Follower(Freshness { questions, wanted, answered }, colleagues) = &searches.role else {
             unreachable!()
         };
         info!(event = "answering_searches", term = term.0, "answering searches for the leader");
@@ -164,7 +191,7 @@ impl Follower {
                 questions.asked += 1;
                 (questions.asked, std::mem::take(&mut questions.searches))
             };
-            let Update::Changes { directories, batches, last_batch } =
+            let Update::Changes { directories, batches, last_batch, chosen } =
                 ask(CatchUp { has_state: true, searches: count }).await?
             else {
                 self.copy.set(None);
@@ -185,6 +212,7 @@ impl Follower {
             }
             questions.lock().answered = number;
             answered.raise();
+            colleagues.hear(chosen);
             let _ = env.timeout(settings.heartbeat, wanted.when(|| questions.lock().wanted > number)).await;
         }
     }

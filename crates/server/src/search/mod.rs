@@ -32,11 +32,12 @@ pub use self::connection::serve;
 use self::directories::Directories;
 use self::followers::Followers;
 pub use self::followers::feed;
-use self::following::Freshness;
+use self::following::{Colleagues, Freshness};
 pub use self::following::{Followed, follow};
 use self::recent::Recent;
 use self::upper::UpperPages;
 use crate::view;
+use crate::workers::Workers;
 
 /// So many searches at once may have us read the main tree, whose pages later ones will want too. The others get only
 /// what is cached, and their nodes read the rest. That bounds what searches of a vast, cold volume cost us.
@@ -56,7 +57,7 @@ pub struct Searches {
 
 enum Role {
     Leader(Followers),
-    Follower(Freshness),
+    Follower(Freshness, Colleagues),
 }
 
 impl Searches {
@@ -66,9 +67,10 @@ impl Searches {
         term: Term,
         threads: SearchThreads,
         published: view::Reader,
+        workers: Arc<Workers>,
     ) -> Arc<Self> {
         let last_commit = published.read().state.accounts.last_commit;
-        Self::new(env, settings, term, Role::Leader(Followers::default()), threads, published, last_commit)
+        Self::new(env, settings, term, Role::Leader(Followers::new(workers)), threads, published, last_commit)
     }
 
     /// We will be told what the commits after `directories_after` do to directories.
@@ -130,7 +132,7 @@ pub async fn answer(
     match (&searches.role, &call) {
         (Role::Leader(followers), _) => followers.count(searches, count),
         (_, Call::Locate { view: Some(_), .. } | Call::Directories { view: Some(_), .. }) => {}
-        (Role::Follower(freshness), _) => freshness.catch_up(count, &meter).await,
+        (Role::Follower(freshness, _), _) => freshness.catch_up(count, &meter).await,
     }
     who.map_or(Ok(()), |who| searches.check_member(who))?;
     if count > 0 {

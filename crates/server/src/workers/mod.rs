@@ -39,6 +39,8 @@ pub struct Workers {
     helpers: Mutex<Vec<Arc<Worker>>>,
     /// The longest that the leader's own jobs have taken, fading with each.
     longest: Mutex<Duration>,
+    /// The addresses of those that answer searches.
+    spared: Mutex<Vec<String>>,
 }
 
 struct Worker {
@@ -129,9 +131,15 @@ impl Worker {
 
 impl Workers {
     pub fn new(env: &Env, settings: &Settings, address: &str) -> Self {
-        let (leader, (helpers, longest)) =
+        let (leader, (helpers, longest, spared)) =
             (Worker::new(address, threads(settings), None), Default::default());
-        Self { env: env.clone(), settings: settings.clone(), leader, helpers, longest }
+        Self { env: env.clone(), settings: settings.clone(), leader, helpers, longest, spared }
+    }
+
+    /// These, and the leader whose work they have taken over, get a job only when no other server has room.
+    pub fn spare(&self, addresses: impl FnOnce() -> Vec<String>) {
+        let spared = &mut *self.spared.lock();
+        *spared = addresses();
     }
 
     /// The leader first.
@@ -148,9 +156,11 @@ impl Workers {
 
     /// One that has room, if any has. The `usual` one has the pages cached, and is kept unless it is much busier.
     pub fn take_least_busy(self: &Arc<Self>, usual: Option<&str>) -> Slot {
+        let spared = self.spared.lock().clone();
         let rank = |worker: &Arc<Worker>| {
+            let is_spared = spared.iter().any(|it| worker.helper.is_none() || **it == *worker.address);
             let load = worker.load() + if usual == Some(&*worker.address) { 0 } else { 250 };
-            (!worker.has_room(), load, worker.jobs_done.load(Relaxed))
+            (!worker.has_room(), is_spared, load, worker.jobs_done.load(Relaxed))
         };
         self.take(self.all().into_iter().min_by_key(rank).expect("there is the leader"))
     }

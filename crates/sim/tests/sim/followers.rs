@@ -206,3 +206,47 @@ fn standbys_take_even_a_few_searches_from_a_leader_that_has_many_commits() {
         }
     });
 }
+
+#[test]
+fn only_as_many_standbys_answer_as_are_needed_and_those_merge_nothing() {
+    let mut shape = Shape { servers: 4, ..small() };
+    (shape.settings.leader_commits_per_s, shape.settings.leader_searches_per_s) = (2, 40);
+    play(0..2, shape, async |cluster, [writer, a, b, c]| {
+        let mut files = 0;
+        let mut work = async |seconds, searches| {
+            for _ in 0..seconds * 4 {
+                files += 1;
+                tagged_file(&writer, &format!("f{files}")).await;
+                writer.sync().await.unwrap();
+                let readers = [&a, &b, &c].repeat(searches);
+                let found = futures::future::join_all(readers.into_iter().map(paths)).await;
+                assert!(found.iter().all(|found| found.len() == files));
+                cluster.world.sleep(SECOND / 4).await;
+            }
+        };
+        // Each standby's answers and jobs.
+        let counts = async || {
+            let servers = cluster.status().await.unwrap().servers;
+            let counts = (0..4).map(Machine::Server).filter_map(|machine| {
+                let jobs = servers[1..].iter().find(|it| it.address == machine.to_string())?.jobs_done;
+                Some((cluster.process(machine).count(Mark::SearchAnsweredByStandby), jobs))
+            });
+            Vec::from_iter(counts)
+        };
+        let gains = |before: Vec<(u64, u64)>, after: Vec<(u64, u64)>| {
+            let mut gains = Vec::from_iter(before.iter().zip(after).map(|(a, b)| (b.0 > a.0, b.1 > a.1)));
+            gains.sort();
+            gains
+        };
+        work(10, 1).await;
+        let before = counts().await;
+        work(10, 1).await;
+        let few = gains(before, counts().await);
+        assert!(matches!(few[..], [(false, _), (false, true), (true, false)]), "{few:?}");
+
+        work(10, 20).await;
+        let before = counts().await;
+        work(2, 20).await;
+        assert!(gains(before, counts().await).iter().filter(|(answered, _)| *answered).count() > 1);
+    });
+}
