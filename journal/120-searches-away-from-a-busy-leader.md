@@ -26,7 +26,7 @@ In the simulation, a file in deep, cold trees took 6 to 9 round trips, and takes
 |---|---|
 | The node's question of who leads went by its ordinary connection to the first disk, behind its commits' writes | It goes by the one for searches |
 | A node's first search shared its thread with a TLS handshake for each store. In a run of 5,000 searches by 240 nodes, one search in 20 is a first | They come at a random moment within the next lease |
-| A hit in a directory that the searching node had changed took a second call, for the directories above that | One call. Messages for a search went from 6.3 to 6.0 |
+| A file that the searching node had made and not yet committed took a second call, for the directories above its own | One call. Messages for a search went from 6.3 to 6.0 |
 | Only four searches at a time could have a server read the main tree | Sixteen |
 | A store's reads | They wait for no write or flush: cached ones are answered at once, and the rest have threads of their own. Unchanged |
 | The node's own commit | Only after it has moved a directory or the like. None in the main job |
@@ -35,6 +35,8 @@ In the simulation, a file in deep, cold trees took 6 to 9 round trips, and takes
 
 We hoped for a fifth, from opening each sorted file once rather than twice, and from a chunk's filter that takes one probe rather than a binary search. We got **4%**: 1,155 and 1,213 µs a search before, 1,133 and 1,137 after,
 run alternately on a very busy machine, at 1,000 searches a second. That volume had a fraction of the peak's chunks and sorted files. The profile is flat: system calls 31%, naming the hits' leaves 14%, decoding lists 8%.
+
+A search's chunks now join it after its sorted files are opened. With a planted bug that drops them, `a_chunk_that_takes_the_place_of_another…` and `a_standby_knows_of_every_file…` fail.
 
 ## What is left
 

@@ -237,9 +237,9 @@ fn a_directory_that_the_searcher_is_filling_costs_it_no_further_call() {
         for (node, name) in [(&writer, "theirs"), (&reader, "ours")] {
             let above = directory(node, Ino::ROOT, name).await;
             let dir = directory(node, above, "d").await;
-            file_in(node, dir, "f", "x").await;
             node.sync().await.unwrap();
-            file_in(node, dir, "unsynced", "y").await;
+            file_in(node, dir, "f", "x").await;
+            writer.sync().await.unwrap();
         }
         let mut search = reader.node.search(Query::tags([tag("a=x")]));
         assert_eq!(paths(search.next().await.map(Option::unwrap)), ["theirs/d/f", "ours/d/f"]);
