@@ -28,6 +28,30 @@ What follows from that choice:
   A finer stripe would cut every node's fresh inodes and wishes to pieces. Instead the map lists the directories that are busy, and deals those out one by one.
 - **Two standbys took turns for ever.** The second to offer itself ended the first one's map, and was alone in the next, since the first hadn't come back yet. No seed noticed, as all calls were answered. A scenario that waits for both did.
 
+## Measured
+**It is off by default, because it hasn't been shown to pay.** It takes the packets off the leader, but there are more of them in all.
+
+On one very busy machine: 32 library nodes, paced at 30,000 files a second for 20 s, and four servers. One run of each.
+
+| | The leader | Spread after the first seconds |
+|---|---|---|
+| Requests at each lock server | | 7,973, 4,516 and 4,111 |
+| A change waits so many times in a row | 1.06 | 1.95 |
+| So does a read of another node's file | 1.09 | 1.86 |
+| Processor time of all servers | 13.3 s | 17.4 s |
+
+On separate machines, with five servers, one run of each. The spread build was an early one, which lacked other savings of packets that the first column had.
+
+| | The leader | Always spread |
+|---|---|---|
+| Segments a second into the leader | 50,000 | 17,000 |
+| Into each lock server, merging and searches included | | 30,000 to 46,000 |
+| 240 mounts: a change, and a sync's p99 | 34 and 97 ms | 47 and 57 ms |
+| 1,000 library nodes, files a second | 550,000 | 500,000, with merging starved |
+
+What multiplies hasn't been measured. By reading: a path is a request at each server that it crosses; idle locks go back in one message to each server; each reads the
+same runs into its own cache; and a node pinged each at every heartbeat. Now it pings only one that has been silent, and its stamps go with its releases.
+
 ## What it costs
 - A path costs a round trip for each server that it crosses. Every path that a program follows from the root begins at the first server, which therefore gets only half a share of the busy directories.
 - One directory is never spread, however busy.

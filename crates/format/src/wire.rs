@@ -189,10 +189,10 @@ pub enum ToServer {
     /// To a lock server: the node's last commit that was acknowledged. Nothing that follows takes effect until the
     /// server has that commit.
     After(CommitNo),
-    /// To a lock server, in place of a heartbeat. Answered by [`ToNode::Pong`].
-    Ping {
-        stamped: Vec<Ino>,
-    },
+    /// To a lock server: its busy directories that were stamped since the last heartbeat.
+    Stamped(Vec<Ino>),
+    /// To a lock server that has been silent. Answered by [`ToNode::Pong`].
+    Ping,
     /// To the leader: the node has lost the lock server at this place in the map.
     LockServerLost(usize),
 }

@@ -181,8 +181,7 @@ impl Link {
 
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
-        let is_for_leader = self.link.lock_servers.map().is_none();
-        let stamped = self.link.stamped.extract_if(.., |_| is_for_leader).collect();
+        let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
         self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)
     }

@@ -7,6 +7,7 @@
 //!
 //! A connection that fails isn't made again. We tell the leader, which takes the locks back. Commits go on meanwhile.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -19,7 +20,7 @@ use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Hello, Invitation, LocksHello, Purpose, ToNode, ToServer};
-use shoal_format::{CommitNo, Incarnation, KeyRange};
+use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
 
@@ -66,8 +67,15 @@ impl LockServers {
         self.connections.clear();
     }
 
-    pub fn map(&self) -> Option<&LockMap> {
-        self.map.as_ref()
+    /// Gives back those that are the leader's. The others share a packet with the releases that follow a heartbeat.
+    pub fn send_stamps(&mut self, dirs: BTreeSet<Ino>) -> Vec<Ino> {
+        let Some(map) = &self.map else { return dirs.into_iter().collect() };
+        let mut by_place = vec![Vec::new(); map.servers.len()];
+        dirs.into_iter().for_each(|dir| by_place[map.place_of(dir)].push(dir));
+        for (place, dirs) in by_place.into_iter().enumerate().filter(|(_, dirs)| !dirs.is_empty()) {
+            self.send(place, &ToServer::Stamped(dirs));
+        }
+        Vec::new()
     }
 
     pub fn outboxes(&self) -> Outboxes {
@@ -154,7 +162,7 @@ pub async fn stay_connected(core: &Core, map: Option<&LockMap>, who: Incarnation
             let Err(why) = tokio::select! {
                 biased;
                 broken = converse(core, map, place, who, &is_heard) => broken,
-                silent = ping(core, map, place, &is_heard) => silent,
+                silent = ping(core, place, &is_heard) => silent,
             };
             debug!("lost the lock server at {}: {why}", map.servers[place]);
             core.with(|state| {
@@ -197,21 +205,19 @@ async fn converse(
 
 /// Fails once the server has been silent for a lease. Only time in which we heard the leader counts, since otherwise
 /// it may be we who are paused or cut off.
-async fn ping(core: &Core, map: &LockMap, place: usize, is_heard: &AtomicBool) -> io::Result<Infallible> {
+async fn ping(core: &Core, place: usize, is_heard: &AtomicBool) -> io::Result<Infallible> {
     let (interval, lease) = core.with(|state| (state.heartbeat_interval(), state.lease()));
     let mut silence = Duration::ZERO;
     while silence <= lease {
         let since = core.env.now();
         core.env.sleep(interval).await;
-        let has_heard_leader = core.with(|State { link, .. }| {
-            let stamped = link.stamped.extract_if(.., |dir| map.place_of(*dir) == place).collect();
-            link.lock_servers.send(place, &ToServer::Ping { stamped });
-            link.last_heard >= since
-        });
         if is_heard.swap(false, Relaxed) {
             silence = Duration::ZERO;
-        } else if has_heard_leader {
+        } else if core.with(|state| state.link.last_heard) >= since {
             silence += interval;
+        }
+        if silence > lease / 4 {
+            core.with(|state| state.link.lock_servers.send(place, &ToServer::Ping));
         }
     }
     Err(io::ErrorKind::TimedOut.into())

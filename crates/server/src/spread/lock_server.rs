@@ -248,10 +248,8 @@ impl Session<'_> {
         let (server, holder) = (self.server, self.holder);
         match message {
             ToServer::After(commit) => server.catch_up(|accounts| accounts.last_commit >= commit).await?,
-            ToServer::Ping { stamped } => {
-                server.locks.note_stamps(holder, stamped);
-                self.outbox.send(&ToNode::Pong);
-            }
+            ToServer::Stamped(dirs) => server.locks.note_stamps(holder, dirs),
+            ToServer::Ping => self.outbox.send(&ToNode::Pong),
             ToServer::Call { id, call: Call::Claim(inos) } => {
                 server.catch_up(|accounts| accounts.next_ino >= inos.end).await?;
                 if inos.is_empty() || !server.locks.may_hold(&range::inodes(inos.clone())) {

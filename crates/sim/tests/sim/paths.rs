@@ -161,23 +161,32 @@ fn a_search_sees_its_own_nodes_rename_that_is_committed_while_the_leader_matches
     let mut shape = small();
     shape.settings.server_cache_bytes = 0;
     let races = std::cell::Cell::new(0);
-    play(0..8, shape, async |cluster, [node]| {
-        for i in 0..1000 {
-            tagged_file(&node, &format!("f{i}")).await;
-        }
-        node.sync().await.unwrap();
-        drained(cluster).await;
-
-        rename(&node, (Ino::ROOT, "f0"), (Ino::ROOT, "renamed")).await;
-        let leader = cluster.leader().await;
-        let search = node.begin_search(Query { limit: Some(1000), ..Query::tags([tag("a=x")]) });
-        let (hits, ()) = futures::join!(search.finish(), async {
+    // The commit takes longer than the search as a rule, so it is also given head starts.
+    for head_start in [0, 2, 4, 8].map(Duration::from_millis) {
+        play(0..8, shape.clone(), async |cluster, [node]| {
+            for i in 0..1000 {
+                tagged_file(&node, &format!("f{i}")).await;
+            }
             node.sync().await.unwrap();
-            let marks = [Mark::SnapshotAsked, Mark::SearchMatched].map(|mark| leader.count(mark));
-            races.set(races.get() + u32::from(marks == [1, 0]));
+            drained(cluster).await;
+
+            rename(&node, (Ino::ROOT, "f0"), (Ino::ROOT, "renamed")).await;
+            let leader = cluster.leader().await;
+            let search = node.begin_search(Query { limit: Some(1000), ..Query::tags([tag("a=x")]) });
+            let searching = async {
+                if !head_start.is_zero() {
+                    cluster.world.sleep(head_start).await;
+                }
+                search.finish().await
+            };
+            let (hits, ()) = futures::join!(searching, async {
+                node.sync().await.unwrap();
+                let marks = [Mark::SnapshotAsked, Mark::SearchMatched].map(|mark| leader.count(mark));
+                races.set(races.get() + u32::from(marks == [1, 0]));
+            });
+            assert_eq!(paths(hits)[0], "renamed");
         });
-        assert_eq!(paths(hits)[0], "renamed");
-    });
+    }
     assert!(races.get() > 0, "no commit came between the leader's view and its answer");
 }
 
