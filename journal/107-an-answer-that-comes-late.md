@@ -35,10 +35,27 @@ So does its `mknod` of a regular file: if the kernel let that inode go before we
 ## The end of a lease
 
 An answer that has been sent can't be taken back, not even by ending the connection. Raising the size again afterwards leaves a gap, in which the caller itself can read. So the caller must run *first*.
-The list of open files now has each one's last setter. The warden answers its request with `EIO`, which does nothing unless the node has yet to answer. Then it lends it real-time priority 98, until it sleeps or has run for a millisecond.
+The list of open files now has each one's last setter. The warden sees to it that its request [has been answered](#an-answer-that-hasnt-been-sent), if the node was about to. Then it lends it real-time priority 98, until it sleeps or has run for a millisecond.
 What starves it even so would starve the warden, which is a [limit of the platform](../docs/posix.md#limits-of-the-platform) already.
 
 A priority-inheriting futex would have spared us restoring the caller's own priority. But the lender must run to end the loan, and on one processor a busy borrower of equal priority would never let it.
+
+## An answer that hasn't been sent
+
+At first the warden answered the listed request with `EIO`. An independent check then saw a `truncate` fail on a node that had lost its lease and lived on. A fault should cost only time, and the change had perhaps been made.
+A setter was listed even if the node then found the lease too far gone and waited, so the window wasn't the microseconds that we had thought.
+
+| Option | |
+|---|---|
+| Fail only an answer that is about to be written | A node that is paused at that moment still gives the error |
+| The warden answers with a size of 2⁶² | A truncation would cut the cache there, as above. The answer needs the other attributes anyway |
+| **The warden sends the node's own answer, with no timeouts** | That is the same as if the node had sent it, a case that is handled already |
+
+The node puts a copy in a pipe, looks at its lease again, sends the answer, and empties the pipe (`fuse/outbox.rs`). If the lease is too far gone it takes the copy back, waits, and reads the attributes anew. A pipe gives the copy to only one
+reader, so the node knows which happened. If the warden has it, the node goes on as usual, and the kernel refuses whichever comes second. That costs two system calls for each such answer about a file that is open for reading.
+
+A copy that is older than the warden's last lapse does get the size of 2⁶². For that, a thread must stall through two leases within those few lines. It has no test, and nor has the taking back.
+Three tests stop the node as it answers `ftruncate`, `link` and a creating `open`. All gave `EIO` before.
 
 ## The main job
 

@@ -1,12 +1,10 @@
 //! Gets answers out of the warden's way. Taken in later, a setter's would undo the size that the warden gives, and
 //! any other would start a timeout that outlasts the lease.
 //!
-//! A setter's that the node hasn't sent yet is replaced by an error. One that it has sent can't be taken back, so its caller
-//! is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
+//! A setter's that the node hasn't sent yet is sent by the warden (`outbox`). One that is sent can't be taken back, so its
+//! caller is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
 use std::time::Duration;
 
 use shoal_env::{Instant, RealHost};
@@ -19,8 +17,7 @@ const HIGHEST: i32 = 99;
 const LENT: u32 = 98;
 
 /// Returns once none of these answers can be taken in any more, or after `patience`.
-pub fn hurry(connection: &File, setters: &[Setter], patience: Duration) {
-    setters.iter().for_each(|setter| fail(connection, setter.request));
+pub fn hurry(setters: &[Setter], patience: Duration) {
     let until = RealHost::now() + patience;
     make_all_run(setters.iter().map(|it| it.thread), patience);
     // We can neither hurry nor watch one from outside our process namespace.
@@ -38,12 +35,6 @@ pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) 
             let _ = std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until));
         }
     });
-}
-
-/// The kernel refuses this if the request has been answered. It never uses a request's number again.
-fn fail(mut connection: &File, request: u64) {
-    let _ = connection
-        .write(&[&16u32.to_ne_bytes()[..], &(-libc::EIO).to_ne_bytes(), &request.to_ne_bytes()].concat());
 }
 
 /// Without the right to set priorities, this only waits.

@@ -27,6 +27,7 @@ mod mount_table;
 mod mounted;
 mod moves;
 mod open_files;
+mod outbox;
 mod outside;
 mod owners;
 mod probe;

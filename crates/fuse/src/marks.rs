@@ -27,7 +27,7 @@ const BLIND_NAPS: u32 = 80;
 pub struct Mark(pub u32);
 
 impl Mark {
-    /// The kernel may have the last one or, if the warden answered in its place, the one before.
+    /// Three take turns, so this is never one that the kernel may still have.
     pub fn after(last: Option<Self>) -> Self {
         Self(last.map(|last| last.0).filter(|last| *last > BEST_IO_SIZE / 8).unwrap_or(BEST_IO_SIZE) / 2)
     }

@@ -65,7 +65,7 @@ impl Revoker {
             answers: Arc::new(Answers::new(env)?),
             kept_sizes: Arc::default(),
             seekers: Arc::new(Seekers::new(entrance.clone())),
-            setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())),
+            setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())?),
             entrance,
             open_files,
             connection: Arc::default(),

@@ -6,21 +6,26 @@
 //! - A look begins either before the attributes for such an answer are read, or after it is in, however long that takes.
 //!   We see that in `/proc` (`callers`), or by a mark in the answer if the caller isn't there (`marks`).
 //! - Nobody waits for our looks once the lease is over. So the warden is told of each answer about a file that is open for
-//!   reading, and gets it out of the way before it makes that file endless (`hurry`).
+//!   reading, and gets it out of the way before it makes that file endless (`outbox`, `hurry`).
 //!
 //! A file has at most one such answer on its way.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 
 use fuser::{FileHandle, Request};
 use parking_lot::Mutex;
+use shoal_env::RealHost;
 use shoal_format::Ino;
+use shoal_node::Attr;
+use shoal_ring::BEST_IO_SIZE;
 
 use crate::callers;
 use crate::entrance::Entrance;
 use crate::marks::Mark;
 use crate::open_files::OpenFiles;
+use crate::outbox::{Outbox, Shape};
 
 /// A thread, which is 0 if it is outside our process namespace, and its request.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -66,6 +71,8 @@ pub struct Setters {
     files: Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>,
     open_files: Arc<OpenFiles>,
     entrance: Arc<Entrance>,
+    /// Is empty unless `files` is locked.
+    pub outbox: Outbox,
 }
 
 /// Lasts from before the attributes for an answer are read until it is sent.
@@ -104,6 +111,7 @@ impl Turn {
     pub fn answer<R>(
         &self,
         lapses: impl Fn() -> Option<u64>,
+        (shape, attr): (Shape, &Attr),
         reply: R,
         send: impl FnOnce(R, Option<Mark>),
     ) -> Option<R> {
@@ -114,17 +122,25 @@ impl Turn {
         }
         // In this order: if the lease lasts, the warden has yet to read the list.
         let is_listed = self.setters.open_files.list_setter(self.ino, setter);
-        let is_late = || is_listed && (self.lapses.is_none() || lapses() != self.lapses);
-        if is_late() {
-            return Some(reply);
+        let is_late = || self.lapses.is_none() || lapses() != self.lapses;
+        let (outbox, mark) =
+            (&self.setters.outbox, (setter.thread == 0).then(|| Mark::after(file.last_mark)));
+        if is_listed {
+            let now = RealHost::now();
+            if is_late() {
+                return Some(reply);
+            }
+            outbox.put(setter.request, shape, attr, mark.map_or(BEST_IO_SIZE, |mark| mark.0), now);
+            // The warden may have looked there already.
+            if is_late() && outbox.take_back() {
+                return Some(reply);
+            }
         }
-        let mark = (setter.thread == 0).then(|| Mark::after(file.last_mark));
         (file.on_its_way, file.last_mark) = (Some(Answer { setter, proof, mark }), mark);
         // Under the mutex, since until this is sent the caller sleeps, and would seem to be done.
         send(reply, mark);
-        // The warden may have answered first, and then the mark would never show.
-        if mark.is_some() && is_late() {
-            file.on_its_way = None;
+        if is_listed {
+            outbox.take_back();
         }
         None
     }
@@ -137,8 +153,8 @@ impl Drop for Turn {
 }
 
 impl Setters {
-    pub fn new(open_files: Arc<OpenFiles>, entrance: Arc<Entrance>) -> Self {
-        Self { files: Mutex::default(), open_files, entrance }
+    pub fn new(open_files: Arc<OpenFiles>, entrance: Arc<Entrance>) -> io::Result<Self> {
+        Ok(Self { files: Mutex::default(), open_files, entrance, outbox: Outbox::new()? })
     }
 
     pub fn begin(self: &Arc<Self>, ino: Ino, setter: Setter, proof: Proof, lapses: Option<u64>) -> Turn {

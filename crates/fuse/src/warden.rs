@@ -45,6 +45,7 @@ use crate::answered::Answered;
 use crate::answers::Answers;
 use crate::hurry::{hurry, make_all_run};
 use crate::open_files::{ENDLESS, OpenFiles};
+use crate::outbox::send_copy;
 use crate::outside;
 use crate::revoker::Revoker;
 use crate::sweep::{Progress, Sweep, Unfilled};
@@ -54,6 +55,7 @@ use crate::sweep::{Progress, Sweep, Unfilled};
 const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
 const ANSWERED: RawFd = 5;
+const OUTBOX: RawFd = 6;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease closes or ends. If the node dies earlier they get the rest of it, up to a second.
@@ -195,11 +197,12 @@ impl Warden {
         revoker: &Revoker,
     ) -> io::Result<()> {
         let (open_files, answers) = (revoker.open_files.clone(), revoker.answers.clone());
-        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, ANSWERED + 1);
+        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, OUTBOX + 1);
         let handed = [
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(answers.list()?.as_fd())?, ANSWERED),
+            (above(revoker.setters.outbox.as_fd())?, OUTBOX),
         ];
         let (moves, died) =
             (handed.each_ref().map(|(fd, to)| (fd.as_raw_fd(), *to)), SigSet::from(NODE_DIED));
@@ -364,6 +367,13 @@ pub fn run() -> io::Result<()> {
     let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
     // SAFETY: likewise.
     let answered = Answered::from(unsafe { File::from_raw_fd(ANSWERED) });
+    // SAFETY: likewise.
+    let outbox = unsafe { File::from_raw_fd(OUTBOX) };
+    let mut last_hurry = Instant::default();
+    let mut hurry_setters = |patience| {
+        send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
+        hurry(&open_files.setters(), patience);
+    };
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
@@ -397,7 +407,7 @@ pub fn run() -> io::Result<()> {
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
                     if !std::mem::replace(&mut has_hurried, true) {
-                        hurry(&connection, &open_files.setters(), PATIENCE);
+                        hurry_setters(PATIENCE);
                     }
                     open_files.make_endless(&connection);
                     lapse = Some(since_boot(RealHost::now()) + AGAIN);
@@ -425,7 +435,7 @@ pub fn run() -> io::Result<()> {
     if !has_hurried {
         let time_left =
             lease.map_or(Duration::ZERO, |lease| lease.closes.saturating_sub(since_boot(RealHost::now())));
-        hurry(&connection, &open_files.setters(), time_left.clamp(PATIENCE, MOST_PATIENCE));
+        hurry_setters(time_left.clamp(PATIENCE, MOST_PATIENCE));
     }
     open_files.make_endless(&connection);
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.

@@ -20,7 +20,7 @@ const LATE: Duration = Duration::from_millis(50);
 /// Inode numbers are never reused.
 const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache.
-const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+pub(super) const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.
 const INODE_BYTES: u64 = 128;
 

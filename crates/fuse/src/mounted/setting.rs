@@ -5,7 +5,9 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
+use super::replies::UNCACHED;
 use crate::marks::Mark;
+use crate::outbox::Shape;
 use crate::setters::{Proof, Setter, Turn};
 use crate::{convert, outside};
 
@@ -52,7 +54,9 @@ impl Mounted {
             self.kept_modes.set(attr);
             self.attr_as(reply, thread, attr, &shown);
         };
-        if let Err((reply, errno)) = self.send_in_turn(turn, attr, is_resized, reply, send).await {
+        if let Err((reply, errno)) =
+            self.send_in_turn(turn, attr, is_resized, (reply, Shape::Attributes), send).await
+        {
             reply.error(errno);
         }
     }
@@ -63,7 +67,7 @@ impl Mounted {
         let send = |reply, attr: &Attr, shown| {
             self.entry_as(reply, thread, dir, name, &Attr { keep_until: Default::default(), ..*attr }, &shown)
         };
-        if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
+        if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, (reply, Shape::Entry), send).await {
             self.withhold(ino);
             reply.error(errno);
         }
@@ -99,6 +103,7 @@ impl Mounted {
         let send = |reply, attr: &Attr, shown| {
             self.created_as(reply, setter.thread, Some(place), attr, &shown, (handle, flags))
         };
+        let reply = (reply, Shape::Created(handle, UNCACHED));
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
             self.close(ino, handle);
             self.withhold(ino);
@@ -112,12 +117,14 @@ impl Mounted {
         mut turn: Turn,
         mut attr: Attr,
         is_resized: bool,
-        mut reply: R,
+        (mut reply, shape): (R, Shape),
         send: impl Fn(R, &Attr, FileAttr),
     ) -> Result<(), (R, Errno)> {
         loop {
             let sending = |reply, mark| send(reply, &attr, marked(&attr, mark));
-            let Some(unsent) = turn.answer(|| self.warden.lapses(), reply, sending) else { return Ok(()) };
+            let Some(unsent) = turn.answer(|| self.warden.lapses(), (shape, &attr), reply, sending) else {
+                return Ok(());
+            };
             match Box::pin(self.start_over(&mut turn, &attr, is_resized)).await {
                 Ok(found) => (reply, attr) = (unsent, found),
                 Err(error) => return Err((unsent, convert::errno(&error))),

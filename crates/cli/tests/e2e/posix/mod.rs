@@ -131,6 +131,9 @@ scenarios! {
         a_starved_caller_gives_a_dead_mount_no_false_end: "--nodes 2",
         a_starved_caller_gives_a_node_without_a_lease_no_false_end: "--nodes 2",
         an_answer_that_is_sent_after_the_lease_gives_no_false_end: "--nodes 2",
+        a_truncation_succeeds_though_its_node_stops_as_it_answers: "--nodes 2",
+        a_link_succeeds_though_its_node_stops_as_it_answers: "--nodes 2 --set lock_idle_time=1h",
+        a_create_succeeds_though_its_node_stops_as_it_answers: "--nodes 2 --set lock_idle_time=1h",
     }
     untold {
         no_call_shows_an_end_that_a_paused_follower_lacks: "--nodes 3 --set lease=60s",

@@ -1,6 +1,7 @@
 """Answers that the kernel takes in whenever their callers next run, over whatever it has heard since."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import signal
@@ -19,6 +20,7 @@ from paused import ask_then_resume, outcome
 from sizes import append
 
 A, B = M[0], M[-1]
+AT_EMPTY_PATH, AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC = 0x1000, 0x2000, 0x4000
 # Tests that run at once seldom share it.
 PROCESSOR = [sorted(os.sched_getaffinity(0))[os.getpid() % len(os.sched_getaffinity(0))]]
 
@@ -213,3 +215,64 @@ def an_answer_that_is_sent_after_the_lease_gives_no_false_end():
         finally:
             is_appended.set(), tracer.kill(), tracer.wait(), wait([reading], 1), os.kill(node, signal.SIGCONT)
     same(reading.result(), b"second")
+
+
+@contextlib.contextmanager
+def stopped_as_it_answers(call, waits_in):
+    """`call` must wait for node-0. Its own node stops on the way into its answer, and the call must succeed even so.
+
+    Gives its future, once the warden has answered. Nobody may ask for the node's locks: it would be fenced, and end."""
+    node, caller = pid_of("node-1"), []
+    delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {node}"
+    with ThreadPoolExecutor(1) as pool:
+        with paused(pid_of("node-0")):
+            calling = pool.submit(lambda: caller.append(threading.get_native_id()) or call())
+            eventually(lambda: caller and waits_in in read(f"/proc/{caller[0]}/stack"))
+            tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
+            tracer.stderr.readline()
+        try:
+            eventually(lambda: b"writev(" in read("trace"))
+            os.kill(node, signal.SIGSTOP)
+            eventually(lambda: waits_in not in read(f"/proc/{caller[0]}/stack"))
+            yield calling
+        finally:
+            tracer.kill(), tracer.wait(), os.kill(node, signal.SIGCONT)
+    calling.result()
+
+
+def a_truncation_succeeds_though_its_node_stops_as_it_answers():
+    write(f"{A}/log", b"first")
+    file = os.open(f"{B}/log", os.O_RDWR | os.O_DIRECT)
+    os.fstat(file), os.stat(f"{A}/log")
+    with stopped_as_it_answers(lambda: os.ftruncate(file, 3), b"fuse_do_setattr"):
+        pass
+    append(f"{A}/log", b"second")
+    same(aio.read(file, 100, 0), b"firsecond")
+
+
+def a_link_succeeds_though_its_node_stops_as_it_answers():
+    def link():
+        os.link(f"/proc/self/fd/{file}", "other", dst_dir_fd=to, follow_symlinks=True)
+
+    def attributes(how):
+        """The block size; links, owner, mode and number; and the times."""
+        checked(libc.statx(file, b"", AT_EMPTY_PATH | how, 0x7FF, found := ctypes.create_string_buffer(256)))
+        return found[4:8], found[16:40], found[64:80], found[96:128]
+
+    write(f"{A}/log", b"first"), os.mkdir(f"{A}/to")
+    file, to = os.open(f"{B}/log", os.O_RDONLY), os.open(f"{B}/to", os.O_RDONLY)
+    os.listdir(f"{B}/to"), os.listdir(f"{A}/to")
+    with stopped_as_it_answers(link, b"fuse_link"):
+        kept = attributes(AT_STATX_DONT_SYNC)
+    same(kept, attributes(AT_STATX_FORCE_SYNC))
+    same((read(f"{A}/to/other"), os.fstat(file).st_nlink), (b"first", 2))
+
+
+def a_create_succeeds_though_its_node_stops_as_it_answers():
+    root, how = os.open(B, os.O_RDONLY), os.O_RDWR | os.O_CREAT | os.O_EXCL
+    os.listdir(B), os.listdir(A)
+    with stopped_as_it_answers(lambda: os.open("log", how, dir_fd=root), b"fuse_create_open") as opening:
+        pass
+    file = opening.result()
+    os.write(file, b"first"), append(f"{A}/log", b"second")
+    same(os.pread(file, 100, 0), b"firstsecond")
