@@ -88,6 +88,7 @@ scenarios! {
         a_starved_lookup_keeps_no_former_attributes: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_name: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_paused_node: "--nodes 2 --servers 1",
+        a_starved_lookup_keeps_no_former_name_on_a_paused_node: "--nodes 2 --servers 1",
         a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount: "--nodes 2 --servers 1",
     }
     mappings {

@@ -54,12 +54,13 @@ def a_starved_lookup_keeps_no_former_attributes():
     same(found.st_mtime, 7)
 
 
-def a_starved_lookup_keeps_no_former_name():
-    def is_there(_):
-        with contextlib.suppress(FileNotFoundError):
-            return bool(os.open(f"{A}/dir/old", os.O_PATH))
-        return False
+def is_there(_):
+    with contextlib.suppress(FileNotFoundError):
+        return bool(os.open(f"{A}/dir/old", os.O_PATH))
+    return False
 
+
+def a_starved_lookup_keeps_no_former_name():
     os.makedirs(f"{B}/dir/old")
     same(after_a_late_lookup("old", lambda: os.rename(f"{B}/dir/old", f"{B}/dir/new"), is_there, 2), False)
 
@@ -69,10 +70,15 @@ def a_starved_lookup_keeps_no_former_attributes_on_a_paused_node():
     same(after_a_late_lookup("file", lambda: os.utime(f"{B}/dir/file", (7, 7)), os.stat, 3, signal.SIGSTOP).st_mtime, 7)
 
 
+def a_starved_lookup_keeps_no_former_name_on_a_paused_node():
+    os.makedirs(f"{B}/dir/old")
+    same(after_a_late_lookup("old", lambda: os.rename(f"{B}/dir/old", f"{B}/dir/new"), is_there, 4, signal.SIGSTOP), False)
+
+
 def a_starved_lookup_keeps_no_former_attributes_on_a_dead_mount():
     def ask(held):
         with fails("ENOTCONN"):
             os.stat(held)
 
     os.mkdir(f"{B}/dir"), write(f"{B}/dir/file")
-    after_a_late_lookup("file", lambda: os.utime(f"{B}/dir/file", (7, 7)), ask, 4, signal.SIGKILL)
+    after_a_late_lookup("file", lambda: os.utime(f"{B}/dir/file", (7, 7)), ask, 5, signal.SIGKILL)
