@@ -54,6 +54,13 @@ At those costs 200,000 a second takes 25 cores by number and 60 by path. That ha
 - **Four batches at a time** fought over the node's mutex. With one, two and four, a file of whole directories cost the node 16, 20 and 27 µs, and one in 45 went at 23,000, 29,000 and 30,000 a second. `shoal tag` sends two.
 - **Looking for idle locks** compared each with every waiting operation's pins. With 128 operations that was a tenth of the node's time.
 
+## An independent check
+
+- **Leaving out covered names, as a search does, wasn't enough.** They are found by their paths. With a directory above a read-only mount being renamed to and fro, files on that mount got tagged.
+  Reading the table twice would only narrow the race. So a mount with any other on it now gets the usual calls, as does a caller in another user namespace, who could move mounts.
+- **A batch's thread could outlive its conversation,** and so the limit on those. It now counts by itself, and a batch's paths are bounded, as well as its bytes.
+- A name of 200 KB could reach the leader as the end of a wish.
+
 ## Planted bugs
 
 In a copy, one at a time. All nine were caught.

@@ -37,10 +37,11 @@ impl Asker {
         self.without_capabilities().ok_or(UNSEEN)
     }
 
-    /// For changes that the kernel doesn't get to see. It is refused if a security module might have a say in those.
+    /// For changes that the kernel doesn't get to see. It is refused if a security module might have a say in those,
+    /// or if it is in another user namespace, where it could move its mounts while we read their table.
     pub fn tagger(self) -> Result<Tagger> {
         let thread = Thread(self.thread);
-        let is_plain = self.gid.is_some() && thread.is_unconfined();
+        let is_plain = self.gid.is_some() && thread.is_unconfined() && thread.is_in_our_namespace();
         let known = self.without_capabilities().zip(thread.capabilities()).filter(|_| is_plain);
         let (caller, capabilities) = known.ok_or(Error::NotPermitted)?;
         let writes_everything = capabilities.contains(Capabilities::DAC_OVERRIDE);

@@ -164,3 +164,16 @@ fn a_large_batch_changes_only_what_the_kernel_would_allow() {
     cluster.ok("cd D/mnt/1; touch */* plain granted denied");
     assert_eq!(tagged("frozen", "mount -o remount,bind,ro .", ""), "\n");
 }
+
+#[test]
+fn a_read_only_mount_is_not_written_while_the_directory_above_it_is_renamed() {
+    let cluster = Scratch::up("--nodes 2 --servers 1");
+    cluster.ok(&format!(
+        "{MANY}; mkdir -p ../1/a/bound; touch ../1/a/bound/{{1..40}}; unshare -m bash -ec '
+         mount --bind -o ro a/bound a/bound
+         python3 -c \"import os, sys\nwhile True: os.rename(*sys.argv[1:]), sys.argv.append(sys.argv.pop(1))\" a b &
+         for try in {{1..40}}; do shoal tag set --no-sync k=v d/{{100..199}} {{a,b}}/bound/$try 2> /dev/null || true; done
+         kill $!'"
+    ));
+    assert_eq!(cluster.ok("shoal search D/mnt/0 k=v | sed 's,^d/.*,d,' | sort -u"), "d\n");
+}

@@ -85,3 +85,28 @@ fn a_user_can_neither_break_a_mount_by_ioctl_nor_fill_its_memory() {
     });
     assert_eq!(cluster.ok("shoal search D/mnt/0 k=v"), "needle\n");
 }
+
+#[test]
+fn a_batch_of_retags_is_bounded_and_odd_paths_in_it_change_nothing() {
+    let cluster = Scratch::up("--nodes 2 --servers 1");
+    cluster.ok("cd D/mnt/1; mkdir d; touch d/a d/b outside; ln -s .. d/up; mkfifo d/pipe");
+    let dir = File::open(cluster.path("D/mnt/0/d")).unwrap();
+    let retag =
+        shoal_node::Retag { set: vec![shoal_format::Tag::parse(b"k=v").unwrap()], remove: Vec::new() };
+    let long = vec![b'z'; 200_000];
+    let mut paths: Vec<&[u8]> = vec![b"a", &long, b"../outside", b"up/outside", b"/b", b"b/", b".", b"pipe"];
+    paths.resize(40_000, b"");
+    let done = shoal_fuse::retag(&dir, &retag, &paths).unwrap();
+    assert_eq!(Vec::from_iter((0..paths.len()).filter(|at| done[*at])), [0]);
+    assert_eq!(
+        cluster.ok("touch D/mnt/1/d/zz D/mnt/0/d/zzz; sync D/mnt/[01]; shoal search D/mnt/1 k=v"),
+        "d/a\n"
+    );
+
+    // No tags, and 32,000 empty paths.
+    ioctl(&dir, SEND, &[6, 0, 3, 0, 0, 0x80, 0xfa, 1]).unwrap();
+    (0..2).for_each(|_| drop(ioctl(&dir, SEND, &16_000u16.to_le_bytes()).unwrap()));
+    assert!(ioctl(&dir, RECEIVE, &[]).unwrap().windows(14).any(|bytes| bytes == b"too many paths"));
+    drop(dir);
+    cluster.down_and_check();
+}

@@ -12,7 +12,7 @@ use shoal_format::status::Status;
 use shoal_format::{Filter, Ino, Tag, codec};
 use shoal_node::{Count, Hit, Query, Retag};
 
-use super::{Ask, MAX_ASK, PACKET, RECEIVE, SEND, Told, contents, wrap};
+use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Told, contents, wrap};
 
 struct Client {
     dir: File,
@@ -141,7 +141,7 @@ pub fn retag(dir: &File, retag: &Retag, paths: &[&[u8]]) -> io::Result<Vec<bool>
     let (room, mut done) = (MAX_ASK.saturating_sub(codec::encode(retag).len() + 16), Vec::new());
     while done.len() < paths.len() {
         let (first, mut some) = (done.len(), Vec::new());
-        for path in &paths[first..] {
+        for path in paths[first..].iter().take(MAX_PATHS) {
             if path.contains(&0) {
                 return Err(io::ErrorKind::InvalidInput.into());
             } else if !some.is_empty() && some.len() + path.len() >= room {

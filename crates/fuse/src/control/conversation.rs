@@ -9,9 +9,8 @@ use shoal_env::{Lane, Task, TimedOut, frame_onto};
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
-use super::covers::Purpose;
 use super::seats::{Seat, Seats};
-use super::{Ask, MAX_ASK, PACKET, SEND, Told, contents, covers, wrap};
+use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, SEND, Told, contents, covers, wrap};
 use crate::owners::Asker;
 
 /// A program can't be interrupted within an `ioctl`, so none waits longer than this for slow work.
@@ -58,19 +57,29 @@ async fn caller(node: &Node, asker: Asker, top: Ino) -> Result<Caller, Error> {
     if asker.may_unmount() {
         return Ok(caller);
     }
-    Ok(Caller { covered: covers::find(node, asker.thread, top, Purpose::Reading).await?, ..caller })
+    Ok(Caller { covered: covers::find(node, asker.thread, top).await?, ..caller })
 }
 
 async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<Tagger, Error> {
-    let mut tagger = asker.tagger()?;
-    tagger.caller.covered = covers::find(node, asker.thread, top, Purpose::Writing(device)).await?;
+    let tagger = asker.tagger()?;
+    covers::check_bare(node, asker.thread, top, device).await?;
     Ok(tagger)
 }
 
 /// The node's one thread for slow work also has the commits, and often the search that finds these files. So a batch has
 /// a thread of its own, which ends with the conversation. It is started from that one, to inherit its ordinary priority.
-async fn skipped(node: Node, top: Ino, paths: Bytes, retag: Retag, by: Tagger) -> Result<Told, Error> {
+///
+/// The thread notices that end only when it next waits. So it has a `seat` of its own, or a user could pile them up.
+async fn skipped(
+    node: Node,
+    seat: Seat,
+    top: Ino,
+    paths: Bytes,
+    retag: Retag,
+    by: Tagger,
+) -> Result<Told, Error> {
     let (work, outcomes) = FutureExt::remote_handle(async move {
+        let _seat = seat;
         let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
         node.retag_paths(top, &paths, &retag, &by).await
     });
@@ -97,7 +106,7 @@ impl Conversation {
         if self.seat.is_none() {
             self.seat = Some(seats.take(asker)?);
         }
-        let answer = self.exchange(node, asker, (device, top), command, packet).await;
+        let answer = self.exchange(node, seats, asker, (device, top), command, packet).await;
         if answer.is_err()
             || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
         {
@@ -109,6 +118,7 @@ impl Conversation {
     async fn exchange(
         &mut self,
         node: &Node,
+        seats: &Seats,
         asker: Asker,
         place: (Device, Ino),
         command: u32,
@@ -122,7 +132,7 @@ impl Conversation {
         if !self.asked.is_empty() {
             (self.search, self.slow, self.unsent) = Default::default();
             let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
-            if let Err(error) = self.begin(node, asker, place, ask).await {
+            if let Err(error) = self.begin(node, seats, asker, place, ask).await {
                 self.unsent = frame(Err(error), true).0;
             }
         }
@@ -139,6 +149,7 @@ impl Conversation {
     async fn begin(
         &mut self,
         node: &Node,
+        seats: &Seats,
         asker: Asker,
         (device, top): (Device, Ino),
         ask: Ask,
@@ -151,8 +162,11 @@ impl Conversation {
                 self.search = Some(node.search_after(query, after))
             }
             Ask::Retag { retag, paths } => {
+                if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
+                    return Err(Error::Invalid("too many paths"));
+                }
                 let by = tagger(node, asker, top, device).await?;
-                let work = skipped(node.clone(), top, paths, retag, by);
+                let work = skipped(node.clone(), seats.take(asker)?, top, paths, retag, by);
                 self.slow = Some(Slow::start(node, stream::once(work)));
             }
             Ask::Counts { key } => {

@@ -16,19 +16,11 @@ use shoal_node::{Covered, Error, Node, Result};
 use super::conversation::Device;
 use crate::{callers, mount_table};
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Purpose {
-    Reading,
-    /// The caller's mount must be seen to be a writable one of this device, and every mount on it covers.
-    Writing(Device),
-}
-
 /// `thread` is waiting in an `ioctl` on `top`.
-pub async fn find(node: &Node, thread: u32, top: Ino, purpose: Purpose) -> Result<Covered> {
-    const UNKNOWN: Error =
-        Error::Invalid("the directory is outside this process's root or its mounts, or read-only");
+pub async fn find(node: &Node, thread: u32, top: Ino) -> Result<Covered> {
+    const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
     let mut covered = Covered::new();
-    for path in node.env().blocking(move || paths(thread, top, purpose)).await.map_err(|_| UNKNOWN)? {
+    for path in node.env().blocking(move || paths(thread, top)).await.map_err(|_| UNKNOWN)? {
         let (Some(above), Some(name)) = (path.parent(), path.file_name()) else { continue };
         match look_up(node, top, above).await {
             Ok(dir) => drop(covered.entry(dir).or_default().insert(name.as_bytes().to_vec())),
@@ -50,25 +42,13 @@ async fn look_up(node: &Node, mut dir: Ino, path: &Path) -> Result<Ino> {
 }
 
 /// The covered paths, from `top`. This blocks.
-fn paths(thread: u32, top: Ino, purpose: Purpose) -> io::Result<Vec<PathBuf>> {
+fn paths(thread: u32, top: Ino) -> io::Result<Vec<PathBuf>> {
     // A node that may not trace its callers can't tell. Only its own user can reach it, unless it is root.
-    let Some(descriptor) = callers::descriptor(thread) else {
-        return if purpose == Purpose::Reading {
-            Ok(Vec::new())
-        } else {
-            Err(io::ErrorKind::PermissionDenied.into())
-        };
-    };
+    let Some(descriptor) = callers::descriptor(thread) else { return Ok(Vec::new()) };
     let (dir, status) = open(&format!("/proc/{thread}/fd/{descriptor}"))?;
     let (root, root_status) = open(&format!("/proc/{thread}/root"))?;
     let (id, table) = (status.stx_mnt_id, mount_table::read(thread)?);
     let own = table.iter().find(|mount| mount.id == id);
-    // Another of the caller's threads may have put some other directory behind the descriptor.
-    let is_writable = own.is_some_and(|own| !own.is_read_only)
-        && purpose == Purpose::Writing(Some((status.stx_dev_major, status.stx_dev_minor)));
-    if purpose != Purpose::Reading && !is_writable {
-        return Err(io::ErrorKind::ReadOnlyFilesystem.into());
-    }
     // The table leaves out the mount that holds the root, if the root is deeper in it.
     if status.stx_ino != top.0 || own.is_none() && root_status.stx_mnt_id != id {
         return Err(io::ErrorKind::NotFound.into());
@@ -86,7 +66,7 @@ fn paths(thread: u32, top: Ino, purpose: Purpose) -> io::Result<Vec<PathBuf>> {
                 own.device == child.device
                     && child.at.strip_prefix(&own.at).is_ok_and(|rest| own.root.join(rest) == child.root)
             });
-            if shows_the_same && purpose == Purpose::Reading {
+            if shows_the_same {
                 showing.push(child.id);
             } else {
                 covered.push(path.to_owned());
@@ -94,6 +74,22 @@ fn paths(thread: u32, top: Ino, purpose: Purpose) -> io::Result<Vec<PathBuf>> {
         }
     }
     Ok(covered)
+}
+
+/// Fails unless the caller's mount is a writable one of `device`, with no other mount anywhere on it.
+///
+/// Covers are found by their paths, so a caller can hide one by renaming what is above it. A change can't rest on that.
+pub async fn check_bare(node: &Node, thread: u32, top: Ino, device: Device) -> Result<()> {
+    let is_bare = move || {
+        // Another of the caller's threads may have put some other directory behind the descriptor.
+        let (_dir, status) = open(&format!("/proc/{thread}/fd/{}", callers::descriptor(thread)?)).ok()?;
+        let is_top = status.stx_ino == top.0 && device == Some((status.stx_dev_major, status.stx_dev_minor));
+        // If the table has a mount, it has all those on it.
+        let (id, table) = (status.stx_mnt_id, mount_table::read(thread).ok()?);
+        let is_writable = !table.iter().find(|mount| mount.id == id)?.is_read_only;
+        Some(is_top && is_writable && !table.iter().any(|mount| mount.parent == id && mount.id != id))
+    };
+    if node.env().blocking(is_bare).await == Some(true) { Ok(()) } else { Err(Error::NotPermitted) }
 }
 
 /// Asks no file system anything, since one of them is our own.

@@ -26,6 +26,8 @@ const PACKET: usize = (1 << 14) - 1;
 const SEND: u32 = libc::_IOW::<[u8; PACKET]>(b'S' as u32, 0xe0) as u32;
 const RECEIVE: u32 = libc::_IOR::<[u8; PACKET]>(b'S' as u32, 0xe1) as u32;
 const MAX_ASK: usize = MAX_QUERY_TAGS * MAX_KEY;
+/// In one batch of retags. Each takes some hundreds of bytes while it is followed, however short it is.
+const MAX_PATHS: usize = 1 << 14;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::key::range;
-use shoal_format::limits::INODE_GROUP;
+use shoal_format::limits::{INODE_GROUP, MAX_NAME};
 use shoal_format::lock::Intent;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::{Ino, Key, Tag};
@@ -39,6 +39,7 @@ pub struct Retag {
 
 /// On whose behalf tags are changed, where no kernel has checked.
 pub struct Tagger {
+    /// Nothing may be covered for it.
     pub caller: Caller,
     /// Whether a capability lets it write to any file.
     pub writes_everything: bool,
@@ -58,8 +59,7 @@ impl Tagger {
             let dir = File::load_dir(txn, *dir, Intent::Pass)?;
             self.check(txn, &dir, Caller::SEARCH)?;
         }
-        let found = entry(txn, *dir, name, Intent::Read)?.1;
-        Ok(found.filter(|_| !self.caller.is_covered(*dir, name)).ok_or(Error::NotFound)?)
+        Ok(entry(txn, *dir, name, Intent::Read)?.1.ok_or(Error::NotFound)?)
     }
 
     fn change(&self, txn: &mut Txn, ino: Ino, xattrs: &[(Vec<u8>, Option<Vec<u8>>)]) -> Step<()> {
@@ -172,7 +172,9 @@ impl Node {
         let mut going = Vec::from_iter(paths.iter().enumerate().map(|(at, path)| (at, top, *path)));
         while !going.is_empty() {
             let steps = Vec::from_iter(going.iter().map(|(_, dir, rest)| {
-                (*dir, &rest[..rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len())])
+                // A name that is too long stays so, but doesn't reach the leader at full length as the end of a wish.
+                let len = rest.iter().take(MAX_NAME + 1).take_while(|byte| **byte != b'/').count();
+                (*dir, &rest[..len])
             }));
             let (keys, places) = distinct(&steps, |(dir, name)| Key::entry(dir, name));
             let look_up = |txn: &mut Txn, key: &Key| by.look_up(txn, key);
