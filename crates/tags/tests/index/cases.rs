@@ -122,12 +122,12 @@ fn a_tag_that_comes_in_bursts_does_not_wait_for_a_huge_one_at_each() {
             .await;
         subject.compact_all().await;
         subject.rig.empty_cache(16 << 20);
-        let meter = Default::default();
-        subject.rig.volume = subject.rig.volume.metered(&meter);
 
-        let found = drain(subject.search(&[&huge, &bursts], Ino(0)).await, usize::MAX).await.unwrap();
+        let search =
+            async { drain(subject.search(&[&huge, &bursts], Ino(0)).await, usize::MAX).await.unwrap() };
+        let (found, round_trips) = subject.rig.round_trips(search);
         assert_eq!(found.len(), 60 * 50);
-        assert!(meter.total().round_trips < 15, "{:?}", meter.total());
+        assert!((1..15).contains(&round_trips), "{round_trips}");
     });
 }
 
@@ -185,11 +185,11 @@ fn the_first_matches_of_two_rare_tags_take_a_few_round_trips_wherever_they_lie()
             while !subject.slice(file as usize..file as usize + 1).await.unwrap() {}
         }
         subject.rig.empty_cache(16 << 20);
-        let meter = Default::default();
-        subject.rig.volume = subject.rig.volume.metered(&meter);
 
-        let found = subject.search(&[&even, &bursts], Ino(0)).await.gather(1000, || true).await.unwrap();
+        let search =
+            async { subject.search(&[&even, &bursts], Ino(0)).await.gather(1000, || true).await.unwrap() };
+        let (found, round_trips) = subject.rig.round_trips(search);
         assert!(found.into_iter().eq((0..1000).map(|hit| Ino(1 + hit / 4 * 500_000 + hit % 4 * 250))));
-        assert!(meter.total().round_trips < 20, "{:?}", meter.total());
+        assert!((1..20).contains(&round_trips), "{round_trips}");
     });
 }

@@ -2,10 +2,13 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_disk::{Access, BlockWriter, Disk, Error, Lead, Packing, Result, Space, Volume};
 use shoal_env::{Env, RealHost, Threads};
@@ -35,13 +38,34 @@ impl Rig {
         let observer = store.device().open(Access::Observer).await.unwrap();
         assert!(observer.take_lead(Term(1), "", None).await.unwrap());
         let disk = store.device().open(Access::Leader(Term(1))).await.unwrap();
-        let disk = Arc::new(Counted(disk, 0.into(), 0.into()));
+        let disk = Arc::new(Counted(disk, 0.into(), 0.into(), Mutex::default()));
         let pool = Arc::new(Pool(Mutex::new([LABEL.usable()].into_iter().collect())));
         Self { env, volume: Volume::new(vec![(disk.clone(), LABEL)], cache_bytes), pool, medium, disk }
     }
 
     pub fn empty_cache(&mut self, cache_bytes: u64) {
         self.volume = Volume::new(vec![(self.disk.clone(), LABEL)], cache_bytes);
+    }
+
+    /// Runs `work`, and counts its round trips in a row. Reads are answered only when it can do nothing else, and then
+    /// all together, so the count doesn't depend on how fast the store's thread is.
+    pub fn round_trips<T>(&self, work: impl Future<Output = T>) -> (T, u64) {
+        let (mut work, woken, mut count) = (std::pin::pin!(work), Arc::<Woken>::default(), 0);
+        *self.disk.3.lock() = Some(Vec::new());
+        loop {
+            if let Poll::Ready(output) =
+                work.as_mut().poll(&mut Context::from_waker(&Waker::from(woken.clone())))
+            {
+                *self.disk.3.lock() = None;
+                return (output, count);
+            }
+            if !woken.0.swap(false, Ordering::Relaxed) {
+                let held = self.disk.3.lock().replace(Vec::new()).unwrap();
+                assert!(!held.is_empty(), "it waits for something other than a read");
+                held.into_iter().for_each(|release| _ = release.send(()));
+                count += 1;
+            }
+        }
     }
 
     pub fn writer(&self, packing: Packing) -> BlockWriter {
@@ -107,8 +131,17 @@ impl Space for Pool {
     }
 }
 
-/// Counts the requests to read, and their bytes.
-struct Counted(Arc<dyn Disk>, AtomicU64, AtomicU64);
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Counts the requests to read, and their bytes. For [`Rig::round_trips`] it also holds their answers back.
+struct Counted(Arc<dyn Disk>, AtomicU64, AtomicU64, Mutex<Option<Vec<oneshot::Sender<()>>>>);
 
 #[async_trait]
 impl Disk for Counted {
@@ -127,7 +160,17 @@ impl Disk for Counted {
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.2.fetch_add(len as u64, Ordering::Relaxed);
-        self.0.read(offset, len).await
+        let (mut read, (release, released)) = (self.0.read(offset, len), oneshot::channel());
+        if self.3.lock().as_mut().map(|held| held.push(release)).is_some() {
+            released.await.unwrap();
+            loop {
+                match read.as_mut().now_or_never() {
+                    Some(bytes) => return bytes,
+                    None => std::thread::yield_now(),
+                }
+            }
+        }
+        read.await
     }
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         self.0.write(offset, data).await
