@@ -1,6 +1,6 @@
 # The leader's link, and who answers searches
 
-All figures are single runs on separate virtual machines, at 400,000 files a second offered, without link-time optimisation. Those machines differ in speed by up to a factor of two, and each session had others.
+All figures are single runs on separate virtual machines, at 400,000 files a second offered, without link-time optimisation. Those machines differ in speed by up to a factor of two, and we didn't always have the same ones.
 Their network is a tunnel in user space. No answer was wrong.
 
 ## The problem, and how we knew
