@@ -37,3 +37,21 @@ We didn't try fewer bytes in flight: [86](86-the-bottlenecks-after-shards.md#1-a
 - One standby's pause now holds up every node's searches, for half a lease, where it held up a share of them.
 - Merging has one server fewer until the others are full. With three servers that leaves one, which [is enough](86-the-bottlenecks-after-shards.md#2-every-part-looked-at-every-run) for the peak.
 - At thousands of searches a second all standbys answer, and they merge again.
+
+## What is left
+
+On a volume of a billion files, with retags of old files, the leader's link was full again: 50,000 to 61,000 segments a second, and 67 to 79 MB/s of cold leaves for paths. The rate held for eleven minutes, but every search
+still asks the leader once, and p99 was 103 to 413 ms in each half minute away from the failover. [performance.md](../docs/performance.md#on-separate-machines) has the run.
+
+**Spreading the locks is the design that should end this, and it has yet to win.** So it stays off by default.
+
+| | The leader alone | Four standbys grant locks |
+|---|---|---|
+| 240 mounts, empty volume: a change; sync p99 | 34 ms; 97 ms | 47 ms; 57 ms |
+| Segments a second in, at the leader; at each standby | 50,000; 5,000 to 9,000 | 16,000; 31,000 to 46,000 |
+| 1,000 library nodes, empty volume, second half | 560,000 files/s | 490,000 |
+| The same on 1.35 billion files, whole run | 226,000 | 468,000 |
+| 240 mounts there | See above | 298,000, and 53 ms a change |
+
+The first three rows compare two builds, and the spread one lacked the work on packets and didn't deal busy directories out. In the last two the host withheld about 40% of the leader's time, so they say only that a weak leader is better off spread.
+A path crosses two or three servers, each of which reads the same runs and inner pages, and the same links carry merges and searches. What should be tried next is what cured searches: lock servers that do nothing else, which takes about eight servers.
