@@ -14,7 +14,9 @@ No code of ours is on that path.
 | A helping server | 10,000 | 39, 49 | 2.3, 5.8 ms |
 | The leader | 62,000 | 40, 11 | **11.4, 18.1 ms** |
 
-**It is packets that queue, and not bytes or threads.** A search made five round trips over that link, a retag five or more, and a batch of the journal two.
+The column of MB/s, and the helping server's row, are from a second run on the same machines, without real-time priority.
+
+**It seems to be packets that queue, and not bytes or threads.** A search made five round trips over that link, a retag five or more, and a batch of the journal two.
 
 **A wrong guess:** that our real-time threads kept the tunnel from its core. With all of them at ordinary priority the round trip was still 8 to 10 ms.
 
@@ -25,6 +27,8 @@ No code of ours is on that path.
 | [Fewer packets](117-fewer-packets-for-a-change.md), and [all four standbys answer searches](119-reading-ahead-of-two-tags.md) | 37, 203 ms | 710 KB | 31 ms |
 | [The standbys grant the locks too](115-spreading-the-locks.md), with no directory dealt out | 43, 322 ms | 716 KB | 46 ms |
 | **One standby answers, and is given no merge** | **26, 82 ms** | 265 KB | 23 ms |
+
+The last row is from other machines than the first two, with ten for the nodes where those had twenty, and has other work on searches too. So not all of its gain need be this change's.
 
 Moving searches to the standbys took them off one full link and put them on four bursty ones. A server that merges has 8 MiB in flight for each part of each job. Bare round trips there took 2 ms at the median, but up to 250,
 and those machines resent 10 to 18 segments a second, where the others resent 0 to 3. And each of the four read every new chunk, for a quarter of the searches.
