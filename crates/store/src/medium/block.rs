@@ -23,7 +23,7 @@ use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
-use super::{Medium, sys};
+use super::{Medium, cache, sys};
 
 const MIB: u64 = 1 << 20;
 const STATE_BYTES: u64 = 4 * MIB;
@@ -71,8 +71,7 @@ impl BlockDevice {
     }
 
     fn load(mut file: File) -> io::Result<Self> {
-        // A store that was killed leaves writes in the page cache, which clients can read.
-        file.sync_data()?;
+        cache::settle(&file)?;
         sys::expect_random_reads(&file);
         let first = read(&file, 0, SECTOR)?;
         if !first.starts_with(b"shoal-store ") {

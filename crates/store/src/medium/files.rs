@@ -24,7 +24,7 @@ use shoal_format::limits::SECTOR;
 
 use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
 use super::roll::{Roll, StateFile, chunk_name};
-use super::{Medium, parts, sys};
+use super::{Medium, cache, parts, sys};
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
 const CHUNK_BYTES: u64 = 1 << 40;
@@ -105,10 +105,7 @@ impl Files {
                     Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
                     file => {
                         let file = file?;
-                        // A store that was killed leaves writes in the page cache, which clients can read.
-                        if writable {
-                            file.sync_data()?;
-                        }
+                        if writable { cache::settle(&file) } else { sys::drop_cache(&file) }?;
                         let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
                         fill(&mut header, 0, |buffer, offset| file.read_at(buffer, offset))?;
                         roll.set_flushes(index, decode_count(&header[..COUNT_BYTES]));

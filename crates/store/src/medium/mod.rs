@@ -1,6 +1,7 @@
 //! The store's seam to whatever holds its bytes.
 
 mod block;
+mod cache;
 mod common;
 mod files;
 mod forgetful;

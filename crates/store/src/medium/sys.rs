@@ -46,3 +46,18 @@ pub fn expect_random_reads(file: &File) {
 pub fn is_on_tmpfs(file: &File) -> bool {
     fs::fstatfs(file).is_ok_and(|about| about.f_type == libc::TMPFS_MAGIC)
 }
+
+/// Drops the file's clean pages, but for those that somebody has mapped or pinned.
+pub fn drop_cache(file: &File) -> io::Result<()> {
+    Ok(fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// How many pages of this range are in the cache. It fails before Linux 6.5.
+pub fn cached_pages(file: &File, offset: u64, len: u64) -> io::Result<u64> {
+    const CACHESTAT: libc::c_long = 451;
+    let (range, mut counts) = ([offset, len], [0u64; 5]);
+    // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
+    let result =
+        unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), range.as_ptr(), counts.as_mut_ptr(), 0) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(counts[0]) }
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -249,4 +250,33 @@ fn one_old_file_among_the_others_is_refused() {
         }
         boot(dir.path()).await.unwrap();
     });
+}
+
+/// A failed write-back leaves clean pages that differ from the disk. So does a write behind a loop device's back.
+#[test]
+fn a_store_that_starts_believes_only_what_is_on_the_disk() {
+    for is_mapped in [false, true] {
+        let device = Loop::new(80 * MIB);
+        // The kernel would drop a device's cache at its last close.
+        let other = fs::File::open(&device.0).unwrap();
+        let medium = once_free(|| BlockDevice::create(&device.0, SIZE));
+        medium.write(0, &sectors(1, 1)).unwrap();
+        medium.flush().unwrap();
+        drop(medium);
+        let (at, len) = (16 * MIB, SECTOR as usize);
+        let direct = fs::File::options().read(true).write(true).open(device.backing()).unwrap();
+        direct.write_all_at(&sectors(2, 1), at).unwrap();
+        // SAFETY: a new mapping, which is only read, and only until it is unmapped.
+        let mapping = is_mapped.then(|| unsafe {
+            let flags = libc::MAP_SHARED | libc::MAP_POPULATE;
+            libc::mmap(std::ptr::null_mut(), len, libc::PROT_READ, flags, other.as_raw_fd(), at as i64)
+        });
+
+        let (mut served, mut saved) = (vec![0; len], vec![0; len]);
+        once_free(|| BlockDevice::open(&device.0)).read(0, &mut served).unwrap();
+        direct.read_exact_at(&mut saved, at).unwrap();
+        // SAFETY: it is ours, and nothing points into it.
+        mapping.inspect(|mapping| _ = unsafe { libc::munmap(*mapping, len) });
+        assert_eq!(served[0], saved[0], "mapped: {is_mapped}");
+    }
 }

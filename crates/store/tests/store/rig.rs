@@ -71,13 +71,17 @@ pub fn shell(script: &str) -> String {
 }
 
 /// A block device on a sparse file, for as long as this lives. It takes root.
-pub struct Loop(pub PathBuf);
+pub struct Loop(pub PathBuf, tempfile::NamedTempFile);
 
 impl Loop {
     pub fn new(size: u64) -> Self {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().set_len(size).unwrap();
-        Self(shell(&format!("losetup --find --show {}", file.path().display())).into())
+        Self(shell(&format!("losetup --find --show {}", file.path().display())).into(), file)
+    }
+
+    pub fn backing(&self) -> &std::path::Path {
+        self.1.path()
     }
 }
 
