@@ -2,8 +2,8 @@
 //!
 //! | At | Holds |
 //! |---|---|
-//! | 0 | One line: `shoal-store 1 SIZE`. Written last when the disk is made. |
-//! | 4 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
+//! | 0, 512 KiB | One line: `shoal-store 1 SIZE`. Written last when the disk is made. |
+//! | 4 KiB, 768 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
 //! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
 //! | 16 MiB | The disk. |
 //!
@@ -22,10 +22,15 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
+use super::common::{
+    COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count, read_twins, write_twins,
+};
 use super::{Medium, cache, sys};
 
 const MIB: u64 = 1 << 20;
+/// All within the first MiB, which is what an operator zeroes to use the device anew.
+const LINE_OFFSETS: [u64; 2] = [0, 512 << 10];
+const COUNT_OFFSETS: [u64; 2] = [SECTOR, 768 << 10];
 const STATE_BYTES: u64 = 4 * MIB;
 const STATE_OFFSETS: [u64; 2] = [STATE_BYTES, 2 * STATE_BYTES];
 const HEADER_BYTES: u64 = 16 * MIB;
@@ -73,17 +78,25 @@ impl BlockDevice {
     fn load(mut file: File) -> io::Result<Self> {
         cache::settle(&file)?;
         sys::expect_random_reads(&file);
-        let first = read(&file, 0, SECTOR)?;
-        if !first.starts_with(b"shoal-store ") {
-            return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk"));
-        }
-        let (line, end) = (String::from_utf8_lossy(&first), file.seek(SeekFrom::End(0))?);
+        let lines = read_twins(LINE_OFFSETS, |offset| read(&file, offset, SECTOR))?;
+        let line = match lines.iter().position(|line| line.starts_with(b"shoal-store ")) {
+            Some(0) => &lines[0],
+            Some(_) if has_nothing_foreign(&file) => &lines[1],
+            _ => return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk")),
+        };
+        let (line, end) = (String::from_utf8_lossy(line), file.seek(SeekFrom::End(0))?);
         let size = line.strip_prefix(SIGNATURE).and_then(|rest| rest.lines().next()?.parse().ok());
         let size: u64 = size.filter(|size| *size <= end.saturating_sub(HEADER_BYTES)).ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
         })?;
-        let flushes = decode_count(&read(&file, SECTOR, COUNT_BYTES as u64)?).into();
-        let device = Self { file, size, dirty: false.into(), flushes };
+        let counts = read_twins(COUNT_OFFSETS, |offset| read(&file, offset, COUNT_BYTES as u64))?;
+        let flushes = decode_count(&counts[0]).max(decode_count(&counts[1]));
+        if lines[0] != lines[1] || counts[0] != counts[1] {
+            write_twins(&file, format!("{SIGNATURE}{size}\n").into(), LINE_OFFSETS)?;
+            write_twins(&file, encode_count(flushes), COUNT_OFFSETS)?;
+            file.sync_data()?;
+        }
+        let device = Self { file, size, dirty: false.into(), flushes: flushes.into() };
         // The next save spoils the first copy for a moment, so the second must be as good.
         if let Some(state) = device.state_at(STATE_OFFSETS[0])? {
             device.save_state_at(STATE_OFFSETS[1], &state)?;
@@ -149,7 +162,7 @@ impl Medium for BlockDevice {
 
     fn flush(&self) -> io::Result<u64> {
         if self.dirty.swap(false, SeqCst) {
-            self.file.write_all_at(&encode_count(self.flushes.load(SeqCst) + 1), SECTOR)?;
+            write_twins(&self.file, encode_count(self.flushes.load(SeqCst) + 1), COUNT_OFFSETS)?;
             self.file.sync_data()?;
             self.flushes.fetch_add(1, SeqCst);
         }
@@ -167,6 +180,13 @@ impl Medium for BlockDevice {
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         STATE_OFFSETS.into_iter().try_for_each(|offset| self.save_state_at(offset, state))
     }
+}
+
+/// The line's twin can outlast the store, if a file system or a partition table is put on the device.
+fn has_nothing_foreign(file: &File) -> bool {
+    let is_ours = |offset: &u64| *offset == LINE_OFFSETS[1] || COUNT_OFFSETS.contains(offset);
+    let mut others = (0..MIB).step_by(SECTOR as usize).filter(|offset| !is_ours(offset));
+    others.all(|offset| read(file, offset, SECTOR).unwrap_or_default().iter().all(|byte| *byte == 0))
 }
 
 /// The kernel refuses this while the device is mounted, or claimed by anybody else on this machine.

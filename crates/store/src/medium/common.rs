@@ -1,7 +1,11 @@
 //! What a directory of files and a block device do alike.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use shoal_format::limits::SECTOR;
 
 /// The start of the line that gives a disk's size. The number is the layout's version.
 pub const SIGNATURE: &str = "shoal-store 1 ";
@@ -15,8 +19,9 @@ pub fn encode_count(count: u64) -> Vec<u8> {
     [count, !count, count, !count].map(u64::to_le_bytes).concat()
 }
 
-/// Zero if both copies are damaged.
+/// Of the count at the front of `stamp`. Zero if both its copies are damaged.
 pub fn decode_count(stamp: &[u8]) -> u64 {
+    let stamp = stamp.get(..COUNT_BYTES).unwrap_or_default();
     let words = Vec::from_iter(stamp.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)));
     words
         .as_chunks()
@@ -26,6 +31,23 @@ pub fn decode_count(stamp: &[u8]) -> u64 {
         .map(|[count, _]| *count)
         .max()
         .unwrap_or(0)
+}
+
+/// Pads `bytes` to whole sectors, and writes them at each place. Part of a sector can't be written without
+/// reading it, which may fail.
+pub fn write_twins(file: &File, mut bytes: Vec<u8>, offsets: [u64; 2]) -> io::Result<()> {
+    bytes.resize(bytes.len().next_multiple_of(SECTOR as usize), 0);
+    offsets.into_iter().try_for_each(|offset| file.write_all_at(&bytes, offset))
+}
+
+/// A copy that the disk can't read is given as no bytes, unless that goes for both.
+pub fn read_twins(offsets: [u64; 2], read: impl Fn(u64) -> io::Result<Vec<u8>>) -> io::Result<[Vec<u8>; 2]> {
+    let is_bad_sector = |error: &io::Error| error.raw_os_error() == Some(libc::EIO);
+    match offsets.map(read) {
+        [Err(error), Ok(other)] if is_bad_sector(&error) => Ok([Vec::new(), other]),
+        [Ok(other), Err(error)] if is_bad_sector(&error) => Ok([other, Vec::new()]),
+        [first, second] => Ok([first?, second?]),
+    }
 }
 
 pub fn about(path: &Path, what: &str, error: io::Error) -> io::Error {

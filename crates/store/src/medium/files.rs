@@ -3,12 +3,12 @@
 //! | File | Holds |
 //! |---|---|
 //! | `disk` | One line: `shoal-store 1 SIZE`. Written last when the directory is made. |
-//! | `state` | What [`Medium::save_state`] was last given, and a roll. Replaced by renaming. |
+//! | `state` | What [`Medium::save_state`] was last given, a roll, and the size again (`state_file.rs`). Replaced by renaming. |
 //! | `chunk-NNNN` | One TiB of the disk, after a header. Made when it is first written to. |
 //!
 //! A chunk's header starts with the count of flushes (`u64`, little-endian, then its complement; twice) as
 //! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data. A roll follows,
-//! by which each file vouches for the others (`roll.rs`).
+//! by which each file vouches for the others (`roll.rs`). The header has all that twice, a MiB apart.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -22,14 +22,18 @@ use rustix::fs::SeekFrom;
 use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
-use super::common::{COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count};
-use super::roll::{Roll, StateFile, chunk_name};
+use super::common::{
+    COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count, read_twins, write_twins,
+};
+use super::roll::{Roll, chunk_name};
+use super::state_file::StateFile;
 use super::{Medium, cache, parts, sys};
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
 const CHUNK_BYTES: u64 = 1 << 40;
 /// Nearly all of it is a hole, which keeps the data aligned for large pages and stripes.
 const HEADER_BYTES: u64 = 2 << 20;
+const COUNT_OFFSETS: [u64; 2] = [0, 1 << 20];
 
 pub struct Files {
     path: PathBuf,
@@ -92,11 +96,9 @@ impl Files {
     }
 
     fn load(path: &Path, dir: File, writable: bool) -> io::Result<Self> {
-        let size = fs::read_to_string(path.join("disk"))?;
-        let size = size.strip_prefix(SIGNATURE).and_then(|size| size.trim_end().parse().ok());
-        let size: u64 = size.filter(|size| *size <= DiskAddr::MAX_DISK_SIZE).ok_or_else(|| {
-            io::Error::new(ErrorKind::InvalidData, "its file `disk` is damaged, or from a newer Shoal")
-        })?;
+        let (line, state) = (read_size(path)?, StateFile::read(path)?);
+        let size = state.as_ref().and_then(|state| state.size).or(line).ok_or_else(bad_size)?;
+        let mut repairs = Vec::new();
         let (mut chunks, mut roll, mut witnesses) = (Vec::new(), Roll::default(), Vec::new());
         let count = size.div_ceil(CHUNK_BYTES) as usize;
         for index in 0..count {
@@ -106,22 +108,41 @@ impl Files {
                     file => {
                         let file = file?;
                         if writable { cache::settle(&file) } else { sys::drop_cache(&file) }?;
-                        let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
-                        fill(&mut header, 0, |buffer, offset| file.read_at(buffer, offset))?;
-                        roll.set_flushes(index, decode_count(&header[..COUNT_BYTES]));
-                        witnesses.push((chunk_name(index), Roll::decode(&header[COUNT_BYTES..])));
+                        let headers = read_twins(COUNT_OFFSETS, |offset| {
+                            let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
+                            fill(&mut header, offset, |buffer, at| file.read_at(buffer, at)).map(|()| header)
+                        })?;
+                        let best =
+                            headers.iter().max_by_key(|it| (decode_count(it), it.len())).expect("of two");
+                        roll.set_flushes(index, decode_count(best));
+                        // A chunk from before format 8 has no twin, and is left as it is until it is flushed.
+                        let is_single = !headers[1].is_empty() && headers[1].iter().all(|byte| *byte == 0);
+                        repairs
+                            .extend((headers[0] != headers[1] && !is_single).then(|| (index, best.clone())));
+                        for header in &headers {
+                            let theirs = Roll::decode(header.get(COUNT_BYTES..).unwrap_or_default());
+                            witnesses.push((chunk_name(index), theirs));
+                        }
                         Chunk::new(file).into()
                     }
                 },
             );
         }
-        if let Some(bytes) = read_state(path)? {
-            let file = StateFile::decode(&bytes);
+        if let Some(file) = state {
             roll.saves = file.saves;
             witnesses.push(("state".into(), file.roll));
         }
         witnesses.iter().try_for_each(|(name, theirs)| roll.answer_to(name, theirs))?;
         if writable {
+            // Clients are about to hear the higher count, so one more lost sector must not lower it.
+            for (index, header) in repairs {
+                let Chunk { file, .. } = chunks[index].get().expect("its header was read");
+                write_twins(file, header, COUNT_OFFSETS)?;
+                file.sync_data()?;
+            }
+            if line != Some(size) {
+                replace(path, &dir, "disk", format!("{SIGNATURE}{size}\n").as_bytes())?;
+            }
             dir.sync_all()?;
         }
         let (in_memory, creating) = (sys::is_on_tmpfs(&dir), Mutex::default());
@@ -207,7 +228,7 @@ impl Medium for Files {
         let count = roll.flushes() + u64::from(!dirty.is_empty());
         let header = [encode_count(count), roll.encode()].concat();
         for (position, (_, chunk)) in dirty.iter().enumerate() {
-            chunk.file.write_all_at(&header, 0)?;
+            write_twins(&chunk.file, header.clone(), COUNT_OFFSETS)?;
             // So that the others' pages are written while we wait for the first's.
             if position > 0 {
                 sys::start_writeback(&chunk.file, 0, 0)?;
@@ -230,23 +251,34 @@ impl Medium for Files {
     }
 
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
-        Ok(read_state(&self.path)?.map(|bytes| StateFile::decode(&bytes).state.into()))
+        Ok(StateFile::read(&self.path)?.map(|file| file.state))
     }
 
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         let roll = self.roll.lock().clone();
         let saves = roll.saves + 1;
-        replace(&self.path, &self.dir, "state", &StateFile { state, roll, saves }.encode())?;
+        let file = StateFile { size: Some(self.size), saves, roll, state: state.into() };
+        replace(&self.path, &self.dir, "state", &file.encode())?;
         self.roll.lock().saves = saves;
         Ok(())
     }
 }
 
-fn read_state(dir: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(dir.join("state")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        state => state.map(Some),
+/// From the file `disk`. `None` if that is damaged.
+fn read_size(dir: &Path) -> io::Result<Option<u64>> {
+    let line = match fs::read(dir.join("disk")) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => return Ok(None),
+        line => String::from_utf8_lossy(&line?).into_owned(),
+    };
+    match line.strip_prefix(SIGNATURE) {
+        Some(size) => Ok(size.trim_end().parse().ok().filter(|size| *size <= DiskAddr::MAX_DISK_SIZE)),
+        None if line.starts_with("shoal-store ") => Err(bad_size()),
+        None => Ok(None),
     }
+}
+
+fn bad_size() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "its file `disk` is damaged, or from a newer Shoal")
 }
 
 fn private() -> OpenOptions {

@@ -7,6 +7,7 @@ mod files;
 mod forgetful;
 mod memory;
 mod roll;
+mod state_file;
 mod sys;
 
 use std::io;

@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 use shoal_format::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::common::{COUNT_BYTES, decode_count, encode_count};
-
 const HEADER: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,34 +77,4 @@ impl Roll {
 
 pub fn chunk_name(index: usize) -> String {
     format!("chunk-{index:04}")
-}
-
-/// The file `state`: what was saved, a roll, and as two counts the length of the former and the number of the save.
-pub struct StateFile<'a> {
-    pub state: &'a [u8],
-    pub roll: Roll,
-    pub saves: u64,
-}
-
-impl<'a> StateFile<'a> {
-    pub fn encode(&self) -> Vec<u8> {
-        let [len, saves] = [self.state.len() as u64, self.saves].map(encode_count);
-        [self.state, &self.roll.encode(), &len, &saves].concat()
-    }
-
-    /// A file that doesn't end in counts is all state. Stores wrote those before format 7, and must open
-    /// them for a volume to be refused by its version.
-    pub fn decode(bytes: &'a [u8]) -> Self {
-        let with_counts = || {
-            let (rest, saves) = bytes.split_last_chunk::<COUNT_BYTES>()?;
-            let (rest, len) = rest.split_last_chunk::<COUNT_BYTES>()?;
-            let (state, roll) = rest.split_at_checked(decode_count(len) as usize)?;
-            Some(Self { state, roll: Roll::decode(roll), saves: decode_count(saves) })
-        };
-        with_counts().filter(|file| file.saves > 0).unwrap_or(Self {
-            state: bytes,
-            roll: Roll::default(),
-            saves: 0,
-        })
-    }
 }

@@ -280,3 +280,39 @@ fn a_store_that_starts_believes_only_what_is_on_the_disk() {
         assert_eq!(served[0], saved[0], "mapped: {is_mapped}");
     }
 }
+
+/// Two sectors in turn, so that the first must have been mended.
+#[test]
+fn no_one_sector_of_a_stores_own_is_needed() {
+    let fill = |medium: &dyn Medium| {
+        medium.write(0, &sectors(1, 1)).unwrap();
+        medium.flush().unwrap();
+        medium.save_state(b"state").unwrap();
+    };
+    let look = |medium: &dyn Medium| (medium.size(), medium.flush().unwrap(), medium.load_state().unwrap());
+    let wipe = |path: &Path, at: u64| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&sectors(0, 1), at).and_then(|()| file.sync_data()).unwrap();
+    };
+    let expected = (64 * MIB, 1, Some(b"state".to_vec()));
+
+    let dir = tempfile::tempdir().unwrap();
+    fill(&Files::create(dir.path(), 64 * MIB).unwrap());
+    for (name, at) in [("disk", 0), ("chunk-0000", 0), ("chunk-0000", MIB), ("state", 0), ("state", SECTOR)] {
+        wipe(&dir.path().join(name), at);
+        let files = reopen(dir.path());
+        assert_eq!(look(&files), expected, "{name} at {at}");
+        // As every store does when it starts.
+        files.save_state(b"state").unwrap();
+    }
+
+    let device = Loop::new(80 * MIB);
+    fill(&once_free(|| BlockDevice::create(&device.0, SIZE)));
+    for at in [0, 512 << 10, SECTOR, 768 << 10, 0] {
+        wipe(&device.0, at);
+        assert_eq!(look(&once_free(|| BlockDevice::open(&device.0))), expected, "at {at}");
+    }
+    // Something else has taken the device, and has left the line's twin.
+    fs::File::options().write(true).open(&device.0).unwrap().write_all_at(&sectors(7, 1), 0).unwrap();
+    assert_eq!(unless_busy(|| BlockDevice::open(&device.0)).err().unwrap().kind(), ErrorKind::NotFound);
+}
