@@ -29,7 +29,10 @@ impl Demo {
     pub fn run(self) -> Result<()> {
         interrupt::catch()?;
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
-        let scratch = tempfile::Builder::new().prefix("shoal-demo-").tempdir_in(&parent);
+        let scratch = tempfile::Builder::new()
+            .prefix("shoal-demo-")
+            .permissions(std::os::unix::fs::PermissionsExt::from_mode(0o755))
+            .tempdir_in(&parent);
         let scratch = scratch.with_context(|| format!("can't make a directory in {}", parent.display()))?;
         let outcome = ingest::run(&self.job(scratch.path())?);
         // If the cluster couldn't be stopped there may be mounts in there, so leave it for a person.

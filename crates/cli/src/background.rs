@@ -1,13 +1,15 @@
 //! How a daemon tells whoever started it that it is ready, and `--background`, which starts one that way.
 //!
-//! The word goes by systemd's protocol, a datagram to `$NOTIFY_SOCKET`, so one mechanism serves both.
+//! systemd gets a datagram at `$NOTIFY_SOCKET`. `--background` gets the word on the daemon's standard output,
+//! which is a socket with no name, so that nobody else can say it.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -16,8 +18,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::fcntl::OFlag;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, setsid};
+use nix::unistd::{Pid, dup2_stdout, setsid};
 
 use crate::Exit;
 
@@ -31,6 +34,11 @@ pub fn is_detached() -> bool {
 }
 
 pub fn say_ready() -> io::Result<()> {
+    if is_detached() {
+        let said = io::stdout().write_all(READY).and_then(|()| io::stdout().flush());
+        dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        return said;
+    }
     let Some(name) = std::env::var_os(SOCKET) else { return Ok(()) };
     let address = match name.as_bytes() {
         [b'@', rest @ ..] => SocketAddr::from_abstract_name(rest),
@@ -43,11 +51,10 @@ pub fn say_ready() -> io::Result<()> {
 /// that, its last words are ours; and if we are interrupted, it is stopped.
 pub fn detach(log: &Path) -> Result<u32> {
     let _ = log.parent().map(fs::create_dir_all);
-    let opened = File::options().read(true).append(true).create(true).open(log);
+    let opened = shoal_cluster::own_file(log, OFlag::O_APPEND, 0o644);
     let mut file = opened.with_context(|| format!("can't write {}; give --log-file", log.display()))?;
     let start = file.seek(SeekFrom::End(0))?;
-    let name = format!("shoal-{:x}", rand::random::<u128>());
-    let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+    let (mut socket, theirs) = UnixStream::pair()?;
     socket.set_read_timeout(Some(Duration::from_millis(20)))?;
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [Signal::SIGINT, Signal::SIGTERM] {
@@ -55,12 +62,14 @@ pub fn detach(log: &Path) -> Result<u32> {
     }
 
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(std::env::args_os().skip(1)).env(SOCKET, format!("@{name}")).env(DETACHED, "1");
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(file.try_clone()?);
+    command.args(std::env::args_os().skip(1)).env_remove(SOCKET).env(DETACHED, "1");
+    command.stdin(Stdio::null()).stdout(OwnedFd::from(theirs)).stderr(file.try_clone()?);
     // SAFETY: `setsid` is safe to call between `fork` and `exec`.
     let mut child = unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) }.spawn()?;
     let ended = loop {
-        if socket.recv(&mut [0; READY.len()]).is_ok() {
+        // `command` keeps the other end open, so this waits even once the daemon has ended.
+        let mut word = [0; READY.len()];
+        if socket.read_exact(&mut word).is_ok() && word == READY {
             return Ok(child.id());
         }
         if interrupted.swap(false, Ordering::Relaxed) {

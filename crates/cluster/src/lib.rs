@@ -8,6 +8,7 @@
 //! shoal.toml     how to reach the volume      mnt/N          a node's mount
 //! keys/          for TLS                      log/NAME.log   what a process printed
 //! prometheus/    how to watch it              run/NAME.pid   whether it lives, is ready, and leads
+//! lock           one command at a time
 //! ```
 //!
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
@@ -24,6 +25,7 @@ mod pid_file;
 mod preload;
 mod prometheus;
 mod start;
+mod trust;
 mod up;
 
 use std::fs::{DirBuilder, File, OpenOptions};
@@ -50,6 +52,7 @@ pub use memory::data_cache_bytes;
 pub use mounts::{ensure_fuse, is_mounted};
 pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
+pub use trust::own_file;
 pub use up::Plan;
 
 /// Dropping it leaves the processes running.
@@ -86,7 +89,7 @@ impl Cluster {
     /// The cluster that `up` made in `dir`, running or not.
     pub fn open(dir: &Path) -> Result<Self> {
         let absent = || format!("there is no cluster in {}; make one with `shoal up`", dir.display());
-        let dir = dir.canonicalize().with_context(absent)?;
+        let dir = trust::own_directory(dir)?;
         let manifest = Manifest::load(&dir)?.with_context(absent)?;
         Self::new(dir, manifest)
     }
@@ -208,9 +211,9 @@ fn is_crash(status: ExitStatus) -> bool {
         || status.code() == Some(101)
 }
 
-/// The directory itself is the cluster's lock: exclusive for `up` and `down`, shared for `restart`.
+/// The cluster's lock: exclusive for `up` and `down`, shared for `restart`. Any user could lock the directory itself.
 fn open_lock(dir: &Path) -> Result<File> {
-    File::open(dir).with_context(|| format!("can't open {}", dir.display()))
+    pid_file::open(&dir.join(manifest::LOCK))
 }
 
 /// Whether `holds` came to hold within `patience`.

@@ -1,6 +1,6 @@
 //! `cluster.toml`: which processes a cluster has, and where they listen.
 //!
-//! It is the first thing written in an empty directory, and what marks the directory as ours. Only
+//! After the lock, it is the first thing written in an empty directory, and what marks the directory as ours. Only
 //! `up` changes it, by renaming a new one into place. It names every process that may be running.
 
 use std::fmt;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{Config, Written, read_toml};
 
 const FILE: &str = "cluster.toml";
+pub const LOCK: &str = "lock";
 pub const KEYS: &str = "keys";
 /// The most stores, and the most servers: each has that many ports.
 pub const MAX_PER_ROLE: usize = 100;
@@ -150,11 +151,13 @@ impl Manifest {
         replace(&dir.join(FILE), self)
     }
 
-    /// Whether `dir` holds nothing but what a new file system, or an interrupted [`Self::save`], leaves.
-    pub fn is_vacant(dir: &Path) -> Result<bool> {
+    /// Whether `dir` has a cluster, or nothing but what a new file system or an interrupted `up` leaves.
+    pub fn may_use(dir: &Path) -> Result<bool> {
         let unfinished = Path::new(FILE).with_extension(UNFINISHED);
         let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
-        Ok(names.iter().all(|name| name == "lost+found" || name == unfinished.as_os_str()))
+        let is_vacant = names.iter().all(|name| name == "lost+found" || name == LOCK || *name == unfinished);
+        // Afterwards, since another `up` may be filling it.
+        Ok(is_vacant || Self::load(dir)?.is_some())
     }
 
     pub fn named(&self, role: Role) -> impl Iterator<Item = Name> + use<> {
@@ -228,7 +231,9 @@ fn replace(path: &Path, contents: &impl Serialize) -> Result<()> {
 pub fn replace_text(path: &Path, text: &str) -> Result<()> {
     let write = || -> Result<()> {
         let new = path.with_extension(UNFINISHED);
-        let mut file = crate::files().write(true).create(true).truncate(true).open(&new)?;
+        // What is there may be a link, from a time when others could write the directory.
+        let _ = fs::remove_file(&new);
+        let mut file = crate::files().write(true).create_new(true).open(&new)?;
         write!(file, "# Written by `shoal up`.\n{text}")?;
         file.sync_all()?;
         fs::rename(new, path)?;

@@ -3,14 +3,16 @@
 //! The lock, not the pid, is the proof of life. The kernel drops it before the process becomes a
 //! zombie, no other process inherits it, and it outlasts neither a reboot nor a copy of the file.
 //! So a reused pid is never mistaken for ours, and a process started twice runs once.
+//!
+//! Whoever can open a file can lock it. So only its owner can open this one, and only a write lock is believed.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use nix::errno::Errno;
-use nix::fcntl::{FcntlArg, fcntl};
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
@@ -37,7 +39,7 @@ pub struct PidFile {
 impl PidFile {
     pub fn claim(path: &Path) -> Result<Self> {
         let file = open(path)?;
-        match fcntl(&file, FcntlArg::F_SETLK(&whole_file())) {
+        match fcntl(&file, FcntlArg::F_SETLK(&whole_file(libc::F_WRLCK))) {
             Err(Errno::EAGAIN | Errno::EACCES) => bail!("another process is running with {}", path.display()),
             locked => locked.with_context(|| format!("can't lock {}", path.display()))?,
         };
@@ -89,13 +91,16 @@ pub struct Sighting {
 impl Sighting {
     pub fn of(path: &Path) -> Self {
         let Ok(file) = File::open(path) else { return Self { life: Life::Gone, record: Record::default() } };
-        let mut lock = whole_file();
+        // Only a write lock stands in the way of this one.
+        let mut lock = whole_file(libc::F_RDLCK);
         let asked = fcntl(&file, FcntlArg::F_GETLK(&mut lock));
         let locked = asked.is_ok() && i32::from(lock.l_type) != libc::F_UNLCK;
         let mut record = read(&file);
-        if locked && record.pid != lock.l_pid as u32 {
+        // It is -1 for a lock that belongs to no process.
+        let holder = u32::try_from(lock.l_pid).unwrap_or(0);
+        if locked && record.pid != holder {
             // It has yet to replace its predecessor's record.
-            record = Record { pid: lock.l_pid as u32, term: record.term, ..Record::default() };
+            record = Record { pid: holder, term: record.term, ..Record::default() };
         }
         let life = match (life_of(record.pid), locked) {
             (Life::Dying, _) => Life::Dying,
@@ -114,8 +119,8 @@ impl Sighting {
     /// Does nothing to a process that isn't alive, whose pid may be another's by now.
     pub fn signal(&self, signal: Signal) {
         // The pid is 0 if it is in another namespace, and `kill` would take that to mean our group.
-        if self.is_alive() && self.record.pid > 0 {
-            let _ = kill(Pid::from_raw(self.record.pid as i32), signal);
+        if let (true, Ok(pid @ 1..)) = (self.is_alive(), i32::try_from(self.record.pid)) {
+            let _ = kill(Pid::from_raw(pid), signal);
         }
     }
 }
@@ -146,9 +151,17 @@ fn is_killed(pid: u32) -> bool {
     pending.is_some_and(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
 }
 
+/// Opens or makes a file that is to be locked.
 pub fn open(path: &Path) -> Result<File> {
-    let opened = crate::files().read(true).write(true).create(true).truncate(false).open(path);
-    opened.with_context(|| format!("can't open {}", path.display()))
+    let open = || -> Result<File> {
+        let file = crate::trust::own_file(path, OFlag::empty(), 0o600)?;
+        if file.metadata()?.is_file() {
+            // An earlier build made it readable by all.
+            file.set_permissions(fs::Permissions::from_mode(0o600))?;
+        }
+        Ok(file)
+    };
+    open().with_context(|| format!("can't open {}", path.display()))
 }
 
 fn read(file: &File) -> Record {
@@ -157,6 +170,26 @@ fn read(file: &File) -> Record {
     serde_json::from_slice(&line[..len]).unwrap_or_default()
 }
 
-fn whole_file() -> libc::flock {
-    libc::flock { l_type: libc::F_WRLCK as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
+fn whole_file(kind: i32) -> libc::flock {
+    libc::flock { l_type: kind as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It sends no signal.
+    #[test]
+    fn a_lock_that_belongs_to_no_process_names_none() {
+        let path = std::env::temp_dir().join(format!("shoal-pid-{:x}", rand::random::<u64>()));
+        let file = open(&path).unwrap();
+        let seen = [libc::F_RDLCK, libc::F_WRLCK].map(|kind| {
+            fcntl(&file, FcntlArg::F_OFD_SETLK(&whole_file(kind))).unwrap();
+            let seen = Sighting::of(&path);
+            (seen.is_alive(), seen.record.pid)
+        });
+        fs::remove_file(path).unwrap();
+        assert_eq!(seen, [(false, 0), (true, 0)]);
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
 }

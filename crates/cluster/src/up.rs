@@ -15,7 +15,7 @@ use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
-use crate::{Bar, Cluster, Life, in_parallel, open_lock, wait_until};
+use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
 
 #[derive(Debug, Clone)]
 pub struct Plan {
@@ -94,8 +94,16 @@ impl Cluster {
     /// on a cluster that wasn't running, it leaves nothing running.
     pub fn up(dir: &Path, plan: &Plan) -> Result<Self> {
         plan.validate()?;
-        let made = crate::dirs().recursive(true).create(dir).and_then(|()| dir.canonicalize());
-        let dir = made.with_context(|| format!("can't use {} as a directory", dir.display()))?;
+        let dir = trust::own_directory(dir)?;
+        let made = crate::dirs().recursive(true).create(&dir);
+        made.with_context(|| format!("can't use {} as a directory", dir.display()))?;
+        // Another user may have been quicker to make it.
+        let dir = trust::own_directory(&dir)?;
+        let shown = dir.display();
+        ensure!(
+            Manifest::may_use(&dir)?,
+            "{shown} is not empty and holds no cluster; name another directory"
+        );
         let lock = open_lock(&dir)?;
         lock.lock()?;
 
@@ -118,11 +126,6 @@ impl Cluster {
             Manifest { formatted, program, stores, outside, servers, nodes, watch: plan.watch, options, site }
         };
         let Some(old) = Manifest::load(dir)? else {
-            let shown = dir.display();
-            ensure!(
-                Manifest::is_vacant(dir)?,
-                "{shown} is not empty and holds no cluster; name another directory"
-            );
             return Ok((manifest(false, new, Site::choose(dir, None)?), false));
         };
         let old = Self::new(dir.to_owned(), old)?;

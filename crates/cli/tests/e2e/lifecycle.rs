@@ -165,7 +165,9 @@ fn a_volume_belongs_to_the_user_who_made_it() {
     let cluster = Scratch::on_disk();
     cluster.ok("chmod 777 .; cp $(command -v shoal) .
          setpriv --reuid 1234 --regid 5678 --clear-groups bash -ec '
-             ./shoal up --dir D --nodes 0 --servers 1; ./shoal down --dir D'
-         shoal up --dir D");
+             ./shoal up --dir D --nodes 0 --servers 1; ./shoal down --dir D'");
+    cluster.ok("chmod 755 .");
+    cluster.refuses("shoal up --dir D", 1, "belongs to user 1234");
+    cluster.ok("chown -R 0:0 D; shoal up --dir D");
     assert_eq!(cluster.ok("stat -c %u:%g D/mnt/0"), "1234:5678\n");
 }

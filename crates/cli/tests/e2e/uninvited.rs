@@ -110,3 +110,40 @@ fn a_batch_of_retags_is_bounded_and_odd_paths_in_it_change_nothing() {
     drop(dir);
     cluster.down_and_check();
 }
+
+#[test]
+fn roots_commands_refuse_what_another_user_controls() {
+    let cluster = Scratch::new();
+    cluster.ok("chmod 1777 .; mkdir -m 777 open; mkdir empty; echo precious > file
+         setpriv --reuid 1234 sh -ec 'mkdir theirs; ln -s empty to-dir; ln -s file to-file; touch own-file'");
+    for (dir, why) in [
+        ("theirs", "belongs to user 1234"),
+        ("theirs/below", "belongs to user 1234"),
+        ("to-dir", "a link that belongs to user 1234"),
+        ("to-dir/below", "a link that belongs to user 1234"),
+        ("open", "other users can"),
+        ("open/below", "other users can"),
+    ] {
+        for command in ["up", "down", "ps", "check"] {
+            let code = if command == "check" { 2 } else { 1 };
+            cluster.refuses(&format!("env -u SUDO_UID shoal {command} --dir {dir}"), code, why);
+        }
+    }
+    let store = "shoal store --disk disk --size 64MiB --listen 127.0.0.1:0 --no-tls";
+    for flag in ["--pid-file", "--background --log-file"] {
+        for file in ["to-file", "own-file", "to-dir/new"] {
+            cluster.refuses(&format!("{store} {flag} {file}"), 1, "belongs to user 1234");
+        }
+    }
+    assert_eq!(cluster.ok("find open empty theirs -mindepth 1; cat file own-file"), "precious\n");
+}
+
+#[test]
+fn another_user_can_hold_no_lock_that_a_command_waits_for() {
+    let cluster = Scratch::up("--nodes 0 --servers 1");
+    let readable = "setpriv --reuid 1234 --regid 1234 --clear-groups find D/run D/lock -type f -readable";
+    assert_eq!(cluster.ok(&format!("chmod 755 .; {readable}")), "");
+    let dir = File::open(cluster.path("D")).unwrap();
+    dir.lock().unwrap();
+    cluster.ok("shoal restart --dir D server-0; shoal up --dir D --nodes 0 --servers 1");
+}
