@@ -34,6 +34,8 @@ pub struct Recovered {
     pub bad_copies: Vec<String>,
     /// The writes that would make the copies of the labels, signposts, superblock and journal alike again.
     pub repairs: Vec<(DiskAddr, Bytes)>,
+    /// The writes that would then raise the labels to the present format.
+    pub relabellings: Vec<(DiskAddr, Bytes)>,
     pub notes: Notes,
     /// The checkpoint and the journal before the head start weren't read, so damage there has gone unnoticed.
     pub had_head_start: bool,
@@ -107,7 +109,7 @@ async fn recover_up_to(
     horizon: Option<JournalPos>,
     head_start: Option<HeadStart>,
 ) -> Result<Option<Recovered>> {
-    let (mut bad_copies, mut repairs) = (Vec::new(), Vec::new());
+    let (mut bad_copies, mut repairs, mut relabellings) = (Vec::new(), Vec::new(), Vec::new());
     while let Some(signpost) = volume.signpost().await? {
         volume.reach(signpost.label.index).await?;
     }
@@ -118,9 +120,12 @@ async fn recover_up_to(
     let places = Vec::from_iter(places);
     let copies = try_join_all(places.iter().map(|(_, addr)| volume.read_raw(*addr, SECTOR as usize))).await?;
     for ((label, addr), copy) in places.into_iter().zip(copies) {
+        let good = Bytes::from(superblock::seal(label));
         if superblock::unseal(&copy) != Ok(*label) {
             bad_copies.push(format!("the label at {addr}"));
-            repairs.push((addr, superblock::seal(label).into()));
+            repairs.push((addr, good));
+        } else if copy != good {
+            relabellings.push((addr, good));
         }
     }
     let mut bad_superblocks = Vec::new();
@@ -190,7 +195,16 @@ async fn recover_up_to(
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
-    Ok(Some(Recovered { superblock, state, journal_end: pos, bad_copies, repairs, notes, had_head_start }))
+    Ok(Some(Recovered {
+        superblock,
+        state,
+        journal_end: pos,
+        bad_copies,
+        repairs,
+        relabellings,
+        notes,
+        had_head_start,
+    }))
 }
 
 fn damaged(what: String) -> Error {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::{self, JournalPos};
-use crate::limits::{FORMAT_VERSION, SECTOR};
+use crate::limits::{FORMAT_VERSION, OLDEST_FORMAT, SECTOR};
 use crate::note::{NOTE_BYTES, SPARE_DISK};
 use crate::{DiskAddr, Extent, Ptr, VolumeId, codec};
 
@@ -171,7 +171,7 @@ pub fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Result<T, Unreadable> {
     if sector[16..HEADER] != checksum(sector).to_le_bytes() {
         return Err(Unreadable::Damaged);
     }
-    if word(8) < FORMAT_VERSION {
+    if word(8) < OLDEST_FORMAT {
         return Err(Unreadable::Older(word(8)));
     }
     let contents = sector[HEADER..].get(..word(12) as usize).ok_or(Unreadable::Damaged)?;

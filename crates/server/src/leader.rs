@@ -82,13 +82,26 @@ impl Leader {
         let threads = SearchThreads::open(env, &volume, access, settings);
         let (recovered, journal_volume, prompt_volume, index_volume, links, threads) =
             futures::try_join!(recovering, beside(), beside(), beside(), links, threads)?;
-        let Recovered { superblock, state, journal_end, bad_copies, repairs, notes, had_head_start } =
-            recovered;
+        let Recovered {
+            superblock,
+            state,
+            journal_end,
+            bad_copies,
+            repairs,
+            relabellings,
+            notes,
+            had_head_start,
+        } = recovered;
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }
         try_join_all(repairs.into_iter().map(|(addr, bytes)| volume.write(addr, bytes))).await?;
         volume.flush().await?;
+        // One at a time, so that a crash leaves each disk a whole label.
+        for (addr, label) in relabellings {
+            volume.write(addr, label).await?;
+            volume.flush().await?;
+        }
         // We are about to act on the last batch and on our term, so no copy of a disk that lacks them may pass.
         let notes = Arc::new(Notes::new(&volume, notes.serials));
         notes.write(journal_end).await?;

@@ -1,4 +1,4 @@
-//! Volumes that `tests/volumes/make` made. The format is not frozen yet, so a kept volume of an older one must be
+//! Volumes that `tests/volumes/make` made. The format is not frozen yet, so a kept volume must either open or be
 //! refused, clearly and without harm, and one of the present format is made afresh.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use shoal_disk::recover::{Recovered, recover};
 use shoal_disk::{Access, Volume};
 use shoal_env::{RealHost, Threads};
 use shoal_format::Kind;
-use shoal_format::limits::FORMAT_VERSION;
+use shoal_format::limits::{FORMAT_VERSION, OLDEST_FORMAT};
 use shoal_tree::Scan;
 
 use crate::harness::{Daemon, Scratch};
@@ -95,8 +95,8 @@ fn a_volume_with_every_kind_of_state_is_clean_reads_as_it_did_and_can_be_changed
     let maker = Scratch::new();
     maker.ok(&format!("{VOLUMES}/make made.tar.xz"));
     // Only one that was kept shows a change of format that left the version as it was.
-    let kept = PathBuf::from(format!("{VOLUMES}/{FORMAT_VERSION}.tar.xz"));
-    for archive in [maker.path("made.tar.xz")].into_iter().chain(kept.exists().then_some(kept)) {
+    let kept = (OLDEST_FORMAT..=FORMAT_VERSION).map(|it| PathBuf::from(format!("{VOLUMES}/{it}.tar.xz")));
+    for archive in [maker.path("made.tar.xz")].into_iter().chain(kept.filter(|kept| kept.exists())) {
         read_and_change(&archive);
     }
 }
@@ -116,4 +116,7 @@ fn read_and_change(archive: &Path) {
     assert!(node.stop() && server.stop());
     let after = scratch.json(&format!("shoal check --json {flags}"));
     assert_eq!(after["tags"], before["tags"].as_u64().unwrap() + 6);
+    // The labels' versions, or an older program would take the volume for its own.
+    let versions = scratch.ok("for d in disk?; do od -An -tu4 -N4 -j2097160 $d/chunk-0000; done | sort -u");
+    assert_eq!(versions.trim(), FORMAT_VERSION.to_string());
 }
