@@ -29,15 +29,8 @@ type Done = Shared<oneshot::Receiver<()>>;
 #[derive(Default)]
 pub struct Held {
     last: Mutex<Option<Done>>,
-    failures: Mutex<Failures>,
-}
-
-#[derive(Default)]
-struct Failures {
-    /// Until the kernel forgets the file.
-    of_files: BTreeMap<Ino, Error>,
-    /// Until a sync of the whole mount has reported it.
-    latest: Option<Error>,
+    /// The kernel hasn't heard of these. Each stays until it forgets the file.
+    failures: Mutex<BTreeMap<Ino, Error>>,
 }
 
 impl Held {
@@ -64,9 +57,7 @@ impl Held {
         let before = OptionFuture::from(self.last.lock().replace(done.shared()));
         node.env().detach(Lane::Prompt, async move {
             if let Err(error) = writing.await {
-                let mut failures = held.failures.lock();
-                failures.of_files.insert(ino, error.clone());
-                failures.latest = Some(error);
+                held.failures.lock().insert(ino, error);
             }
             before.await;
             let _ = finish.send(());
@@ -76,17 +67,16 @@ impl Held {
 
     /// For a sync or a close of this file.
     pub fn check(&self, ino: Ino) -> Result<()> {
-        self.failures.lock().of_files.get(&ino).cloned().map_or(Ok(()), Err)
+        self.failures.lock().get(&ino).cloned().map_or(Ok(()), Err)
     }
 
     /// For a sync of the whole mount.
     pub fn check_all(&self) -> Result<()> {
-        let mut failures = self.failures.lock();
-        failures.latest.take().or_else(|| failures.of_files.values().next().cloned()).map_or(Ok(()), Err)
+        self.failures.lock().values().next().cloned().map_or(Ok(()), Err)
     }
 
     pub fn forget(&self, inos: &[Ino]) {
         let mut failures = self.failures.lock();
-        inos.iter().for_each(|ino| _ = failures.of_files.remove(ino));
+        inos.iter().for_each(|ino| _ = failures.remove(ino));
     }
 }

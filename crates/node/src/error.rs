@@ -78,6 +78,8 @@ pub enum Error {
         "the kernel would not drop mapped pages whose lock had to go, so this node has ended; mount it afresh"
     )]
     PagesStuck,
+    #[error("a store to a mapped file couldn't be written back, and is lost: {0}")]
+    StoreLost(Box<Error>),
     #[error("an operator has evicted this node, and what wasn't synced is lost")]
     Evicted,
     #[error("this node has left the cluster")]
@@ -129,6 +131,7 @@ impl Error {
             | Error::Lost
             | Error::LocksLost
             | Error::PagesStuck
+            | Error::StoreLost(_)
             | Error::Left
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,

@@ -98,8 +98,14 @@ impl Node {
         self.core.with(|state| (state.lease_until, state.lease()))
     }
 
-    /// Makes all that was done through this node durable, or fails.
+    /// Makes all that was done through this node durable, or fails. So it fails once after a write-back has.
     pub async fn sync(&self) -> Result<()> {
+        self.save().await?;
+        self.report_lost_stores()
+    }
+
+    /// The same, for a caller that has nobody to tell of a lost store. That is left for the next sync.
+    pub async fn save(&self) -> Result<()> {
         // It has been refusing changes, and the kernel may have made some that no program heard fail.
         if self.core.with(|state| state.leaving) {
             return Err(Error::Left);
@@ -116,11 +122,13 @@ impl Node {
 
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
     pub async fn leave(&self) -> Result<()> {
+        // First, while we still take changes and renew the lease.
+        self.core.collect_stores().await?;
         self.core.with(|state| state.check_alive().map(|()| state.leaving = true))?;
         match self.sync_and_leave().await {
             // We were fenced on the way out, with everything committed.
-            Err(Error::Left) => Ok(()),
-            outcome => outcome,
+            Ok(()) | Err(Error::Left) => self.report_lost_stores(),
+            failure => failure,
         }
     }
 

@@ -69,7 +69,7 @@ impl Filesystem for Requests {
     /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
     fn destroy(&self) {
         self.mounted.held.last().map(block_on);
-        let _ = block_on(self.mounted.node.sync());
+        let _ = block_on(self.mounted.node.save());
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {

@@ -187,6 +187,7 @@ impl Node {
             state.check_alive()?;
             if !state.promises.may_be_dirty(ino) {
                 tracing::error!(?ino, "refused to write back a mapped page whose lock has gone");
+                state.promises.pages.lost = Some(Error::Stale);
                 return Err(Error::Stale);
             }
             Ok(WriteBack { ino, _pages: state.use_pages(ino, PageUse::WritingBack) })
@@ -210,7 +211,9 @@ impl Node {
                 file.write(txn, start, &data.slice((start - offset) as usize..(end - offset) as usize))?;
                 Ok(end)
             });
-            from = writing.await?;
+            let note_loss =
+                |why: &Error| self.core.with(|state| state.promises.pages.lost = Some(why.clone()));
+            from = writing.await.inspect_err(note_loss)?;
         }
         Ok(())
     }

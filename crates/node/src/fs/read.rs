@@ -217,6 +217,9 @@ impl Node {
                     txn.join_turn(ino);
                 }
                 if is_kept && txn.state.promises.needs_exclusive(ino) {
+                    if txn.state.promises.pages.are_closed {
+                        return Err(Error::Left.into());
+                    }
                     txn.lock(range::body(ino), Intent::Write)?;
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;

@@ -1,4 +1,4 @@
-//! Finding a file's holes, from its spans alone.
+//! Finding a file's holes, from its spans. A mapped hole that could have been stored to counts as data.
 
 use shoal_format::item::Span;
 use shoal_format::key::range;
@@ -49,28 +49,36 @@ fn seek_step(
     if from >= file.size && is_first {
         return Err(Error::PastEnd.into());
     }
-    let mut stored: Vec<u64> = (!file.inline.is_empty()).then_some(0).into_iter().collect();
+    let may_be_dirty = txn.state.promises.may_be_dirty(ino);
+    // A store to a file this small would go into its inode, so no sector is set aside for it.
+    let is_small = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
+    let mut stored = Vec::from_iter((!file.inline.is_empty() || is_small && may_be_dirty).then_some(0..1));
     let spans = txn.scan(&spans_from(ino, from), SEEK_STEP)?;
     let mut looked_to = u64::MAX;
     for (key, value) in &spans {
         let first = key.as_span()? * SPAN_SECTORS;
         stored.extend(
-            (first..).zip(Span::decode(value)?.0).filter_map(|(number, ptr)| ptr.map(|_| number * SECTOR)),
+            (first..).zip(Span::decode(value)?.0).filter_map(|(number, ptr)| ptr.map(|_| number..number + 1)),
         );
         looked_to = if spans.len() == SEEK_STEP { first * SECTOR + SPAN_BYTES } else { u64::MAX };
     }
-    for start in stored.into_iter().filter(|start| *start < file.size) {
+    if may_be_dirty {
+        stored.extend(txn.state.purse.holes.overlapping(ino, &(from / SECTOR..looked_to / SECTOR)));
+        stored.sort_by_key(|numbers| numbers.start);
+    }
+    let stored = stored.into_iter().map(|numbers| (numbers.start * SECTOR, numbers.end * SECTOR));
+    for (start, end) in stored.filter(|(start, _)| *start < file.size) {
         match whence {
-            _ if start + SECTOR <= from => {}
+            _ if end <= from => {}
             Whence::Data if from < file.size => return Ok(Ok(start.max(from))),
-            Whence::Hole if start <= from => from = start + SECTOR,
+            Whence::Hole if start <= from => from = end,
             _ => break,
         }
     }
     match whence {
         Whence::Hole if from < looked_to || from >= file.size => Ok(Ok(from.min(file.size))),
         Whence::Data if looked_to >= file.size => Err(Error::PastEnd.into()),
-        _ => Ok(Err(looked_to)),
+        _ => Ok(Err(looked_to.max(from))),
     }
 }
 

@@ -34,8 +34,13 @@ impl Holes {
     }
 
     pub fn count_within(&self, ino: Ino, numbers: &Range<u64>) -> u64 {
-        let overlapping = self.files.get(&ino).into_iter().flat_map(|holes| holes.overlapping(numbers));
-        overlapping.map(|hole| hole.end.min(numbers.end) - hole.start.max(numbers.start)).sum()
+        self.overlapping(ino, numbers)
+            .map(|hole| hole.end.min(numbers.end) - hole.start.max(numbers.start))
+            .sum()
+    }
+
+    pub fn overlapping(&self, ino: Ino, numbers: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.files.get(&ino).into_iter().flat_map(move |holes| holes.overlapping(numbers)).cloned()
     }
 }
 

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_env::Lane;
+use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use super::{Outdated, Promise, Promises};
@@ -49,6 +50,10 @@ pub struct Pages {
     /// For each file whose pages are being dropped, the heartbeats since that last waited for us.
     silences: BTreeMap<Ino, u32>,
     is_fenced: bool,
+    /// The node is about to leave, and gives no more pages that could be stored to.
+    pub are_closed: bool,
+    /// Why a write-back failed, until a sync has said so. The kernel tells only those who still have the file open.
+    pub lost: Option<Error>,
 }
 
 impl Pages {
@@ -214,9 +219,26 @@ impl Core {
     pub fn use_pages(&self, ino: Ino, how: PageUse) -> BusyPages {
         self.with(|state| state.use_pages(ino, how))
     }
+
+    /// Returns once every store to a mapping has been written back, and no more can be made.
+    pub async fn collect_stores(&self) -> Result<()> {
+        let drain = |state: &mut State| {
+            state.promises.pages.are_closed = true;
+            state.check_alive().map(|()| state.drain_pages(&range::all()))
+        };
+        while !self.with(drain)? {
+            self.env.sleep(TURN).await;
+        }
+        Ok(())
+    }
 }
 
 impl Node {
+    pub(crate) fn report_lost_stores(&self) -> Result<()> {
+        let lost = self.core.with(|state| state.promises.pages.lost.take());
+        lost.map_or(Ok(()), |why| Err(Error::StoreLost(why.into())))
+    }
+
     /// One of the handles that `ino` is open with could map it for writing.
     pub fn add_writable(&self, ino: Ino) {
         self.core.with(|state| *state.promises.pages.writable.entry(ino).or_default() += 1);
