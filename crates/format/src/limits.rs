@@ -75,8 +75,12 @@ pub const INODE_GROUP: u64 = 256;
 /// they can be, and so never need to be merged together.
 pub const SHARD_ALIGNMENT: u64 = 4 * INODE_GROUP;
 
-/// The most ranges that the programs on one node may lock. It declares them all in one message.
-pub const MAX_FILE_LOCKS: usize = 1 << 18;
+/// The most ranges that one user's programs on a node may lock.
+pub const MAX_FILE_LOCKS_OF_USER: usize = 1 << 18;
+
+/// The same for all users together. A node declares them in one message, at under 50 bytes each, and calls that are
+/// under way can double them for a moment.
+pub const MAX_FILE_LOCKS: usize = 2 * MAX_FILE_LOCKS_OF_USER + (1 << 16);
 
 /// The longest address of a server or a store. No host name and port are longer, and it fits a signpost.
 pub const MAX_ADDRESS: usize = 512;

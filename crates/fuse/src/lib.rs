@@ -9,6 +9,7 @@
 mod answered;
 mod answers;
 mod attach;
+mod background;
 mod callers;
 mod control;
 mod convert;
@@ -40,7 +41,6 @@ mod rings;
 mod seekers;
 mod setters;
 mod sweep;
-mod unflushed;
 mod warden;
 mod whole_paths;
 
@@ -156,11 +156,6 @@ impl Mount {
         revoker.start(&session)?;
         linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
-        let (env, path) = (node.env().clone(), at.clone());
-        node.attach_lock_owners(move || {
-            let (env, path) = (env.clone(), path.clone());
-            async move { env.blocking(move || outside::catch_up(&path)).await }
-        });
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
         revoker.entrance.device.get_or_init(|| identity.device);

@@ -4,29 +4,51 @@
 //! it. The locks of an open file description end at its `RELEASE`, but the kernel doesn't say which
 //! `fcntl` locks are of that kind. So a `RELEASE` ends the locks of whichever owners last locked
 //! through that handle and haven't flushed since.
+//!
+//! A `RELEASE` comes after its `close` has returned, and the kernel may by then have given the description's
+//! number to a new one. So no call on a file's locks is made until the closes before it have taken effect.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
 
 use fuser::{FileHandle, INodeNo, LockType, ReplyLock, RequestId};
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::try_join_all;
+use futures::future::{Either, Shared, join_all, select};
 use parking_lot::Mutex;
+use shoal_env::Env;
 use shoal_format::Ino;
-use shoal_node::{Family, FileLock, LockOwner, Node, Result};
+use shoal_node::{Error, Family, FileLock, LockOwner, Node, Result};
 
-use crate::unflushed::Unflushed;
+use crate::background::Background;
+use crate::outside;
 
-#[derive(Default)]
+/// Resolves once the locks of a closed description have ended.
+type Ended = Shared<oneshot::Receiver<()>>;
+
 pub struct Locks {
-    pub unflushed: Unflushed,
+    pub background: Arc<Background>,
+    env: Env,
+    at: PathBuf,
     handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
+    /// By file and handle.
+    ending: Mutex<BTreeMap<(Ino, u64), Ended>>,
     /// Dropping the sender interrupts the wait.
     waits: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    /// Each probe takes a thread, and one does for all of this node's callers.
+    probing: futures::lock::Mutex<()>,
 }
 
-pub fn owner(file: INodeNo, family: Family, fuser::LockOwner(id): fuser::LockOwner) -> LockOwner {
-    LockOwner { ino: Ino(file.0), family, id }
+pub fn fcntl_owner(file: INodeNo, fuser::LockOwner(id): fuser::LockOwner) -> LockOwner {
+    LockOwner { ino: Ino(file.0), family: Family::Fcntl, id }
+}
+
+/// No handle is ever given out twice, unlike the kernel's numbers for descriptions.
+pub fn flock_owner(file: INodeNo, FileHandle(id): FileHandle) -> LockOwner {
+    LockOwner { ino: Ino(file.0), family: Family::Flock, id }
 }
 
 /// A lock as the kernel asks for it, with its last byte included.
@@ -46,30 +68,79 @@ pub fn send_conflict(reply: ReplyLock, found: Option<FileLock>, asked: RangeIncl
 }
 
 impl Locks {
+    /// For the mount at `at`.
+    pub fn attach(node: &Node, at: &Path) -> Arc<Self> {
+        let (background, handles, ending, waits, probing) = Default::default();
+        let (env, at) = (node.env().clone(), at.to_owned());
+        let locks = Arc::new(Self { background, env, at, handles, ending, waits, probing });
+        let ours = locks.clone();
+        node.attach_lock_owners(move |ino| {
+            let locks = ours.clone();
+            async move {
+                locks.read_earlier_closes().await;
+                locks.ended(ino).await;
+            }
+        });
+        locks
+    }
+
+    async fn read_earlier_closes(&self) {
+        let probe = || {
+            let at = self.at.clone();
+            self.env.blocking(move || outside::catch_up(&at))
+        };
+        self.background.catch_up(probe).await;
+    }
+
+    /// Waits for the closes of a file that have been read.
+    async fn ended(&self, ino: Ino) {
+        let ending = self.ending.lock().range((ino, 0)..=(ino, u64::MAX)).map(|it| it.1.clone()).collect();
+        join_all::<Vec<_>>(ending).await;
+    }
+
+    /// For a request that has been read. Waits until the file's closes that came before it have taken effect.
+    async fn settle(&self, ino: Ino) {
+        if self.background.may_be_overtaken() {
+            let _turn = self.probing.lock().await;
+            if self.background.may_be_overtaken() {
+                self.read_earlier_closes().await;
+            }
+        }
+        self.ended(ino).await;
+    }
+
+    pub async fn test(&self, node: &Node, lock: FileLock) -> Result<Option<FileLock>> {
+        self.settle(lock.owner.ino).await;
+        node.test_lock(lock).await
+    }
+
     /// `wait` is the request, if it may wait.
     pub async fn set(
         &self,
         node: &Node,
         lock: FileLock,
         kind: LockType,
-        (thread, by): (u32, FileHandle),
+        (user, by): (u32, FileHandle),
         wait: Option<RequestId>,
     ) -> Result<()> {
         let owner = lock.owner;
         if kind == LockType::Unlock {
+            self.settle(owner.ino).await;
             return node.unlock(owner, lock.bytes).await;
         }
         // A wait must be known from the start, or its interrupt could be missed.
-        let (waiting, interrupted) = oneshot::channel();
+        let (waiting, mut interrupted) = oneshot::channel();
         wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));
         let taking = async {
-            if owner.family == Family::Fcntl {
-                self.unflushed.check_lock(node, thread, owner.ino).await?;
+            let settling = pin!(self.settle(owner.ino));
+            if wait.is_none() {
+                settling.await;
+                return node.try_lock(lock, user).await;
             }
-            match wait {
-                Some(_) => node.lock(lock, async { _ = interrupted.await }).await,
-                None => node.try_lock(lock).await,
+            if let Either::Right(_) = select(settling, &mut interrupted).await {
+                return Err(Error::Interrupted);
             }
+            node.lock(lock, user, interrupted.map(drop)).await
         };
         let taken = taking.await;
         wait.map(|RequestId(request)| self.waits.lock().remove(&request));
@@ -87,17 +158,26 @@ impl Locks {
         node.unlock(process, FileLock::WHOLE_FILE).await
     }
 
-    pub async fn release(&self, node: &Node, ino: Ino, handle: FileHandle) -> Result<()> {
-        let of_file = LockOwner { ino, family: Family::Flock, id: 0 }..=LockOwner {
-            ino,
-            family: Family::Fcntl,
-            id: u64::MAX,
-        };
+    /// For the thread that reads requests. Gives the work of ending the handle's locks, if it has any.
+    pub fn release(
+        self: &Arc<Self>,
+        node: &Node,
+        ino: Ino,
+        handle: FileHandle,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let first = LockOwner { ino, family: Family::Flock, id: 0 };
+        let of_file = first..=LockOwner { ino, family: Family::Fcntl, id: u64::MAX };
         let owners: Vec<_> = self.handles.lock().extract_if(of_file, |_, by| *by == handle).collect();
-        if !owners.is_empty() {
-            let unlocks = owners.into_iter().map(|(owner, _)| node.unlock(owner, FileLock::WHOLE_FILE));
-            try_join_all(unlocks).await?;
+        if owners.is_empty() {
+            return None;
         }
-        Ok(())
+        let (locks, node, (ending, ended)) = (self.clone(), node.clone(), oneshot::channel());
+        self.ending.lock().insert((ino, handle.0), ended.shared());
+        Some(async move {
+            // This fails only if the node has ended, and its locks with it.
+            join_all(owners.into_iter().map(|(owner, _)| node.unlock(owner, FileLock::WHOLE_FILE))).await;
+            locks.ending.lock().remove(&(ino, handle.0));
+            let _ = ending.send(());
+        })
     }
 }

@@ -52,7 +52,7 @@ pub enum Error {
     Locked,
     #[error("the holder of that lock is waiting for one of the caller's")]
     Deadlock,
-    #[error("this node holds too many file locks")]
+    #[error("this user holds too many file locks on this node")]
     TooManyLocks,
     #[error("too many files are open for reading on this mount; close some, or raise the lease")]
     TooManyOpen,

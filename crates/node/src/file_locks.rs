@@ -12,17 +12,37 @@ use futures::FutureExt;
 use futures::channel::oneshot::Canceled;
 use futures::future::{BoxFuture, Either, pending, select};
 use shoal_env::Lane;
+use shoal_format::Ino;
 use shoal_format::file_lock::{Family, FileLock, LockCall, LockOwner, LockSet};
-use shoal_format::limits::MAX_FILE_LOCKS;
 use shoal_format::wire::{Call, Reply, Ticket, ToServer};
 
+use crate::lock_budget::Budget;
 use crate::state::{Core, State};
 use crate::{Error, Node, Result};
 
 #[derive(Default)]
 pub struct FileLocks {
-    pub held: LockSet,
-    catch_up: Option<Box<dyn Fn() -> BoxFuture<'static, ()> + Send>>,
+    held: LockSet,
+    budget: Budget,
+    catch_up: Option<Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send>>,
+}
+
+impl FileLocks {
+    /// For a call that the server has carried out, or may have.
+    pub fn apply(&mut self, call: &LockCall) {
+        let before = self.held.ranges();
+        self.held.apply(call);
+        self.budget.count(call.subject().0, self.held.ranges() as isize - before as isize);
+    }
+}
+
+/// Room in its user's budget for what a call may add, until that call is over.
+struct Room<'a>(&'a Core, LockOwner);
+
+impl Drop for Room<'_> {
+    fn drop(&mut self) {
+        self.0.with(|state| state.file_locks.budget.end_call(self.1));
+    }
 }
 
 impl State {
@@ -31,7 +51,7 @@ impl State {
     pub fn declare_file_locks(&mut self) -> Vec<FileLock> {
         for call in self.link.unanswered() {
             if let Call::FileLock(lower @ LockCall::Lower { .. }) = call {
-                self.file_locks.held.apply(lower);
+                self.file_locks.apply(lower);
             }
         }
         self.file_locks.held.all().collect()
@@ -39,7 +59,8 @@ impl State {
 
     /// Somebody is about to be refused because of a lock of ours.
     pub fn answer_doubt(&mut self, doubt: Ticket) {
-        let (core, catching_up) = (self.core.clone(), self.file_locks.catch_up.as_ref().map(|start| start()));
+        let catching_up = self.file_locks.catch_up.as_ref().map(|start| start(doubt.ino));
+        let core = self.core.clone();
         self.env.detach(Lane::Prompt, async move {
             futures::future::OptionFuture::from(catching_up).await;
             core.upgrade().inspect(|core| core.with(|state| state.link.send(&ToServer::CaughtUp(doubt))));
@@ -48,6 +69,12 @@ impl State {
 }
 
 impl Core {
+    /// `user` is needed only for an owner that holds nothing.
+    fn make_room(&self, owner: LockOwner, user: Option<u32>) -> Result<Room<'_>> {
+        let has_room = self.with(|state| state.file_locks.budget.begin_call(owner, user));
+        if has_room { Ok(Room(self, owner)) } else { Err(Error::TooManyLocks) }
+    }
+
     /// Gives the lock that is in the way, if one is.
     async fn lock_call(
         &self,
@@ -93,26 +120,31 @@ impl Core {
 impl Node {
     /// Takes a lock, in place of what its owner held of those bytes, or fails with [`Error::Locked`].
     /// If the holder's node is silent, this waits until it is heard again or is fenced.
-    pub async fn try_lock(&self, lock: FileLock) -> Result<()> {
-        self.set_lock(lock, false, pending()).await
+    /// The owner's ranges count against the `user` who locked its first.
+    pub async fn try_lock(&self, lock: FileLock, user: u32) -> Result<()> {
+        self.set_lock(lock, user, false, pending()).await
     }
 
     /// The same, waiting for as long as it takes, or until `interrupt`. Dropping the future instead
     /// leaves it open whether the lock is taken.
-    pub async fn lock(&self, lock: FileLock, interrupt: impl Future<Output = ()>) -> Result<()> {
-        self.set_lock(lock, true, interrupt).await
+    pub async fn lock(&self, lock: FileLock, user: u32, interrupt: impl Future<Output = ()>) -> Result<()> {
+        self.set_lock(lock, user, true, interrupt).await
     }
 
-    async fn set_lock(&self, lock: FileLock, wait: bool, interrupt: impl Future<Output = ()>) -> Result<()> {
+    async fn set_lock(
+        &self,
+        lock: FileLock,
+        user: u32,
+        wait: bool,
+        interrupt: impl Future<Output = ()>,
+    ) -> Result<()> {
         let FileLock { owner, bytes, exclusive, .. } = lock.clone();
         let holds = |exclusive| {
             self.core.with(|state| {
                 state.file_locks.held.of(owner, bytes.clone()).any(|it| it.exclusive == exclusive)
             })
         };
-        if self.core.with(|state| state.file_locks.held.ranges() >= MAX_FILE_LOCKS) {
-            return Err(Error::TooManyLocks);
-        }
+        let _room = self.core.make_room(owner, Some(user))?;
         // `flock` lets go before it upgrades, so that two readers who both want to write don't deadlock.
         if owner.family == Family::Flock && exclusive && holds(false) {
             self.unlock(owner, bytes.clone()).await?;
@@ -127,11 +159,13 @@ impl Node {
     }
 
     /// Returns once any node could take the bytes. It costs nothing if the owner holds none of them.
+    /// To make a hole in a range is to add one, which can fail with [`Error::TooManyLocks`].
     pub async fn unlock(&self, owner: LockOwner, bytes: Range<u64>) -> Result<()> {
-        if self.core.with(|state| state.file_locks.held.of(owner, bytes.clone()).next().is_some()) {
-            self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: false }, pending()).await?;
-        }
-        Ok(())
+        let first = self.core.with(|state| state.file_locks.held.of(owner, bytes.clone()).next());
+        let Some(FileLock { bytes: held, .. }) = first else { return Ok(()) };
+        let makes_a_hole = held.start < bytes.start && bytes.end < held.end;
+        let _room = makes_a_hole.then(|| self.core.make_room(owner, None)).transpose()?;
+        self.core.lock_call(LockCall::Lower { owner, bytes, keep_shared: false }, pending()).await.map(drop)
     }
 
     /// Another owner's lock that would keep `lock` from being taken.
@@ -140,12 +174,12 @@ impl Node {
     }
 
     /// For a caller that learns of closes late, as a mount does. Before another node is refused
-    /// because of a lock held here, `catch_up` is awaited: by then every [`Node::unlock`] that was
-    /// due must have begun.
-    pub fn attach_lock_owners<F>(&self, catch_up: impl Fn() -> F + Send + 'static)
+    /// because of a lock held here, `catch_up` is awaited for its file: by then every
+    /// [`Node::unlock`] of that file that was due must have begun.
+    pub fn attach_lock_owners<F>(&self, catch_up: impl Fn(Ino) -> F + Send + 'static)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.core.with(|state| state.file_locks.catch_up = Some(Box::new(move || catch_up().boxed())));
+        self.core.with(|state| state.file_locks.catch_up = Some(Box::new(move |ino| catch_up(ino).boxed())));
     }
 }

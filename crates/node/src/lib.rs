@@ -15,6 +15,7 @@ mod fill;
 mod fs;
 mod items;
 mod link;
+mod lock_budget;
 mod lock_servers;
 mod locks;
 mod logs;

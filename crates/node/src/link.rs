@@ -269,9 +269,7 @@ impl State {
             (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
                 self.size_announced(ino, id, &reply)
             }
-            (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => {
-                self.file_locks.held.apply(&call)
-            }
+            (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => self.file_locks.apply(&call),
             _ => {}
         }
         let _ = answer.send(reply);

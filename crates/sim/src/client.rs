@@ -89,8 +89,8 @@ impl Client {
     /// Says whether it got the lock. With no `patience` it only tries.
     pub async fn lock(&self, lock: FileLock, patience: Option<Duration>) -> Result<bool> {
         let outcome = match patience {
-            Some(time) => self.node.lock(lock.clone(), self.node.env().sleep(time)).await,
-            None => self.node.try_lock(lock.clone()).await,
+            Some(time) => self.node.lock(lock.clone(), 0, self.node.env().sleep(time)).await,
+            None => self.node.try_lock(lock.clone(), 0).await,
         };
         tracing::debug!("{lock:?} gives {outcome:?}");
         match &outcome {

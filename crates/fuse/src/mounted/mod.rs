@@ -49,7 +49,7 @@ pub struct Mounted {
     moves: Moves,
     whole_paths: WholePaths,
     pub retries: Retries,
-    pub locks: Locks,
+    pub locks: Arc<Locks>,
     pub seats: Seats,
     measuring: futures::lock::Mutex<()>,
     last_handle: AtomicU64,
@@ -65,8 +65,8 @@ impl Mounted {
         at: &Path,
         on_block_device: bool,
     ) -> Self {
-        let (held, dirs, known, moves, retries, locks, seats, measuring, last_handle) = Default::default();
-        let at = at.to_owned();
+        let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
+        let (locks, at) = (Locks::attach(&node, at), at.to_owned());
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),

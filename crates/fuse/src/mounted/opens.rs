@@ -103,7 +103,6 @@ impl Mounted {
         if reads {
             self.revoker.open_files.remove_reader(ino);
         }
-        self.locks.unflushed.release(ino, handle.0);
         self.node.close(ino);
     }
 

@@ -93,13 +93,8 @@ impl Mounted {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
         }
-        let how = if self.locks.unflushed.has(attr.ino, handle.0) {
-            UNCACHED | FopenFlags::FOPEN_NOFLUSH
-        } else {
-            UNCACHED
-        };
         self.promise(thread, attr, place, |time, name_time| {
-            reply.created_with_ttls(time, name_time, shown, GENERATION, handle, how);
+            reply.created_with_ttls(time, name_time, shown, GENERATION, handle, UNCACHED);
         });
     }
 }

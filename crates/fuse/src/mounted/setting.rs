@@ -92,9 +92,6 @@ impl Mounted {
         flags: i32,
     ) {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(attr.ino, flags));
-        if flags & (libc::O_EXCL | libc::O_ACCMODE) == libc::O_EXCL | libc::O_WRONLY {
-            self.locks.unflushed.offer(setter.thread, self.node.env().now(), ino, handle.0);
-        }
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {

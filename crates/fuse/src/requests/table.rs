@@ -17,7 +17,7 @@ use fuser::{
 };
 use futures::executor::block_on;
 use shoal_env::Lane;
-use shoal_node::{Attr, Family, New};
+use shoal_node::{Attr, New};
 
 use super::{Requests, answer, terms};
 use crate::convert::{self, ino};
@@ -202,14 +202,16 @@ impl Filesystem for Requests {
         &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        answer!(self, reply, |fs| {
-            fs.close(ino(file), handle);
-            fs.locks.release(&fs.node, ino(file), handle).await
-        }, |()| reply.ok());
+        // The answer doesn't wait for the leader, or later closes would queue behind this one, unseen.
+        if let Some(unlocking) = self.mounted.locks.release(&self.mounted.node, ino(file), handle) {
+            self.run(unlocking);
+        }
+        let under_way = self.mounted.locks.background.begin();
+        answer!(self, reply, |fs| { fs.close(ino(file), handle); Ok(()) }, |()| { reply.ok(); drop(under_way) });
     }
 
     fn flush(&self, _: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
-        let process = locks::owner(file, Family::Fcntl, process);
+        let process = locks::fcntl_owner(file, process);
         answer!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),
             |()| reply.ok());
     }
@@ -222,8 +224,8 @@ impl Filesystem for Requests {
         if kind == LockType::Unlock {
             return reply.error(Errno::EINVAL);
         }
-        let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), 0, start..=end, kind);
-        answer!(self, reply, |fs| fs.node.test_lock(lock).await,
+        let lock = locks::lock(locks::fcntl_owner(file, owner), 0, start..=end, kind);
+        answer!(self, reply, |fs| fs.locks.test(&fs.node, lock).await,
             |found| locks::send_conflict(reply, found, start..=end));
     }
 
@@ -231,18 +233,18 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, by: FileHandle, owner: LockOwner, start: u64, end: u64,
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
-        let lock = locks::lock(locks::owner(file, Family::Fcntl, owner), pid, start..=end, kind);
-        let (by, wait) = ((Asker::of(request).thread, by), wait.then(|| request.request_id()));
+        let lock = locks::lock(locks::fcntl_owner(file, owner), pid, start..=end, kind);
+        let (by, wait) = ((Asker::of(request).uid, by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
 
     fn flock(
-        &self, request: &Request, file: INodeNo, by: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+        &self, request: &Request, file: INodeNo, by: FileHandle, _: LockOwner, kind: LockType, pid: u32,
         wait: bool, reply: ReplyEmpty,
     ) {
-        let lock = locks::lock(locks::owner(file, Family::Flock, owner), pid, 0..=i64::MAX as u64, kind);
-        let (by, wait) = ((Asker::of(request).thread, by), wait.then(|| request.request_id()));
+        let lock = locks::lock(locks::flock_owner(file, by), pid, 0..=i64::MAX as u64, kind);
+        let (by, wait) = ((Asker::of(request).uid, by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
@@ -270,9 +272,16 @@ impl Filesystem for Requests {
     ) {
         self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
-        let requests = self.clone().ahead_if(how.contains(WriteFlags::FUSE_WRITE_CACHE));
-        answer!(requests, reply, |fs| fs.write(asker, ino(file), offset, data, how, flags).await,
-            |()| reply.written(len));
+        let is_write_back = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let (requests, fs) = (self.clone().ahead_if(is_write_back), self.mounted.clone());
+        let under_way = is_write_back.then(|| fs.locks.background.begin());
+        requests.run(async move {
+            match fs.write(asker, ino(file), offset, data, how, flags).await {
+                Ok(()) => reply.written(len),
+                Err(error) => reply.error(convert::errno(&error)),
+            }
+            drop(under_way);
+        });
     }
 
     fn copy_file_range(
@@ -317,6 +326,7 @@ impl Filesystem for Requests {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        let _under_way = self.mounted.locks.background.begin();
         self.mounted.close_dir(handle);
         reply.ok();
     }

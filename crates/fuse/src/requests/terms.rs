@@ -32,8 +32,9 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     // A write's caller must wait in its call, or `callers` would read the flags of a later one.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;
-    // Closes are sent in the background, and would otherwise queue behind slow ones.
-    config.set_max_background(1024).map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))
+    // Closes are sent in the background, and would otherwise queue behind slow write-backs.
+    let allowed = config.set_max_background(crate::background::allowance());
+    allowed.map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))
 }
 
 pub fn warn_if_syncs_are_lost(config: &KernelConfig, on_block_device: bool) {

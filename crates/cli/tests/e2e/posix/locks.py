@@ -1,14 +1,19 @@
 """`flock` and `fcntl` locks. Through different mounts, one process is as many different owners."""
 
+import concurrent.futures
 import fcntl
 import itertools
+import mmap
 import random
 import sqlite3
 import struct
+import threading
 from fcntl import F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK
 from fcntl import LOCK_EX, LOCK_NB, LOCK_SH, LOCK_UN, flock
 
 from cluster import *
+
+libc.mmap.restype = ctypes.c_long
 
 
 def opened(node, flags=os.O_RDWR):
@@ -104,13 +109,14 @@ def locks_end_with_their_process_or_description():
 
 
 def ingest():
-    """After this, the thread's descriptors from `O_EXCL | O_WRONLY` are closed without a word to the node."""
+    """After this, the thread's descriptors from `O_EXCL | O_WRONLY` were once closed without a word to the node."""
     for _ in range(64):
         os.close(opened(0, os.O_WRONLY | os.O_EXCL)), os.unlink(f"{M[0]}/file")
 
 
-def closing_any_descriptor_of_a_new_file_ends_its_locks_or_they_are_refused():
-    for through_another in False, True:
+def closing_any_descriptor_of_a_new_file_ends_its_locks():
+    for is_ingesting, through_another in itertools.product([False, True], repeat=2):
+        is_ingesting and ingest()
         made, there = opened(0, os.O_WRONLY | os.O_EXCL), opened(1)
         lock(locked := opened(0) if through_another else os.dup(made), F_SETLK, F_WRLCK)
         assert not is_free(there)
@@ -118,27 +124,51 @@ def closing_any_descriptor_of_a_new_file_ends_its_locks_or_they_are_refused():
         assert is_free(there)
         os.close(locked), os.unlink(f"{M[0]}/file")
 
-    for through_another in False, True:
-        ingest()
-        made, other = opened(0, os.O_WRONLY | os.O_EXCL), opened(0)
-        with fails("ENOLCK"):
-            lock(other if through_another else made, F_SETLK, F_WRLCK)
-        os.close(made), lock(other, F_SETLK, F_WRLCK), os.unlink(f"{M[0]}/file")
-        # The thread is now known to lock.
-        lock(opened(0, os.O_WRONLY | os.O_EXCL), F_SETLK, F_WRLCK), os.unlink(f"{M[0]}/file")
+
+def kept_by_a_mapping(fd):
+    """Closes the descriptor. Gives a function that ends its description, which doesn't wait for the node as `close` does."""
+    checked(address := libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, ctypes.c_long(0)))
+    os.close(fd)
+    return lambda: same(libc.munmap(ctypes.c_void_p(address), 4096), 0)
 
 
 def a_refusal_waits_for_the_holder_to_hear_of_a_close():
     holder = pid_of("node-0")
-    ingest()
-    here = opened(0, os.O_WRONLY | os.O_EXCL)
+    here = opened(0)
     flock(here, LOCK_EX)
+    last_close = kept_by_a_mapping(here)
     os.stat(f"{M[1]}/file")
     pause(holder)
-    os.close(here)
+    last_close()
     attempt = waiter(1, lambda fd: flock(fd, LOCK_EX | LOCK_NB))
     os.kill(holder, signal.SIGCONT)
     attempt.result()
+
+
+def no_lock_call_overtakes_a_close_that_the_kernel_has_held_back():
+    """More descriptions end at once than the kernel will tell of, and the last of them has a lock."""
+    holder, most = pid_of("node-0"), int(read("/sys/module/fuse/parameters/max_user_bgreq"))
+
+    def keep(count):
+        for _ in range(count):
+            kept_by_a_mapping(os.open(f"{M[0]}/other", os.O_RDONLY))
+
+    write(f"{M[0]}/other")
+    takes = [lambda fd: flock(fd, LOCK_EX | LOCK_NB), lambda fd: lock(fd, F_OFD_SETLK, F_WRLCK)]
+    for node, take in enumerate(takes):
+        crowd = [holding(lambda: keep(most // 4 + 1000)) for _ in range(4)]
+        take(here := opened(0))
+        last_close, again = kept_by_a_mapping(here), opened(node)
+        pause(holder)
+        for child in crowd:
+            child.kill()
+        last_close()
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            thread, attempt = pool.submit(threading.get_native_id).result(), pool.submit(take, again)
+            eventually(lambda: read(f"/proc/self/task/{thread}/wchan") == b"request_wait_answer")
+            os.kill(holder, signal.SIGCONT)
+            attempt.result()
+        os.close(again)
 
 
 def a_wait_ends_with_the_lock_a_signal_or_a_deadlock():

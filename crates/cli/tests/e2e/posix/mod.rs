@@ -188,7 +188,8 @@ scenarios! {
     locks {
         random_locks_match_a_local_file: "--nodes 3",
         locks_end_with_their_process_or_description: "--nodes 2",
-        closing_any_descriptor_of_a_new_file_ends_its_locks_or_they_are_refused: "--nodes 2 --servers 1",
+        closing_any_descriptor_of_a_new_file_ends_its_locks: "--nodes 2 --servers 1",
+        no_lock_call_overtakes_a_close_that_the_kernel_has_held_back: "--nodes 2 --servers 1 --set lease=60s",
         a_refusal_waits_for_the_holder_to_hear_of_a_close: "--nodes 2 --set lease=60s",
         a_wait_ends_with_the_lock_a_signal_or_a_deadlock: "--nodes 2",
         locks_and_waits_outlast_the_leader: "--nodes 2",
