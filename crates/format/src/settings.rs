@@ -94,10 +94,6 @@ settings! {
     space_grant_bytes: u64 = 16 * MIB,
     /// Spans that one step of a deletion or truncation frees.
     trim_step_spans: u64 = 16,
-    /// How long the kernel may cache what a lock covers. A recall waits this long at worst. A mount gives 5/16 of the `lease` at most.
-    /// For a path that is followed only once it is a tenth of this.
-    #[serde(with = "humantime_serde")]
-    kernel_cache_time: Duration = ms(1000),
     /// How long a mount waits awake for a busy program's next call, on a machine with cores to spare. 0: never.
     #[serde(with = "humantime_serde")]
     linger: Duration = Duration::from_micros(200),

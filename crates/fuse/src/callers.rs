@@ -140,32 +140,6 @@ pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool
     true
 }
 
-/// How much processor time a thread had had when we first looked, after its answer was sent.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Progress(Option<Duration>);
-
-impl Progress {
-    /// One look, for a thread that has been given a name or attributes. `None` once it has started their timeouts.
-    pub fn until_done(thread: u32, first: Option<Self>) -> Option<Self> {
-        let status = read(thread, "status")?;
-        // Between the two timeouts it can wait for memory or for a page. Only root may see that.
-        let is_inside =
-            |stack: String| stack.contains("fuse_iget") || stack.contains("fuse_change_attributes");
-        if status.contains("\nState:\tD") && read(thread, "stack").is_some_and(is_inside) {
-            return Some(first.unwrap_or(Self(None)));
-        }
-        // It may have been woken while we read its stack.
-        let can_run = status.contains("\nState:\tR") || status.contains("\nState:\tD") && is_runnable(thread);
-        if !can_run {
-            return None;
-        }
-        match (first.and_then(|first| first.0), time_run(thread)) {
-            (Some(then), Some(now)) if now >= then + ENOUGH => None,
-            (then, now) => Some(Self(then.or(now))),
-        }
-    }
-}
-
 fn time_run(thread: u32) -> Option<Duration> {
     Some(Duration::from_nanos(read(thread, "schedstat")?.split(' ').next()?.parse().ok()?))
 }

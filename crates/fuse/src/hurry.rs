@@ -1,7 +1,6 @@
-//! Gets answers out of the warden's way. Taken in later, a setter's would undo the size that the warden gives, and
-//! any other would start a timeout that outlasts the lease.
+//! Gets setters' answers out of the warden's way. Taken in later, one would undo the size that the warden gives.
 //!
-//! A setter's that the node hasn't sent yet is sent by the warden (`outbox`). One that is sent can't be taken back, so its
+//! One that the node hasn't sent yet is sent by the warden (`outbox`). One that is sent can't be taken back, so its
 //! caller is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
 
 use std::collections::BTreeSet;
@@ -27,7 +26,7 @@ pub fn hurry(setters: &[Setter], patience: Duration) {
 }
 
 /// Returns once these threads have taken in what they have been sent, or after `patience`.
-pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
+fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
     let until = RealHost::now() + patience;
     std::thread::scope(|scope| {
         for thread in BTreeSet::from_iter(threads).into_iter().filter(|thread| callers::is_runnable(*thread))

@@ -131,7 +131,6 @@ impl Known {
             gid: set.gid.unwrap_or(attr.gid),
             atime: set.atime.map_or(attr.atime, time),
             mtime: set.mtime.map_or(attr.mtime, time),
-            keep_until: Default::default(),
             ..*attr
         };
         Some(attr.clone())

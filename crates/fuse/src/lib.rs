@@ -2,12 +2,10 @@
 //!
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
-//! The kernel checks permissions, and caches names and attributes for as long as the node promises
-//! (`revoker`). It caches no file data except for mappings, so reads and writes are coherent across
+//! The kernel checks permissions, and asks for names and attributes each time that it needs them.
+//! It caches no file data except for mappings (`revoker`), so reads and writes are coherent across
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
 
-mod answered;
-mod answers;
 mod attach;
 mod background;
 mod callers;

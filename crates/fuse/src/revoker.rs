@@ -1,28 +1,23 @@
 //! Takes things out of the kernel's cache when the node must give up their lock.
 //!
-//! Dropping a name or a page can block until some request is answered, so neither is done by the
-//! thread that answers requests, or by the one that drops attributes. Names take turns on a thread of
-//! their own; pages can't, since one revocation may be meant to get around another that is stuck.
+//! Dropping a page can block until some request is answered, so it isn't done by the thread that answers requests, or
+//! by the one that drops ACLs. Pages can't take turns, since one revocation may be meant to get around another that is stuck.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use shoal_env::{Env, Lane};
+use shoal_env::Env;
 use shoal_format::Ino;
-use shoal_node::{Cached, LateTimeouts, OuterCache, Revocation};
+use shoal_node::{Cached, OuterCache, Revocation};
 
-use crate::answers::Answers;
 use crate::entrance::Entrance;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
@@ -31,8 +26,6 @@ use crate::seekers::Seekers;
 use crate::setters::Setters;
 use crate::{outside, raising};
 
-/// How soon to look again for an inode that the kernel doesn't have yet.
-const RETRY: Duration = Duration::from_millis(2);
 /// As an offset to drop pages from.
 pub const NO_PAGES: i64 = -1;
 
@@ -40,21 +33,14 @@ pub const NO_PAGES: i64 = -1;
 pub struct Revoker {
     env: Env,
     pub entrance: Arc<Entrance>,
-    pub answers: Arc<Answers>,
     pub kept_sizes: Arc<KeptSizes>,
     pub open_files: Arc<OpenFiles>,
     pub seekers: Arc<Seekers>,
     pub setters: Arc<Setters>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
-    queues: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
+    queue: Arc<Mutex<Option<mpsc::Sender<Revocation>>>>,
     prunings: Arc<Mutex<Option<mpsc::Sender<Vec<Ino>>>>>,
-}
-
-struct Job {
-    what: Cached,
-    revocation: Option<Revocation>,
-    tries: u32,
 }
 
 impl Revoker {
@@ -62,7 +48,6 @@ impl Revoker {
         let entrance = Arc::new(Entrance::new(at));
         Ok(Self {
             env: env.clone(),
-            answers: Arc::new(Answers::new(env)?),
             kept_sizes: Arc::default(),
             seekers: Arc::new(Seekers::new(entrance.clone())),
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())?),
@@ -70,22 +55,19 @@ impl Revoker {
             open_files,
             connection: Arc::default(),
             notifier: Arc::default(),
-            queues: Arc::default(),
+            queue: Arc::default(),
             prunings: Arc::default(),
         })
     }
 
     pub fn start(&self, session: &Session<Requests>) -> io::Result<()> {
-        let start = |name: &str| {
-            let (queue, jobs) = mpsc::channel();
-            let (revoker, notifier, device) =
-                (self.clone(), session.notifier(), File::from(session.as_fd().try_clone_to_owned()?));
-            let work = move || jobs.into_iter().for_each(|job| revoker.carry_out(&notifier, &device, job));
-            std::thread::Builder::new().name(format!("revoke-{name}")).spawn(work).map(|_| queue)
-        };
         *self.connection.lock() = Some(Arc::new(session.as_fd().try_clone_to_owned()?.into()));
         *self.notifier.lock() = Some(session.notifier());
-        *self.queues.lock() = vec![start("attributes")?, start("names")?];
+
+        let ((queue, jobs), revoker, notifier) = (mpsc::channel(), self.clone(), session.notifier());
+        let work = move || jobs.into_iter().for_each(|job| revoker.carry_out(&notifier, job));
+        std::thread::Builder::new().name("revoke".into()).spawn(work)?;
+        *self.queue.lock() = Some(queue);
 
         let ((prunings, batches), notifier) = (mpsc::channel::<Vec<Ino>>(), session.notifier());
         let prune = move || {
@@ -96,30 +78,21 @@ impl Revoker {
         };
         std::thread::Builder::new().name("prune".into()).spawn(prune)?;
         *self.prunings.lock() = Some(prunings);
-        self.answers.start()
+        Ok(())
     }
 
     /// Ends the threads.
     pub fn stop(&self) {
-        self.queues.lock().clear();
+        self.queue.lock().take();
         self.prunings.lock().take();
         self.notifier.lock().take();
         self.connection.lock().take();
     }
 
-    /// For what the node has long stopped tracking.
-    pub fn drop_late(&self, what: Cached) {
-        self.send(Job { what, revocation: None, tries: 0 });
-    }
-
-    /// For a directory that another node has moved into `parent`. Drops its old name if nothing uses
-    /// that, and sees to it that even a path of one name in `parent` begins with a request.
-    pub fn make_way(&self, moved: Ino, parent: Ino) {
-        if let Some(notifier) = &*self.notifier.lock() {
-            // Neither can block. Linux before 6.18 refuses the first.
-            let _ = notifier.prune(&[INodeNo(moved.0)]);
-            let _ = notifier.inval_inode(INodeNo(parent.0), NO_PAGES, 0);
-        }
+    /// For a directory that another node has moved. Drops its old name if nothing uses that.
+    pub fn make_way(&self, moved: Ino) {
+        // This can't block. Linux before 6.18 refuses it.
+        self.notifier.lock().as_ref().map(|notifier| notifier.prune(&[INodeNo(moved.0)]));
     }
 
     /// The kernel then also disregards the attributes that are on their way.
@@ -141,54 +114,30 @@ impl Revoker {
         raising::raise(&self.env, connection, ino, size).await
     }
 
-    fn send(&self, job: Job) {
-        let queue = match job.what {
-            Cached::Name { .. } => 1,
-            _ => 0,
-        };
-        if let Some(queue) = self.queues.lock().get(queue) {
-            let _ = queue.send(job);
-        }
-    }
-
-    fn carry_out(&self, notifier: &Notifier, device: &File, job: Job) {
-        let dropped = match &job.what {
-            Cached::Name { dir, name } => notifier.inval_entry(INodeNo(dir.0), OsStr::from_bytes(name)),
-            Cached::Acls(ino) => notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0),
+    fn carry_out(&self, notifier: &Notifier, revocation: Revocation) {
+        match revocation.what() {
+            Cached::Acls(ino) => {
+                if notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0).is_ok() {
+                    revocation.done();
+                }
+            }
             Cached::Pages { ino, except } => {
-                let (notifier, ino, except) = (notifier.clone(), *ino, except.clone());
-                return self.env.spawn_blocking(Box::new(move || {
-                    if let (Ok(()), Some(revocation)) = (drop_pages(&notifier, ino, &except), job.revocation)
-                    {
+                let notifier = notifier.clone();
+                self.env.spawn_blocking(Box::new(move || {
+                    if drop_pages(&notifier, ino, &except).is_ok() {
                         revocation.done();
                     }
                 }));
             }
-            Cached::Attributes(ino) => invalidate(device, *ino, NO_PAGES, 0),
-        };
-        match job.revocation {
-            Some(revocation) if dropped.is_ok() => revocation.done(),
-            // Our answer to a lookup may be waiting for its caller to run, which will then put the
-            // inode in the cache with attributes that are no longer ours to promise.
-            Some(ref revocation) if self.env.now() < revocation.deadline => {
-                let (revoker, wait) = (self.clone(), RETRY * 2u32.pow(job.tries.min(8)));
-                self.env.detach(Lane::Prompt, async move {
-                    revoker.env.sleep(wait).await;
-                    revoker.send(Job { tries: job.tries + 1, ..job });
-                });
-            }
-            _ => {}
         }
     }
 }
 
 impl OuterCache for Revoker {
     fn revoke(&self, revocation: Revocation) {
-        self.send(Job { what: revocation.what(), revocation: Some(revocation), tries: 0 });
-    }
-
-    fn late_timeouts(&self) -> LateTimeouts {
-        self.answers.late_timeouts()
+        if let Some(queue) = &*self.queue.lock() {
+            let _ = queue.send(revocation);
+        }
     }
 
     /// Left alone, the kernel would keep every file ever made until memory ran out, and long before

@@ -6,8 +6,6 @@
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
-//! - **Names and attributes** have a timeout, which starts only when their caller runs. So before that sweep, or once the
-//!   node is dead, the warden makes the callers run that the node has just answered (`answers`).
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection.
@@ -41,9 +39,7 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
-use crate::answered::Answered;
-use crate::answers::Answers;
-use crate::hurry::{hurry, make_all_run};
+use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
 use crate::outside;
@@ -54,11 +50,10 @@ use crate::sweep::{Progress, Sweep, Unfilled};
 /// writes to standard output aborts the connection.
 const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
-const ANSWERED: RawFd = 5;
-const OUTBOX: RawFd = 6;
+const OUTBOX: RawFd = 5;
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
-/// For callers to run, as a lease closes or ends. If the node dies earlier they get the rest of it, up to a second.
+/// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
@@ -130,7 +125,6 @@ pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
 
 struct Post {
     process: Child,
-    answers: Arc<Answers>,
     watched: BTreeMap<Ino, u64>,
     /// As last reported.
     lease: Lease,
@@ -145,8 +139,6 @@ impl Post {
         if lease.closes > self.lease.closes {
             let before = std::mem::replace(&mut self.lease, lease);
             self.send(Order::Renew(lease));
-            let longest = (lease.deadline - lease.closes).saturating_sub(PATIENCE);
-            self.answers.allow(Instant::default() + lease.closes, longest);
             if before != Lease::default() && since_boot(RealHost::now()) >= before.ends {
                 (self.renewed_late, self.lapses) = (Some(lease), self.lapses + 1);
             }
@@ -196,12 +188,11 @@ impl Warden {
         device: (u32, u32),
         revoker: &Revoker,
     ) -> io::Result<()> {
-        let (open_files, answers) = (revoker.open_files.clone(), revoker.answers.clone());
+        let open_files = revoker.open_files.clone();
         let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, OUTBOX + 1);
         let handed = [
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
-            (above(answers.list()?.as_fd())?, ANSWERED),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
         ];
         let (moves, died) =
@@ -220,7 +211,7 @@ impl Warden {
             })
         };
         let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
-        *self.0.lock() = Some(Post { process, answers, watched, lease, renewed_late, lapses });
+        *self.0.lock() = Some(Post { process, watched, lease, renewed_late, lapses });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
         Ok(())
     }
@@ -366,8 +357,6 @@ pub fn run() -> io::Result<()> {
     // SAFETY: likewise.
     let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
     // SAFETY: likewise.
-    let answered = Answered::from(unsafe { File::from_raw_fd(ANSWERED) });
-    // SAFETY: likewise.
     let outbox = unsafe { File::from_raw_fd(OUTBOX) };
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
@@ -397,7 +386,6 @@ pub fn run() -> io::Result<()> {
             [false, true] => None,
             [false, false] => {
                 if let Some(lease) = lease.take() {
-                    make_all_run(answered.threads(), PATIENCE);
                     sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
                 }
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
@@ -425,7 +413,6 @@ pub fn run() -> io::Result<()> {
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             None => {
-                make_all_run(answered.threads(), PATIENCE);
                 let mut last = Sweep::begin(&connection, &watched, RealHost::now());
                 while let Progress::More = last.step(&Unfilled::new()) {}
                 break;

@@ -46,7 +46,7 @@ pub use crate::fs::{
     Attr, Caller, Covered, Existing, Listing, New, Owner, Place, Rename, Retag, SetAttr, SetTime, Tagger,
     Turn, Usage, Whence, WriteBack, Written,
 };
-pub use crate::locks::{Cached, LateAnswer, LateTimeouts, OuterCache, Revocation, SLACK};
+pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
@@ -158,8 +158,7 @@ impl Node {
         self.core.ended.until(failure).await
     }
 
-    /// Lets a cache outside the node, the kernel's, keep names and attributes for as long as each
-    /// [`Attr`] says.
+    /// Lets a cache outside the node, the kernel's, keep mapped pages and ACLs until they are revoked.
     pub fn attach_cache(&self, cache: impl OuterCache + 'static) {
         self.core.with(|state| state.promises.attach(Box::new(cache)));
     }
@@ -178,15 +177,5 @@ impl Node {
         self.core.with(|state| {
             forgotten.filter(|(ino, count)| state.forget_lookups(*ino, *count)).map(|(ino, _)| ino).collect()
         })
-    }
-
-    /// The kernel has locked `dir` for another change to its names, so it has taken in the earlier ones. A recall that
-    /// waits for those could otherwise never get in, since this call may be about to wait behind it.
-    pub fn names_shown(&self, dir: Ino) {
-        self.core.with(|state| {
-            if state.promises.note_names_shown(dir) {
-                state.answer_recalls_of([&shoal_format::key::range::whole(dir)]);
-            }
-        });
     }
 }

@@ -309,7 +309,7 @@ pub async fn keep_house(core: Arc<Core>) {
     let expiring = async {
         loop {
             signals.alarm.when(|| core.state.lock().promises.are_awaited()).await;
-            env.sleep(settings.kernel_cache_time / 50).await;
+            env.sleep(std::time::Duration::from_millis(20)).await;
             core.with(|state| state.answer_recalls());
         }
     };
@@ -318,7 +318,7 @@ pub async fn keep_house(core: Arc<Core>) {
         loop {
             let left = core.with(|state| {
                 if !state.has_lease(env.now()) {
-                    state.revoke_unending();
+                    state.revoke_all();
                 }
                 state.lease_until - env.now()
             });

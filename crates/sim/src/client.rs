@@ -52,12 +52,9 @@ impl Client {
         tracing::trace!("calling {op:?}");
         let pending = Pending(&self.judge, self.judge.model.lock().begin(self.id, op.clone()));
         let outcome = op.perform(&self.node).await;
-        let answer = outcome.as_ref().map(|(answer, _)| answer);
-        tracing::debug!("{op:?} gives {answer:?}");
-        self.judge.rule(|model| model.end(pending.1, answer));
-        let (answer, attr) = outcome?;
-        attr.inspect(|attr| self.judge.model.lock().cache(self.id, self.node.env(), &op, attr));
-        Ok(answer)
+        tracing::debug!("{op:?} gives {outcome:?}");
+        self.judge.rule(|model| model.end(pending.1, outcome.as_ref()));
+        outcome
     }
 
     pub fn close(&self, ino: Ino) {
@@ -71,7 +68,6 @@ impl Client {
     }
 
     pub async fn leave(&self) -> Result<()> {
-        self.judge.model.lock().unmount(self.id);
         self.vouch("leaving", self.node.leave()).await
     }
 
@@ -115,28 +111,19 @@ impl Client {
 
     /// Has the node make promises to a kernel, which is slow to drop some things and never drops others.
     pub fn mount(&self) {
-        self.node.attach_cache(Kernel {
-            judge: self.judge.clone(),
-            id: self.id,
-            env: self.node.env().clone(),
-        });
+        self.node.attach_cache(Kernel { judge: self.judge.clone(), env: self.node.env().clone() });
     }
 }
 
 struct Kernel {
     judge: Arc<Judge>,
-    id: NodeId,
     env: shoal_env::Env,
 }
 
 impl OuterCache for Kernel {
     fn revoke(&self, revocation: Revocation) {
         let millis = one_of(&mut self.judge.world.random(), &[0, 0, 1, 1, 20, 200, 5000]);
-        let (judge, id) = (self.judge.clone(), self.id);
-        let dropping = self.env.sleep(Duration::from_millis(millis)).map(move |()| {
-            judge.model.lock().uncache(id, revocation.what());
-            revocation.done();
-        });
+        let dropping = self.env.sleep(Duration::from_millis(millis)).map(move |()| revocation.done());
         self.env.detach(Lane::Prompt, dropping);
     }
 

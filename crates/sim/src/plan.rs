@@ -210,8 +210,11 @@ fn settings(random: &mut Random) -> Settings {
         inode_grant: one_of(random, &[1, 16 * KIB]),
         space_grant_bytes: one_of(random, &[4 * KIB, MIB, 16 * MIB]),
         trim_step_spans: one_of(random, &[1, 16]),
-        kernel_cache_time: millis(random, &[100, 10_000, 1000]),
-        search_restarts: one_of(random, &[1, 16]),
+        search_restarts: {
+            // For a setting that has gone, so that each seed keeps its plan.
+            millis(random, &[100, 10_000, 1000]);
+            one_of(random, &[1, 16])
+        },
         server_cache_bytes: one_of(random, &[0, 64 * KIB, 16 * MIB]),
         merge_delay: millis(random, &[0, 100, 2000]),
         shard_bytes: one_of(random, &[1, 8 * KIB, 32 * MIB]),

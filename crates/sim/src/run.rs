@@ -93,7 +93,6 @@ async fn keep_node_busy(cluster: Arc<Cluster>, plan: Arc<Plan>, index: usize) {
             let until = (world.elapsed() + stay).min(plan.time + CALM).max(world.elapsed() + CALM / 4);
             client.process.run(shift(client.clone(), plan.clone(), until)).await;
             client.process.strike(Blow::Kill);
-            cluster.judge.model.lock().unmount(client.id);
         }
         world.sleep(plan.shape.settings.lease.mul_f64(one_of(&mut random, &[0.01, 0.3, 1.0]))).await;
     }

@@ -19,13 +19,11 @@ use fuser::{
     ReplyXattr, Request, SecurityContext, Session, WriteFlags, XattrFlags,
 };
 use parking_lot::Mutex;
-use shoal_format::Settings;
 
 /// The kernel is told to drop files this many at a time, or it would keep them until memory ran out.
 const PRUNED_AT_ONCE: u64 = 256;
 
 pub struct Nothing {
-    cache_time: Duration,
     owner: (u32, u32),
     files: AtomicU64,
     directories: Mutex<HashSet<INodeNo>>,
@@ -35,7 +33,6 @@ pub struct Nothing {
 pub fn mount(at: &Path) -> io::Result<Session<Nothing>> {
     let notifier = Arc::<OnceLock<_>>::default();
     let session = shoal_fuse::session(at, |_| Nothing {
-        cache_time: Settings::default().kernel_cache_time,
         owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
         files: AtomicU64::new(0),
         directories: Mutex::default(),
@@ -86,14 +83,14 @@ impl Filesystem for Nothing {
             ["run-", "survey-", "shared"].iter().any(|it| name.as_bytes().starts_with(it.as_bytes()));
         let ino = directory(parent, name);
         if is_common || self.directories.lock().contains(&ino) {
-            reply.entry(&self.cache_time, &self.attr(ino), Generation(0));
+            reply.entry(&Duration::ZERO, &self.attr(ino), Generation(0));
         } else {
             reply.error(Errno::ENOENT);
         }
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&self.cache_time, &self.attr(ino));
+        reply.attr(&Duration::ZERO, &self.attr(ino));
     }
 
     fn mkdir(
@@ -109,7 +106,7 @@ impl Filesystem for Nothing {
     ) {
         let ino = directory(parent, name);
         self.directories.lock().insert(ino);
-        reply.entry(&self.cache_time, &self.attr(ino), Generation(0));
+        reply.entry(&Duration::ZERO, &self.attr(ino), Generation(0));
     }
 
     fn create(
@@ -127,7 +124,7 @@ impl Filesystem for Nothing {
     ) {
         let serial = self.files.fetch_add(1, Ordering::Relaxed);
         let how = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
-        reply.created(&self.cache_time, &self.attr(file(serial)), Generation(0), FileHandle(0), how);
+        reply.created(&Duration::ZERO, &self.attr(file(serial)), Generation(0), FileHandle(0), how);
 
         // A batch behind, since an open file would stay.
         if serial.is_multiple_of(PRUNED_AT_ONCE)

@@ -125,7 +125,7 @@ const MANY: &str = "cd D/mnt/1; mkdir d; touch d/{100..299}; chmod 666 d/*; cd .
 
 #[test]
 fn a_large_batch_takes_few_calls_and_every_kernel_shows_it() {
-    let cluster = Scratch::up(&format!("{ONLY_SYNCS_COMMIT} --set kernel_cache_time=1h"));
+    let cluster = Scratch::up(ONLY_SYNCS_COMMIT);
     let calls = cluster.ok(&format!(
         "{MANY}; mkdir d/sub; touch ../1/d/other; ln -s other d/link; before=$(stat -c %z d/100)
          strace -f -e trace=setxattr -o ../../../calls shoal tag set k=v j=w d/{{100..299}} d/link d/sub

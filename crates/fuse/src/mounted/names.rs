@@ -52,7 +52,7 @@ impl Mounted {
         };
         if self.known.has_moved(&found, dir) {
             self.moves.note(asker.thread, found.ino, self.node.env().now());
-            self.revoker.make_way(found.ino, dir);
+            self.revoker.make_way(found.ino);
             if self.known.is_beneath(dir, found.ino) {
                 self.withhold(found.ino);
                 return Err(Error::Stale);

@@ -24,11 +24,6 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
-/// For a `CREATE` of a file that the kernel may have already. It takes that answer in even after a revocation.
-fn unpromised(attr: Attr) -> Attr {
-    Attr { keep_until: Default::default(), ..attr }
-}
-
 #[derive(Default)]
 pub struct OpenDir {
     pub listing: Listing,
@@ -128,7 +123,7 @@ impl Mounted {
     ) -> Result<Attr> {
         self.check_room(None, flags)?;
         if is_ticket(dir) {
-            return Box::pin(self.rings.redeem(asker, dir)).await.map(unpromised);
+            return Box::pin(self.rings.redeem(asker, dir)).await;
         }
         loop {
             match self.make(asker, dir, name, new).await {
@@ -142,7 +137,7 @@ impl Mounted {
             let ino = found.ino;
             match self.open_existing(found, asker, flags).await.inspect_err(|_| self.withhold(ino)) {
                 Err(Error::NotFound) => {}
-                opened => return opened.map(unpromised),
+                opened => return opened,
             }
         }
     }
@@ -160,10 +155,7 @@ impl Mounted {
             .map_err(|error| if error == Error::Stale { Error::NotFound } else { error })?;
         let opened = if flags & libc::O_TRUNC == 0 {
             // It may have grown before it was open.
-            self.node
-                .stat(found.ino)
-                .await
-                .map(|attr| Attr { keep_name_until: found.keep_name_until, ..attr })
+            self.node.stat(found.ino).await
         } else {
             self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await
         };

@@ -1,4 +1,7 @@
-//! Replies, and above all those that let the kernel cache what they say.
+//! Replies, and above all those with a name or attributes.
+//!
+//! The kernel is given no timeout for either. It starts one only when the caller next runs, which may be after the lock
+//! has gone, and it answers from its cache even while the node is paused.
 
 use std::io::IoSlice;
 use std::time::Duration;
@@ -10,13 +13,13 @@ use fuser::{
 };
 use shoal_format::Ino;
 use shoal_format::limits::{MAX_NAME, SECTOR};
-use shoal_node::{Attr, Cached, FileType, Usage};
+use shoal_node::{Attr, FileType, Usage};
 
 use super::Mounted;
 use crate::convert;
 
-/// An answer written later than this after its timeouts were worked out may outlive its promise.
-const LATE: Duration = Duration::from_millis(50);
+/// For how long the kernel may go by a name or attributes without asking again.
+const NO_TIME: &Duration = &Duration::ZERO;
 /// Inode numbers are never reused.
 const GENERATION: Generation = Generation(0);
 /// Reads and writes pass by the kernel's cache.
@@ -25,67 +28,43 @@ pub(super) const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 const INODE_BYTES: u64 = 128;
 
 impl Mounted {
-    /// Calls `send` with how long the kernel may keep `attr` and its name.
-    fn promise(
-        &self,
-        thread: u32,
-        attr: &Attr,
-        place: Option<(Ino, &[u8])>,
-        send: impl FnOnce(&Duration, &Duration),
-    ) {
+    /// The kernel is about to be sent `attr`.
+    fn offer(&self, attr: &Attr) {
         if attr.file_type == FileType::Regular {
             self.kept_sizes.offer(attr.ino, attr.size);
         }
         self.kept_modes.offer(attr);
-        let now = self.node.env().now();
-        self.revoker.answers.send(thread, attr, send);
-        // We may have been paused in there, and have lost the lease.
-        if self.node.env().now() - now > LATE {
-            self.revoker.drop_late(Cached::Attributes(attr.ino));
-            if let Some((dir, name)) = place.filter(|_| attr.file_type != FileType::Directory) {
-                self.revoker.drop_late(Cached::Name { dir, name: name.to_vec() });
-            }
-        }
     }
 
-    pub fn attr(&self, reply: ReplyAttr, thread: u32, attr: &Attr) {
-        self.attr_as(reply, thread, attr, &convert::attr(attr));
+    pub fn attr(&self, reply: ReplyAttr, attr: &Attr) {
+        self.attr_as(reply, attr, &convert::attr(attr));
     }
 
-    pub(super) fn attr_as(&self, reply: ReplyAttr, thread: u32, attr: &Attr, shown: &FileAttr) {
+    pub(super) fn attr_as(&self, reply: ReplyAttr, attr: &Attr, shown: &FileAttr) {
         self.known.update(attr);
-        self.promise(thread, attr, None, |time, _| reply.attr(time, shown));
+        self.offer(attr);
+        reply.attr(NO_TIME, shown);
     }
 
-    pub fn entry(&self, reply: ReplyEntry, thread: u32, dir: Ino, name: &[u8], attr: &Attr) {
-        self.entry_as(reply, thread, dir, name, attr, &convert::attr(attr));
+    pub fn entry(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr) {
+        self.entry_as(reply, dir, name, attr, &convert::attr(attr));
     }
 
-    pub(super) fn entry_as(
-        &self,
-        reply: ReplyEntry,
-        thread: u32,
-        dir: Ino,
-        name: &[u8],
-        attr: &Attr,
-        shown: &FileAttr,
-    ) {
+    pub(super) fn entry_as(&self, reply: ReplyEntry, dir: Ino, name: &[u8], attr: &Attr, shown: &FileAttr) {
         self.known.found(dir, name, attr);
-        let send = |time: &_, name_time: &_| reply.entry_with_ttls(time, name_time, shown, GENERATION);
-        self.promise(thread, attr, Some((dir, name)), send);
+        self.offer(attr);
+        reply.entry(NO_TIME, shown, GENERATION);
     }
 
     /// No other node can change such a file yet.
-    pub fn created_unnamed(&self, reply: ReplyCreate, thread: u32, attr: &Attr, flags: i32) {
+    pub fn created_unnamed(&self, reply: ReplyCreate, attr: &Attr, flags: i32) {
         let (handle, _) = self.new_handle(attr.ino, flags);
-        self.created_as(reply, thread, None, attr, &convert::attr(attr), (handle, flags));
+        self.created_as(reply, attr, &convert::attr(attr), (handle, flags));
     }
 
     pub(super) fn created_as(
         &self,
         reply: ReplyCreate,
-        thread: u32,
-        place: Option<(Ino, &[u8])>,
         attr: &Attr,
         shown: &FileAttr,
         (handle, flags): (FileHandle, i32),
@@ -93,9 +72,8 @@ impl Mounted {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
         }
-        self.promise(thread, attr, place, |time, name_time| {
-            reply.created_with_ttls(time, name_time, shown, GENERATION, handle, UNCACHED);
-        });
+        self.offer(attr);
+        reply.created(NO_TIME, shown, GENERATION, handle, UNCACHED);
     }
 }
 

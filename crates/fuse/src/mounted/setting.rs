@@ -48,11 +48,10 @@ impl Mounted {
     }
 
     pub async fn changed_attr(&self, reply: ReplyAttr, turn: Turn, attr: Attr, is_resized: bool) {
-        let thread = turn.thread();
         let send = |reply, attr: &Attr, shown| {
             self.kept_sizes.set(attr.ino, attr.size);
             self.kept_modes.set(attr);
-            self.attr_as(reply, thread, attr, &shown);
+            self.attr_as(reply, attr, &shown);
         };
         if let Err((reply, errno)) =
             self.send_in_turn(turn, attr, is_resized, (reply, Shape::Attributes), send).await
@@ -61,12 +60,9 @@ impl Mounted {
         }
     }
 
-    /// A revocation that came before the caller ran wouldn't end this answer's timeout. So it has none.
     pub async fn linked(&self, reply: ReplyEntry, turn: Turn, (dir, name): (Ino, &[u8]), attr: Attr) {
-        let (ino, thread) = (attr.ino, turn.thread());
-        let send = |reply, attr: &Attr, shown| {
-            self.entry_as(reply, thread, dir, name, &Attr { keep_until: Default::default(), ..*attr }, &shown)
-        };
+        let ino = attr.ino;
+        let send = |reply, attr: &Attr, shown| self.entry_as(reply, dir, name, attr, &shown);
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, (reply, Shape::Entry), send).await {
             self.withhold(ino);
             reply.error(errno);
@@ -76,30 +72,21 @@ impl Mounted {
     /// For a file that was made without being opened.
     pub async fn made(&self, reply: ReplyEntry, setter: Setter, (dir, name): (Ino, &[u8]), attr: Attr) {
         if attr.file_type != FileType::Regular {
-            return self.entry(reply, setter.thread, dir, name, &attr);
+            return self.entry(reply, dir, name, &attr);
         }
         let turn = self.take_turn(attr.ino, setter, Proof::None);
         let attr = self.read_again(&attr, false).await.unwrap_or(attr);
         Box::pin(self.linked(reply, turn, (dir, name), attr)).await
     }
 
-    pub async fn created(
-        &self,
-        reply: ReplyCreate,
-        setter: Setter,
-        place: (Ino, &[u8]),
-        attr: Attr,
-        flags: i32,
-    ) {
+    pub async fn created(&self, reply: ReplyCreate, setter: Setter, attr: Attr, flags: i32) {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(attr.ino, flags));
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {
             turn.spoil();
         }
-        let send = |reply, attr: &Attr, shown| {
-            self.created_as(reply, setter.thread, Some(place), attr, &shown, (handle, flags))
-        };
+        let send = |reply, attr: &Attr, shown| self.created_as(reply, attr, &shown, (handle, flags));
         let reply = (reply, Shape::Created(handle, UNCACHED));
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
             self.close(ino, handle);
@@ -150,11 +137,7 @@ impl Mounted {
         match found {
             // Nobody can append to a file that is gone.
             Err(Error::Stale) => Ok(attr.clone()),
-            found => found.map(|found| Attr {
-                keep_until: found.keep_until.min(attr.keep_until),
-                keep_name_until: attr.keep_name_until,
-                ..found
-            }),
+            found => found,
         }
     }
 }

@@ -38,7 +38,6 @@ fn own(name: &OsStr) -> Name {
 
 impl Requests {
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
-        self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let allowed = if new.file_type == shoal_node::FileType::Regular {
@@ -75,7 +74,7 @@ impl Filesystem for Requests {
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| fs.lookup(asker, dir, &name).await,
-            |attr| fs.entry(reply, asker.thread, dir, &name, &attr));
+            |attr| fs.entry(reply, dir, &name, &attr));
     }
 
     fn forget(&self, _: &Request, file: INodeNo, count: u64) {
@@ -91,7 +90,7 @@ impl Filesystem for Requests {
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
             None => fs.get_mode(asker, ino(file)).await.map(|attr| (attr, None)),
-        }, |(attr, _seek)| fs.attr(reply, asker.thread, &attr));
+        }, |(attr, _seek)| fs.attr(reply, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
@@ -129,40 +128,37 @@ impl Filesystem for Requests {
     }
 
     fn symlink(
-        &self, request: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
+        &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.mounted.node.names_shown(ino(dir));
-        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
+        let (dir, name) = (ino(dir), own(name));
         let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
         answer!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
-            |attr| fs.entry(reply, asker.thread, dir, &name, &attr));
+            |attr| fs.entry(reply, dir, &name, &attr));
     }
 
     fn create(
         &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        self.mounted.node.names_shown(ino(dir));
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
         answer!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
-            |attr| fs.created(reply, setter, (dir, &name), attr, flags).await);
+            |attr| fs.created(reply, setter, attr, flags).await);
     }
 
     fn tmpfile(
-        &self, request: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
+        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let (thread, new) = (request.pid(), convert::new(FileType::RegularFile, mode, umask, owner));
+        let new = convert::new(FileType::RegularFile, mode, umask, owner);
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.create_unnamed(ino(dir), new, flags).await,
-            |attr| fs.created_unnamed(reply, thread, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
+            |attr| fs.created_unnamed(reply, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.mounted.node.names_shown(ino(dir));
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
@@ -171,13 +167,11 @@ impl Filesystem for Requests {
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.mounted.node.names_shown(ino(dir));
         let name = own(name);
         answer!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.mounted.node.names_shown(ino(dir));
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, |fs| fs.rmdir(asker, ino(dir), &name).await, |()| reply.ok());
     }
@@ -186,8 +180,6 @@ impl Filesystem for Requests {
         &self, request: &Request, dir: INodeNo, old: &OsStr, new_dir: INodeNo, new: &OsStr,
         flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
     ) {
-        self.mounted.node.names_shown(ino(dir));
-        self.mounted.node.names_shown(ino(new_dir));
         let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
         answer!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
             |()| reply.ok());

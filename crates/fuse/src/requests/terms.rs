@@ -27,8 +27,7 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     // Reads in the background could queue in the kernel with their pages locked. A revocation would stick
     // at a page that we had never heard of, and leave those behind it stale. The node reads ahead by itself.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
-    // We don't ask for `READDIRPLUS`. The kernel starts each entry's timeout only after it has copied the name to its
-    // caller, and waited for lookups of the names before it. That can be any time after the promise has run out.
+    // We don't ask for `READDIRPLUS`. The kernel would keep none of the attributes that it brings.
     // A write's caller must wait in its call, or `callers` would read the flags of a later one.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(MAX_IO).map_err(|_| io::Error::other("the kernel refuses large writes"))?;

@@ -29,25 +29,10 @@ impl Rings {
     }
 
     pub fn ticket(asker: Asker, ino: Ino) -> Attr {
-        let (gid, rdev, size, bytes_used, keep_until, keep_name_until) = Default::default();
+        let (gid, rdev, size, bytes_used) = Default::default();
         let [atime, mtime, ctime] = [Timestamp(0); 3];
         let (file_type, mode, uid, nlink) = (FileType::Directory, 0o300, asker.uid, 1);
-        Attr {
-            ino,
-            file_type,
-            mode,
-            uid,
-            gid,
-            nlink,
-            rdev,
-            size,
-            bytes_used,
-            atime,
-            mtime,
-            ctime,
-            keep_until,
-            keep_name_until,
-        }
+        Attr { ino, file_type, mode, uid, gid, nlink, rdev, size, bytes_used, atime, mtime, ctime }
     }
 
     /// Opens the file that a ticket stands for.

@@ -1,6 +1,5 @@
 //! `stat`, `chmod` and their kin, and opening and closing.
 
-use shoal_env::Instant;
 use shoal_format::inode::FileType;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
@@ -31,9 +30,6 @@ pub struct Attr {
     pub atime: Timestamp,
     pub mtime: Timestamp,
     pub ctime: Timestamp,
-    /// Until when an attached cache may keep these attributes, and the name that led to them.
-    pub keep_until: Instant,
-    pub keep_name_until: Instant,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -65,24 +61,15 @@ impl File {
     /// A busy directory is changing as we look. Its times are given as now, so that no change is ever
     /// missed, and its link count as 1, which by convention means "not counted".
     pub fn attr(&self, txn: &mut Txn) -> Attr {
-        let (mtime, ctime, nlink, keep_until) = if self.is_joint {
-            (txn.wall_time(), txn.wall_time(), 1, Instant::default())
-        } else if self.is_privileged() {
-            // A write may clear those bits, and the kernel doesn't expect a write to change the mode.
-            (self.mtime, self.ctime, self.nlink, Instant::default())
+        txn.state.note_look_at(self.ino);
+        if self.is_joint {
+            Attr { mtime: txn.wall_time(), ctime: txn.wall_time(), nlink: 1, ..self.stored_attr() }
         } else {
-            let time = txn.state.settings.kernel_cache_time;
-            (
-                self.mtime,
-                self.ctime,
-                self.nlink,
-                txn.state.promise(Key::inode(self.ino), self.ino, time, txn.now),
-            )
-        };
-        Attr { mtime, ctime, nlink, keep_until, ..self.unpromised_attr() }
+            self.stored_attr()
+        }
     }
 
-    pub fn unpromised_attr(&self) -> Attr {
+    pub fn stored_attr(&self) -> Attr {
         Attr {
             ino: self.ino,
             file_type: self.file_type,
@@ -97,26 +84,13 @@ impl File {
             atime: self.atime,
             mtime: self.mtime,
             ctime: self.ctime,
-            keep_until: Instant::default(),
-            keep_name_until: Instant::default(),
         }
     }
 
-    /// [`File::attr`], for a file just found or made at `entry`.
-    pub fn attr_at(&self, txn: &mut Txn, entry: Key) -> Attr {
-        // A file's name is wanted for the few calls that follow; a directory's, by every path through it.
-        let time = txn.state.settings.kernel_cache_time / if self.is_dir() { 1 } else { 10 };
-        self.count_lookup(txn);
-        Attr { keep_name_until: txn.state.promise(entry, self.ino, time, txn.now), ..self.attr(txn) }
-    }
-
-    /// The kernel is about to be handed this file.
-    pub fn count_lookup(&self, txn: &mut Txn) {
+    /// [`File::attr`], for a file that the kernel is about to be handed.
+    pub fn looked_up(&self, txn: &mut Txn) -> Attr {
         txn.afterwards(State::count_lookup, self.ino);
-    }
-
-    fn is_privileged(&self) -> bool {
-        self.file_type == FileType::Regular && self.mode & (SET_UID | SET_GID) != 0
+        self.attr(txn)
     }
 
     pub fn drop_privileges(&mut self) {

@@ -66,11 +66,6 @@ impl Tagger {
         let mut file = File::load(txn, ino, Intent::Write)?;
         if file.file_type != FileType::Regular {
             return Err(Error::Invalid("only regular files are tagged in bulk").into());
-        } else if txn.state.promises.covers(&Key::inode(ino)) {
-            // The kernel would go on showing the old `ctime`.
-            return Err(
-                Error::Invalid("a file that the kernel has cached is tagged through the kernel").into()
-            );
         } else if !self.writes_everything {
             self.check(txn, &file, Caller::WRITE)?;
         }

@@ -90,7 +90,6 @@ impl File {
     /// It must have been loaded for writing.
     pub fn store(&mut self, txn: &mut Txn) -> Step<()> {
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
-        txn.state.promises.outdate(&Key::inode(self.ino));
         self.inode.with_encoded(|bytes| txn.put(Key::inode(self.ino), bytes))
     }
 
@@ -126,7 +125,6 @@ impl File {
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
         txn.delete(Key::inode(self.ino))?;
         txn.inodes -= 1;
-        txn.afterwards(|state, ino| state.promises.withdraw(&Key::inode(ino)), self.ino);
         Ok(true)
     }
 }

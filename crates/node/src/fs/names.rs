@@ -118,7 +118,7 @@ impl Node {
             }
             let has_waited = txn.has_waited_for_lock();
             txn.state.look_ahead_of(&key, has_waited, txn.now);
-            Ok(file.attr_at(txn, key))
+            Ok(file.looked_up(txn))
         });
         looking.await
     }
@@ -127,8 +127,7 @@ impl Node {
     pub async fn find(&self, ino: Ino) -> Result<Attr> {
         let finding = self.core.transact(Effect::Reads, |txn| match File::find(txn, ino, Intent::Pass)? {
             Some(file) if !file.is_dying() && (file.nlink > 0 || txn.state.opens.contains_key(&ino)) => {
-                file.count_lookup(txn);
-                Ok(file.attr(txn))
+                Ok(file.looked_up(txn))
             }
             _ => Err(Error::NotFound.into()),
         });
@@ -144,9 +143,9 @@ impl Node {
             let (mut parent, key) = vacancy(txn, dir, name)?;
             let mut file = File::make(txn, &parent, name, &new)?;
             parent.stamp(txn, file.is_dir().into())?;
-            txn.put(key.clone(), &file.entry())?;
+            txn.put(key, &file.entry())?;
             file.store(txn)?;
-            Ok(file.attr_at(txn, key))
+            Ok(file.looked_up(txn))
         });
         creating.await
     }
@@ -159,8 +158,7 @@ impl Node {
                 File::make(txn, &parent, b"", &New { open: true, file_type: FileType::Regular, ..new })?;
             file.store(txn)?;
             txn.orphan(file.ino)?;
-            file.count_lookup(txn);
-            Ok(file.attr(txn))
+            Ok(file.looked_up(txn))
         });
         creating.await
     }
@@ -185,9 +183,9 @@ impl Node {
             }
             (file.nlink, file.ctime) = (file.nlink + 1, txn.wall_time());
             parent.stamp(txn, 0)?;
-            txn.put(key.clone(), &file.entry())?;
+            txn.put(key, &file.entry())?;
             file.store(txn)?;
-            Ok(file.attr_at(txn, key))
+            Ok(file.looked_up(txn))
         });
         linking.await
     }
@@ -215,21 +213,15 @@ fn remove(txn: &mut Txn, dir: Ino, name: &[u8], is_dir: bool) -> Step<()> {
         txn.lock_both([(range::body(dir), Intent::Stamp), (Key::entry(dir, name).only(), Intent::Write)])?;
     }
     let mut parent = File::load_dir(txn, dir, Intent::Stamp)?;
-    // A directory's name is first only read. Taking it for writing would tear it out of other
-    // machines' kernels, and from under their working directories, for a call that then fails.
-    let (key, found) = entry(txn, dir, name, if is_dir { Intent::Read } else { Intent::Write })?;
+    let (key, found) = entry(txn, dir, name, Intent::Write)?;
     let found = found.ok_or(Error::NotFound)?;
     match (found.file_type == FileType::Directory, is_dir) {
         (true, false) => return Err(Error::IsDir.into()),
         (false, true) => return Err(Error::NotDir.into()),
-        (true, true) => {
-            check_empty(txn, found.ino)?;
-            txn.lock(key.only(), Intent::Write)?;
-        }
+        (true, true) => check_empty(txn, found.ino)?,
         (false, false) => {}
     }
     File::load(txn, found.ino, Intent::Write)?.unname(txn, dir, name)?;
     parent.stamp(txn, -i32::from(is_dir))?;
-    txn.state.promises.outdate(&key);
     txn.delete(key)
 }

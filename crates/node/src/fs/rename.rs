@@ -130,8 +130,6 @@ pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
         }
         None => old_parent.stamp(txn, gains.0 + gains.1)?,
     }
-    txn.state.promises.carry_over(&old_key, &new_key);
-    [&old_key, &new_key].into_iter().for_each(|key| txn.state.promises.outdate(key));
     txn.put(new_key, &source.encode())?;
     match left_behind {
         Some(entry) => txn.put(old_key, &entry),

@@ -36,9 +36,7 @@ pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;
 pub use self::passing::Origin;
 use self::pending::PendingRecalls;
-pub use self::promises::{
-    BusyPages, Cached, LateAnswer, LateTimeouts, OuterCache, PageUse, Promises, Revocation, SLACK,
-};
+pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
 pub use self::untold::{Onlookers, Untold};
@@ -365,7 +363,7 @@ impl State {
     /// soon, unless we have lately let one go on the same inode and had to ask for it again.
     pub fn shed_locks(&mut self) {
         let now = self.env.now();
-        self.promises.expire(now, &self.opens);
+        self.prune_unused(now);
         self.revoke_old_acls(now);
         self.end_if_pages_are_stuck();
         // Whatever holds up a recall has it looked at when it ends. This is only in case one doesn't.
@@ -397,8 +395,11 @@ impl State {
             *used.select_nth_unstable(held.len() - 1 - most * 7 / 8).1
         });
         let (long, short) = (self.settings.lock_idle_time, self.short_idle_time());
+        // A kernel asks for every name again at each use, so one that does more than pass by will be back.
+        let middling = if self.promises.is_attached() { short * 4 } else { short };
         let is_idle = |lock: &Lock| {
-            now - lock.used > if lock.is_lasting { long } else { short }
+            let brief = if lock.is_passing { short } else { middling };
+            now - lock.used > if lock.is_lasting { long } else { brief }
                 || crowded_out.is_some_and(|time| lock.used <= time)
         };
         let idle = held

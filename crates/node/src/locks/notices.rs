@@ -1,5 +1,5 @@
 //! Keeps true what the kernel never lets run out: who owns a file, and how long an open one is (`sizes`).
-//! Revoking erases neither, so the kernel must be told. `server/members/notices.rs` tells us when.
+//! It goes by both without asking, so it must be told. `server/members/notices.rs` tells us when.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

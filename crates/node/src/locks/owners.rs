@@ -68,10 +68,9 @@ impl State {
     }
 
     /// For a notice of a new owner. More are likely to follow, so the kernel is asked to forget the
-    /// neighbours that nothing uses and whose attributes it may no longer trust.
+    /// neighbours that nothing uses.
     pub(super) fn prune_neighbours(&self, ino: Ino) {
-        let is_useless = |ino| self.promises.has(ino) && !self.promises.covers(&Key::inode(ino));
-        let useless = Vec::from_iter(Neighbours::all(ino).filter(|ino| is_useless(*ino)));
+        let useless = Vec::from_iter(Neighbours::all(ino).filter(|ino| self.promises.has(*ino)));
         if let Some(cache) = self.promises.cache().filter(|_| !useless.is_empty()) {
             cache.prune(useless);
         }

@@ -3,7 +3,7 @@
 //! Among many nodes, a directory that one of them passes through is far likelier to be changed by another than to be
 //! passed again by the same. That change must recall every passer-by, and waits for the slowest. To lock the
 //! directory again costs no message, since the next path needs a request anyway. So these locks go back with the
-//! next heartbeat or two, and the kernel is promised them only briefly (`promises`).
+//! next heartbeat or two.
 //!
 //! This decides only how long locks are kept, so no answer depends on it.
 
@@ -26,10 +26,6 @@ pub enum Origin {
 }
 
 impl Locks {
-    pub fn is_passing(&self, key: &Key) -> bool {
-        self.at(key).is_some_and(|lock| lock.is_passing)
-    }
-
     /// We are adding a name to this busy directory, which is called `name`, and will probably add more.
     pub fn settle_in(&mut self, dir: Ino, name: impl FnOnce() -> Key) {
         if let Some(lock) = self.held.get_mut(&Key::inode(dir)).filter(|lock| lock.is_passing) {

@@ -9,10 +9,10 @@
 use std::collections::BTreeMap;
 
 use shoal_env::Instant;
+use shoal_format::KeyRange;
 use shoal_format::intervals::Intervals;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Recall};
-use shoal_format::{Key, KeyRange};
 
 /// A recall's place in the order of arrival.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,10 +79,5 @@ impl PendingRecalls {
 
     pub fn forbid(&self, keys: &KeyRange, intent: Intent) -> bool {
         !self.all.is_empty() && self.within(keys).any(|id| forbids(&self.all[&id], keys, intent))
-    }
-
-    /// Whether `key` is to be given up altogether.
-    pub fn take_away(&self, key: &Key) -> bool {
-        !self.all.is_empty() && self.forbid(&key.only(), Intent::Read)
     }
 }

@@ -13,7 +13,7 @@ use std::cell::LazyCell;
 use rangemap::RangeSet;
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
-use shoal_format::lock::{Intent, Mode, Recall};
+use shoal_format::lock::{Mode, Recall};
 use shoal_format::{Key, KeyRange, Kind};
 
 use tracing::debug;
@@ -33,10 +33,6 @@ impl Locks {
     pub fn oldest_recall(&self) -> Option<Instant> {
         self.recalls.pressing_since()
     }
-
-    pub fn is_recalled(&self, key: &Key) -> bool {
-        self.recalls.take_away(key)
-    }
 }
 
 impl State {
@@ -55,35 +51,13 @@ impl State {
             && matches!(self.items.get(&recall.range.start), Ok(Some(_)));
         if self.locks.is_busy(dir) && range::covers(&names, &recall.wish) && !is_visit {
             recall.wish = names;
-            recall.keep_shared &= self.promises.within(&recall.range).next().is_some();
+            recall.keep_shared = false;
         }
         if self.items.has_changes_in(&recall.range) {
             self.env.mark(Mark::CommitForRecall);
         }
-        self.prune_wished(&recall);
         let id = self.locks.recalls.add(recall, self.env.now());
         self.answer_recall(id);
-    }
-
-    /// A node that wishes for a file's neighbours is walking through them. Each that our kernel has been promised would
-    /// cost it a recall of its own, so the kernel is asked to forget those now, as it soon would be anyway.
-    fn prune_wished(&self, Recall { range: needed, wish, keep_shared }: &Recall) {
-        let Some(cache) =
-            self.promises.cache().filter(|_| range::covers(wish, &range::group(needed.start.ino)))
-        else {
-            return;
-        };
-        let group = range::group(needed.start.ino);
-        let in_the_way = match keep_shared {
-            true => Vec::from_iter(self.promises.outdated_within(&group)),
-            false => Vec::from_iter(self.promises.within(&group)),
-        };
-        let inos = in_the_way.into_iter().filter(|key| key.kind == Kind::Inode).map(|key| key.ino);
-        let inos =
-            Vec::from_iter(inos.filter(|ino| *ino != needed.start.ino && !self.opens.contains_key(ino)));
-        if !inos.is_empty() {
-            cache.prune(inos);
-        }
     }
 
     /// Answers the recalls that nothing holds up any more, and hurries what holds up the others.
@@ -112,10 +86,7 @@ impl State {
         // The commit and the kernel's part go on side by side.
         if is_held_up
             || !self.drain_pages(&keys)
-            || !(self.commit_range(&keys)
-                & revoke(self, &keys)
-                & self.settle_names(&keys)
-                & self.tell_sizes(&keys))
+            || !(self.commit_range(&keys) & revoke(self, &keys) & self.tell_sizes(&keys))
         {
             return;
         }
@@ -139,23 +110,6 @@ impl State {
         !self.items.has_changes_in(keys)
     }
 
-    /// True once our kernel hides no change of ours to the names of a directory whose body is in `keys`. Whoever gets
-    /// the body may list those names from a view, and never recall them (`fs/listing.rs`).
-    fn settle_names(&mut self, keys: &KeyRange) -> bool {
-        keys.start.kind != Kind::Inode || self.revoke_outdated(&range::kind(keys.start.ino, Kind::Entry))
-    }
-
-    /// Lets a read of a directory's body pass its recall while [`Self::settle_names`] waits. The kernel can't show that
-    /// it is done while a call holds its lock on the directory, and that call may be the one that needs this read.
-    /// It can't starve the recall: no name changes meanwhile, and a request to change one ends the wait.
-    pub fn read_while_names_settle(&mut self, keys: &KeyRange, intent: Intent, now: Instant) -> Option<Mode> {
-        let body = range::body(keys.start.ino);
-        let may_pass = matches!(intent, Intent::Pass | Intent::Read)
-            && range::covers(&body, keys)
-            && self.promises.outdated_directories(&body).next().is_some();
-        may_pass.then(|| self.locks.use_despite_recalls(keys, intent, now))?
-    }
-
     /// The keys in `keys` that say that we have a file open.
     fn open_keys<'a>(&'a self, keys: &'a KeyRange) -> impl DoubleEndedIterator<Item = Key> + 'a {
         self.opens
@@ -166,7 +120,7 @@ impl State {
 
     /// The first and the last key, of each of several kinds, that we can't give up unasked.
     fn keys_in_use(&self, keys: &KeyRange, keep_shared: bool) -> Vec<Key> {
-        let mut in_use = Vec::from_iter(ends(self.promises.outdated_directories(keys)));
+        let mut in_use = Vec::new();
         for changes in self.items.uncommitted() {
             in_use.extend(ends(changes.items.range(&keys.start..&keys.end).map(|(key, _)| key.clone())));
         }

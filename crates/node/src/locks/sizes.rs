@@ -1,7 +1,7 @@
 //! Keeps the kernel's idea of an open file's size from falling behind.
 //!
 //! `copy_file_range`, `sendfile`, page faults and asynchronous reads stop at the size that the kernel last
-//! saw, without asking us, and `RWF_APPEND` writes there. Revoking doesn't erase that size: the kernel must
+//! saw, without asking us, and `RWF_APPEND` writes there. That size never runs out: the kernel must
 //! be given a new one. So a node *follows* the files that it has open, and a call that makes a file
 //! longer returns only once the followers' kernels have its size (`growth`).
 //!
@@ -31,8 +31,10 @@ pub struct Sizes {
     appenders: BTreeMap<Ino, u32>,
     /// Open files whose lock we have been without. A write may be on its way with an old end in it.
     shared: BTreeSet<Ino>,
-    /// The kernel disregards attributes that cross a revocation. By file: the last since it has looked.
-    revoked: BTreeMap<Ino, u64>,
+    /// Files whose lock we have let go since the kernel got them or was last made to look, each with a serial. A lookup
+    /// since is no proof that it has the present size: the kernel disregards an answer that an older one has overtaken.
+    doubted: BTreeMap<Ino, u64>,
+    last_doubt: u64,
     /// How often we have been without a lease, when nobody waits for us to look.
     lapses: u64,
     made_up_for: u64,
@@ -47,13 +49,14 @@ impl Sizes {
         self.shared.remove(&ino);
     }
 
-    pub fn revoked(&mut self, ino: Ino, serial: u64) {
-        self.revoked.insert(ino, serial);
+    fn doubt(&mut self, inos: impl Iterator<Item = Ino>) {
+        self.last_doubt += 1;
+        self.doubted.extend(inos.map(|ino| (ino, self.last_doubt)));
     }
 
     /// By the kernel.
     pub fn forgotten(&mut self, ino: Ino) {
-        self.revoked.remove(&ino);
+        self.doubted.remove(&ino);
     }
 }
 
@@ -82,6 +85,7 @@ impl State {
         self.growth.let_go(keys);
         self.own_kernel.let_go(keys);
         if !keep_shared {
+            self.sizes.doubt(self.promises.handed.within(keys));
             let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
             for ino in open.filter(|ino| range::overlap(keys, &range::body(*ino))) {
                 let inode = self
@@ -155,23 +159,21 @@ impl Core {
 impl Node {
     /// For a file that has just been opened, and may have grown since the kernel looked it up.
     pub async fn follow(&self, ino: Ino) {
-        let revoked = |state: &State| state.sizes.revoked.get(&ino).copied();
+        let doubted = |state: &State| state.sizes.doubted.get(&ino).copied();
         let doubt = self.core.with(|state| {
             // An appender's writes take the kernel's size astray, and nothing has set it right.
-            let is_sure = revoked(state).is_none()
-                && state.promises.covers(&Key::inode(ino))
-                && !state.sizes.appenders.contains_key(&ino);
+            let is_sure = doubted(state).is_none() && !state.sizes.appenders.contains_key(&ino);
             (!is_sure && state.follows(ino)).then(|| {
                 state.tails.may_keep(ino, u64::MAX);
                 state.sizes.shared.insert(ino);
-                (revoked(state), state.look_again(ino))
+                (doubted(state), state.look_again(ino))
             })
         });
         if let Some((before, looking)) = doubt {
             if !Box::pin(looking).await {
                 Box::pin(self.core.raise_to_true_size(ino)).await;
             }
-            self.core.with(|state| (revoked(state) == before).then(|| state.sizes.revoked.remove(&ino)));
+            self.core.with(|state| (doubted(state) == before).then(|| state.sizes.doubted.remove(&ino)));
         }
         // With no reader, a size of our own may have been shown untold.
         if self.core.with(|state| state.is_behind_here(ino)) {

@@ -84,7 +84,7 @@ impl State {
         if let Call::Create { lease, name, .. } | Call::Rename { lease, name } = *call {
             let lease = ring.names.in_slot(lease).filter(|it| it.terms.cover(name))?;
             let key = Key::entry(Ino(lease.terms.dir), name);
-            (matches!(self.items.get(&key), Ok(None)) && !self.promises.covers(&key)).then_some(())?;
+            matches!(self.items.get(&key), Ok(None)).then_some(())?;
             (lease.used, lease.looks, terms) = (self.env.now(), 0, Some(&lease.terms));
         }
         if let Call::Create { name, mode, .. } = *call {
@@ -143,6 +143,6 @@ fn apply(txn: &mut Txn, before: &shoal_ring::File, after: &shoal_ring::File, rec
     (file.mode, file.uid, file.gid) = (after.mode, after.uid, after.gid);
     [file.atime, file.mtime, file.ctime] =
         [after.atime, after.mtime, after.ctime].map(|it| Timestamp(it.into()));
-    debug_assert_eq!((file.size, file.unpromised_attr().bytes_used), (after.size, after.blocks() * 512));
+    debug_assert_eq!((file.size, file.stored_attr().bytes_used), (after.size, after.blocks() * 512));
     file.store(txn)
 }

@@ -55,9 +55,7 @@ impl Ring {
             // A shared directory is one of many that get a name now and then.
             let room = if lease.is_joint { taken.len() + NAMES_AHEAD } else { MAX_TAKEN };
             slot.offer(&lease.terms, room);
-            // The kernel may believe a name to be missing, or to be some file that has gone.
-            let taken = taken.into_iter().chain(state.promises.within(&lease.keys));
-            taken.for_each(|key| slot.take(&key.rest));
+            taken.into_iter().for_each(|key| slot.take(&key.rest));
             ring.names.add(lease);
             state.env.mark(Mark::NamesLeased);
             Ok(Some(Offer(wish)))

@@ -255,17 +255,14 @@ impl State {
         self.rings.all.iter_mut().for_each(|ring| ring.end_files(|_| true));
     }
 
-    /// Whether a program may change this unseen, so that the kernel mustn't keep it.
-    pub fn is_leased_from_kernel(&mut self, key: &Key) -> bool {
-        let mut leases = self.rings.all.iter_mut().flat_map(|ring| ring.names.within_mut(key.ino..=key.ino));
-        leases.any(|lease| match key.kind {
-            Kind::Inode => {
-                lease.looks += u32::from(!lease.is_joint);
-                self.rings.is_in_the_way |= lease.looks > MOST_LOOKS;
-                true
-            }
-            _ => lease.keys.contains(key) && !matches!(self.items.get(key), Ok(Some(_))),
-        })
+    /// Somebody has asked for the attributes of `ino`, which may be a directory with leased names.
+    pub fn note_look_at(&mut self, ino: Ino) {
+        if let Some(lease) =
+            self.rings.all.iter_mut().flat_map(|ring| ring.names.within_mut(ino..=ino)).next()
+        {
+            lease.looks += u32::from(!lease.is_joint);
+            self.rings.is_in_the_way |= lease.looks > MOST_LOOKS;
+        }
     }
 
     /// Ends all that a ring has, and tells its program so.

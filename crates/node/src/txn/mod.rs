@@ -112,7 +112,6 @@ impl Txn<'_> {
     /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
     pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
         let held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
-        let held = held.or_else(|| self.state.read_while_names_settle(&keys, intent, self.now));
         let passes = |ino: &Ino| {
             range::covers(&range::body(*ino), &keys) && self.state.locks.is_exclusive(&keys.start)
         };

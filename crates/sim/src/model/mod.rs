@@ -14,7 +14,6 @@
 
 mod contents;
 mod file_locks;
-mod kernel;
 mod op;
 mod search;
 mod tree;
@@ -26,7 +25,6 @@ use shoal_format::{Incarnation, Ino};
 use shoal_node::{Aim, Error, FileLock};
 
 pub use self::contents::Blob;
-use self::kernel::Kernel;
 pub use self::op::{Answer, Facts, Op, Place};
 use self::search::Version;
 pub use self::tree::{File, Tree};
@@ -83,7 +81,6 @@ struct Node {
     has_lost: bool,
     /// How often it has each file open, and whether no fence has come between.
     opens: BTreeMap<Ino, (u32, bool)>,
-    kernel: Kernel,
 }
 
 /// A call that is under way, and all that it could rightly have given so far.
@@ -170,12 +167,10 @@ impl Model {
         began
     }
 
-    /// A whole call that went through a ring, so that the node's own kernel knows nothing of it.
+    /// A whole call that went through a ring.
     pub fn call_past_kernel(&mut self, by: NodeId, op: &Op, outcome: Result<&Answer, &Error>) -> Verdict {
-        let (began, kernel) = (self.begin(by, op.clone()), std::mem::take(&mut self.nodes[by.0].kernel));
-        self.end(began, outcome)?;
-        self.nodes[by.0].kernel = kernel;
-        self.check_kernels(None)
+        let began = self.begin(by, op.clone());
+        self.end(began, outcome)
     }
 
     /// A call that is given up must have changed nothing.
@@ -290,7 +285,7 @@ impl Model {
             self.history.push(Change { op: op.clone(), new, by, done, who, commit: None, fate: Fate::Open });
         }
         self.look_again();
-        self.check_kernels(Some(by))
+        Ok(())
     }
 
     fn fence(&mut self, who: Incarnation, last_commit: u64) -> Verdict {
@@ -313,7 +308,7 @@ impl Model {
             self.tree.apply(op, *new);
         }
         self.look_again();
-        self.check_kernels(None)
+        Ok(())
     }
 
     fn look_again(&mut self) {

@@ -203,11 +203,11 @@ impl Op {
     }
 
     /// Makes the call. Attributes are given whole too, for what they say about caching.
-    pub async fn perform(&self, node: &Node) -> Result<(Answer, Option<Attr>)> {
+    pub async fn perform(&self, node: &Node) -> Result<Answer> {
         let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
-        let done = |()| (Answer::Done, None);
-        let facts = |attr: Attr| (Answer::Facts((&attr).into()), Some(attr));
-        let blob = |bytes: Vec<u8>| (Answer::Bytes(Blob(bytes.into())), None);
+        let done = |()| Answer::Done;
+        let facts = |attr: Attr| Answer::Facts((&attr).into());
+        let blob = |bytes: Vec<u8>| Answer::Bytes(Blob(bytes.into()));
         match self {
             &Op::Create { at: (dir, ref name), kind, mode, uid, open } => {
                 let target = if kind == FileType::Symlink { name.as_bytes() } else { &[] };
@@ -240,16 +240,16 @@ impl Op {
             Op::Open(ino) => node.open(*ino).await.map(done),
             Op::Lookup((dir, name)) => node.lookup(*dir, name.as_bytes()).await.map(facts),
             Op::Follow { from, names, aim } => {
-                Ok((Answer::Ino(node.walk(*from, names.join("/").as_bytes(), *aim).await?), None))
+                Ok(Answer::Ino(node.walk(*from, names.join("/").as_bytes(), *aim).await?))
             }
             Op::Stat(ino) => node.stat(*ino).await.map(facts),
             Op::Glance(ino) => node.glance(*ino).await.map(facts),
-            Op::Parent(dir) => Ok((Answer::Ino(node.parent(*dir).await?), None)),
+            Op::Parent(dir) => Ok(Answer::Ino(node.parent(*dir).await?)),
             Op::List { dir, after, most } => {
                 let entries = node.read_dir(*dir, after.as_deref().map(str::as_bytes), *most).await?;
                 let entries =
                     entries.into_iter().map(|(name, entry)| (text(name), entry.ino, entry.file_type));
-                Ok((Answer::Entries(entries.collect()), None))
+                Ok(Answer::Entries(entries.collect()))
             }
             &Op::ListAll { dir, most, pause } => {
                 let (mut listing, mut all) = (Listing::default(), Vec::<(String, Ino, FileType)>::new());
@@ -257,7 +257,7 @@ impl Op {
                     let some =
                         node.list(&mut listing, dir, all.last().map(|last| last.0.as_bytes()), most).await?;
                     if some.is_empty() {
-                        return Ok((Answer::Entries(all), None));
+                        return Ok(Answer::Entries(all));
                     }
                     all.extend(
                         some.into_iter().map(|(name, entry)| (text(name), entry.ino, entry.file_type)),
@@ -266,18 +266,18 @@ impl Op {
                 }
             }
             &Op::Read { ino, offset, len } => {
-                Ok((Answer::Bytes(Blob(node.read(ino, offset, len as usize).await?)), None))
+                Ok(Answer::Bytes(Blob(node.read(ino, offset, len as usize).await?)))
             }
             &Op::Seek { ino, offset, whence } => match node.seek(ino, offset, whence).await {
-                Err(shoal_node::Error::PastEnd) => Ok((Answer::Offset(None), None)),
-                found => Ok((Answer::Offset(Some(found?)), None)),
+                Err(shoal_node::Error::PastEnd) => Ok(Answer::Offset(None)),
+                found => Ok(Answer::Offset(Some(found?))),
             },
             Op::ReadLink(ino) => node.read_link(*ino).await.map(blob),
             Op::GetXattr { ino, name } => node.get_xattr(*ino, name.as_bytes()).await.map(blob),
             Op::ListXattrs(ino) => {
                 let mut names: Vec<String> = node.list_xattrs(*ino).await?.into_iter().map(text).collect();
                 names.sort();
-                Ok((Answer::Names(names), None))
+                Ok(Answer::Names(names))
             }
         }
     }

@@ -58,13 +58,12 @@ fn a_commit_that_arrives_after_the_fence_is_not_taken() {
 
 #[test]
 fn a_fenced_node_gets_no_lease_for_its_old_locks_and_its_kernel_keeps_nothing_stale() {
-    let mut shape = small();
-    shape.settings.kernel_cache_time = LONG;
-    play(0..5, shape, async |cluster, [sleeper, other]| {
+    play(0..5, small(), async |cluster, [sleeper, other]| {
         sleeper.mount();
         let ino = half_synced(&sleeper).await;
         sleeper.sync().await.unwrap();
-        assert!(sleeper.node.stat(ino).await.unwrap().keep_until > sleeper.node.env().now() + SECOND);
+        assert!(sleeper.node.lease().0 > sleeper.node.env().now() + SECOND);
+        sleeper.call(Op::Stat(ino)).await.unwrap();
         sleeper.call(Op::Lookup((Ino::ROOT, "file".into()))).await.unwrap();
 
         // Its last heartbeat is answered before the fence, and it reads that answer after. It is

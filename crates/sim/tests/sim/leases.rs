@@ -9,7 +9,7 @@ const LONGER: Duration = Duration::from_secs(20);
 
 fn shape() -> Shape {
     let mut shape = Shape { servers: 1, ..small() };
-    (shape.settings.lock_idle_time, shape.settings.kernel_cache_time) = (LONG, LONG);
+    shape.settings.lock_idle_time = LONG;
     shape
 }
 
@@ -20,20 +20,21 @@ async fn lead_with(cluster: &Arc<Cluster>, lease: Duration) {
     cluster.leader().await;
 }
 
-/// A file that `reader` and its kernel have cached, under a lease that is longer than the volume was made with.
+/// A file that `reader` has cached, under a lease that is longer than the volume was made with.
 async fn cached_for_long(cluster: &Arc<Cluster>, reader: &Client, writer: &Client) -> Ino {
     reader.mount();
     let ino = tagged_file(writer, "file").await;
     lead_with(cluster, LONGER).await;
     cluster.world.sleep(3 * SECOND).await;
     reader.call(Op::Stat(ino)).await.unwrap();
-    assert!(reader.node.stat(ino).await.unwrap().keep_until > reader.node.env().now() + LONGER / 2);
+    assert!(reader.node.lease().0 > reader.node.env().now() + LONGER / 2);
     ino
 }
 
-/// The model judges the reader's kernel at the write, and the reader itself when it wakes.
+/// The reader's lease must be over by the write. The model judges the reader when it wakes.
 async fn overwrite(cluster: &Cluster, ino: Ino, reader: &Client, writer: &Client) {
     writer.write(ino, 100, "new".into()).await.unwrap();
+    assert!(reader.node.lease().0 <= reader.node.env().now());
     writer.sync().await.unwrap();
     assert_eq!(cluster.world.count(Mark::NodeFenced), 1);
     reader.process.relieve();

@@ -29,9 +29,7 @@ impl OuterCache for Kernel {
 
 #[test]
 fn a_walk_through_files_that_another_kernel_has_just_written_takes_few_recalls() {
-    let mut shape = small();
-    shape.settings.kernel_cache_time = LONG;
-    play(0..4, shape, async |cluster, [writer, reader]| {
+    play(0..4, small(), async |cluster, [writer, reader]| {
         writer.node.attach_cache(Kernel(writer.node.clone()));
         let mut inos = Vec::new();
         for number in 0..100 {

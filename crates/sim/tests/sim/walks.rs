@@ -288,7 +288,6 @@ fn a_kernel_that_passes_once_is_soon_in_nobodys_way_and_one_that_stays_keeps_its
         visit(&passer).await;
         cluster.world.sleep(3 * cluster.shape.settings.heartbeat).await;
         let before = counts(cluster);
-        // The model knows what the kernel may still have.
         maker.call(Op::Permit { ino: a, mode: 0o700, uid: 7 }).await.unwrap();
         maker.create(b, "other", FileType::Regular).await.unwrap();
         assert_eq!(cost(cluster, before)[2], 0);

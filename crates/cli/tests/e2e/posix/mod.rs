@@ -65,8 +65,8 @@ scenarios! {
         a_new_owner_has_a_say: "--nodes 2",
         a_new_owner_of_a_whole_tree_has_a_say_over_the_files_that_another_kernel_holds: "--nodes 2 --servers 1",
         a_listing_that_is_slow_to_be_taken_in_brings_no_deleted_file_back: "--nodes 3 --servers 1 --set lease=30s",
-        a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2 --set kernel_cache_time=30s",
-        a_directory_that_others_are_changing_is_given_up_without_waiting_for_names_to_run_out: "--nodes 2 --servers 1 --set kernel_cache_time=1h --set lease=1h",
+        a_kernel_never_hides_a_change_that_another_node_has_seen: "--nodes 2",
+        a_directory_that_others_are_changing_is_given_up_without_waiting_for_names_to_run_out: "--nodes 2 --servers 1 --set lease=1h",
         acls_follow_other_nodes: "--nodes 2",
         mappings_see_writes_and_are_seen: "--nodes 2",
         a_mapping_under_page_faults_is_never_stale: "--nodes 2",
@@ -77,8 +77,8 @@ scenarios! {
         a_mount_that_root_did_not_make_goes_by_no_former_mode_or_owner: "--nodes 2 --servers 1",
         a_new_mode_reaches_a_file_that_has_no_path_or_its_call_fails: "--nodes 2 --servers 1",
         a_new_mode_reaches_a_mount_that_is_left_only_in_another_namespace: "--nodes 2 --servers 1",
-        new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1 --set kernel_cache_time=100ms",
-        a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
+        new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1",
+        a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1",
     }
     looks {
         a_root_that_may_not_open_by_handle_says_so_and_gives_no_zeros: "--nodes 2 --servers 1",
@@ -171,7 +171,7 @@ scenarios! {
         random_calls_give_what_a_local_directory_does: "--nodes 2 --servers 1",
         every_call_counts_though_the_program_is_killed_or_stopped: "--nodes 2 --servers 1",
         each_name_has_one_maker_however_programs_are_stopped: "--nodes 2 --servers 1",
-        the_kernel_keeps_nothing_that_a_ring_changes: "--nodes 2 --servers 1 --set kernel_cache_time=30s",
+        the_kernel_keeps_nothing_that_a_ring_changes: "--nodes 2 --servers 1",
         a_descriptor_becomes_real_wherever_its_file_has_gone: "--nodes 2 --servers 1",
         // So that no commit ends a file's lease between two lines.
         streams_signals_threads_and_bad_pointers: "--nodes 1 --servers 1 --set commit_interval=1h",
@@ -214,7 +214,7 @@ scenarios! {
     }
     paused {
         // So that only the lease limits what the kernel may keep.
-        a_paused_nodes_kernel_cache_never_answers_with_what_has_changed: "--nodes 2 --set kernel_cache_time=1h",
+        a_paused_nodes_kernel_cache_never_answers_with_what_has_changed: "--nodes 2",
         a_paused_nodes_mapped_pages_and_acls_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
         a_paused_nodes_stores_go_with_its_lock_and_its_other_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",
         a_dead_nodes_mapped_pages_are_never_read_stale: "--nodes 2 --set lock_idle_time=1h",

@@ -208,10 +208,12 @@ def a_late_answer_to_a_link_brings_no_former_mode_back():
         os.sched_setaffinity(0, core)
         held = os.open(f"{B}/file", os.O_PATH)
         os.link(f"{B}/file", f"{B}/dir/link")
+        # On a crowded machine the hog may give up before the change is made.
+        eventually(lambda: is_changed[0])
         with user(USER):
             return os.access(f"/proc/self/fd/{held}", os.R_OK), oct(os.stat(held).st_mode)
 
-    core = spare_a_core()
+    core, is_changed = spare_a_core(), mmap.mmap(-1, 1)
     os.mkdir(f"{B}/dir"), write(f"{B}/dir/other"), write(f"{A}/file"), os.fsync(os.open(A, os.O_RDONLY))
     os.stat(f"{B}/file"), os.fsync(os.open(B, os.O_RDONLY))
     # The link waits for this node's share of the file's lock.
@@ -222,4 +224,5 @@ def a_late_answer_to_a_link_brings_no_former_mode_back():
         os.kill(pid_of("node-0"), signal.SIGCONT)
         eventually(lambda: b"State:\tR" in read(f"/proc/{caller.pid}/status"))
         os.chmod(f"{A}/file", 0o600)
+        is_changed[0] = 1
     same(caller.result(), (False, "0o100600"))

@@ -1,4 +1,4 @@
-"""The kernel starts an answer's timeout only when its caller runs."""
+"""The kernel starts an answer's timeout only when its caller runs. So it must be given none."""
 
 import mmap
 
@@ -6,7 +6,7 @@ from cluster import *
 from modes import spare_a_core
 
 A, B = M[:2]
-# `kernel_cache_time` is a second, and a node remembers a promise for one more.
+# Longer than a node remembers a lookup.
 STARVED_FOR, CHANGED_AFTER = 3, 2.5
 
 
@@ -17,7 +17,7 @@ def after_a_late_lookup(name, change, ask, cores_left, blow=None):
 
     def call():
         os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-        held = os.open(f"{A}/dir/{name}", os.O_PATH)
+        held = os.open(name, os.O_PATH)
         eventually(lambda: is_changed[0])
         is_changed[0] = 2
         return ask(held)
@@ -30,13 +30,15 @@ def after_a_late_lookup(name, change, ask, cores_left, blow=None):
 
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[: max(2, len(cores) - cores_left)])
+    other = pid_of("node-1")
     core, node, is_changed, is_hogging = spare_a_core(), pid_of("node-0"), mmap.mmap(-1, 1), mmap.mmap(-1, 1)
-    # So that the directories are at rest, and the lookup is the only request.
-    os.fsync(os.open(B, os.O_RDONLY)), time.sleep(3), os.stat(f"{A}/dir/."), pause(node)
+    # The lookup is the caller's only request that needs a lock from the other node, and waits while that is paused.
+    os.fsync(os.open(B, os.O_RDONLY)), time.sleep(3), os.chdir(f"{A}/dir")
+    os.utime(f"{B}/dir/{name}"), os.stat("."), pause(other)
     caller = Child(call)
     eventually(lambda: b"fuse_lookup_name" in read(f"/proc/{caller.pid}/stack"))
     hogging = Child(hog)
-    eventually(lambda: is_hogging[0]), os.kill(node, signal.SIGCONT)
+    eventually(lambda: is_hogging[0]), os.kill(other, signal.SIGCONT)
     eventually(lambda: b"State:\tR" in read(f"/proc/{caller.pid}/status"))
     os.kill(node, blow) if blow else time.sleep(CHANGED_AFTER)
     change()

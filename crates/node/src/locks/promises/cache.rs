@@ -1,37 +1,18 @@
 //! What a node asks of the cache outside it. The mount provides that.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::future::BoxFuture;
-use shoal_env::Instant;
 use shoal_format::Ino;
 
 use super::Revocation;
 
-/// An answer about a file, whose timeouts may have started late.
-#[derive(Clone, Copy)]
-pub struct LateAnswer {
-    pub given: Instant,
-    /// When each ends at the latest. It is the past if the answer had no such timeout.
-    pub attributes_end: Instant,
-    pub name_end: Instant,
-}
-
-pub type LateTimeouts = BTreeMap<Ino, Vec<LateAnswer>>;
-
 /// A cache outside the node: the kernel's. No call may block.
 pub trait OuterCache: Send {
-    /// Something must go sooner than it was promised for.
+    /// Something that was promised must go.
     fn revoke(&self, revocation: Revocation);
 
-    /// The files whose timeouts it may have started more than [`SLACK`](super::SLACK) late. One that it may have yet to
-    /// start counts as starting now.
-    fn late_timeouts(&self) -> LateTimeouts {
-        LateTimeouts::new()
-    }
-
-    /// These inodes' promises have run out, so there is no point in keeping them.
+    /// It may forget those of these inodes that nothing uses.
     fn prune(&self, inos: Vec<Ino>);
 
     /// Resolves once no answer from before this call can still undo what it is told next about these inodes.
@@ -73,11 +54,6 @@ pub trait OuterCache: Send {
 /// Something in the kernel's cache.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Cached {
-    Attributes(Ino),
-    Name {
-        dir: Ino,
-        name: Vec<u8>,
-    },
     Acls(Ino),
     /// Pages of a file that is mapped into memory, except those in these ranges of bytes, which are sorted.
     Pages {

@@ -158,7 +158,7 @@ impl State {
     pub fn promise_pages(&mut self, ino: Ino, bytes: u64, has_waited: bool) -> Option<BusyPages> {
         let (was_dirty, is_exclusive) = (self.promises.may_be_dirty(ino), self.promises.needs_exclusive(ino));
         let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
-        let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new(None) });
+        let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new() });
         self.promises.load.add(ino, bytes, before.is_none());
         self.promises.pages.silences.remove(&ino);
         if !is_exclusive {
@@ -191,7 +191,7 @@ impl State {
             return Err(Error::Lost);
         }
         self.lease_until = Default::default();
-        let is_done = self.revoke_unending();
+        let is_done = self.revoke_all();
         self.promises.pages.is_fenced = !is_done;
         Ok(is_done)
     }
@@ -266,9 +266,6 @@ impl Node {
 
     /// The attached cache has been cut off, and nothing more can be dropped from it.
     pub fn abandon_cache(&self) {
-        self.core.with(|state| {
-            let until = state.env.now();
-            state.promises.made.values_mut().for_each(|promise| _ = promise.until.get_or_insert(until));
-        });
+        self.core.with(|state| state.promises.is_abandoned = true);
     }
 }
