@@ -1,0 +1,122 @@
+"""Profiles: the shape and settings of a cluster, what its clients do, which faults strike, and which promises must get checks."""
+
+from dataclasses import dataclass, field
+
+# The weights of each kind of client's jobs, which are functions of jobs.py.
+CREWS = {
+    "files": dict(create=20, change=8, move=8, link=2, remove=10, new_directory=2, retag=14, look=30, watch=3, scan=0.5, listing=2, directory_time=1, race=0.5, sync=2),
+    "cells": dict(write_cell=8, read_cell=16, set_attribute=4, get_attribute=10, replace=2, read_replaced=5, write_word=2, read_word=3,
+                  sweep=0.5, use_slot=8, append=8, tail=5, tail_safely=2, count=3, turn_gate=4, race=0.5, sync=0.5),
+    "mapper": dict(load=20, store=6, count_mapped=2, read_word=1),
+    "searcher": dict(search=20, count_tags=1, shoal_tag=2, retag=4),
+    "counter": dict(count_tags=1),
+    "user": dict(try_gate=60, sit=0.5, search=2, trespass=0.1),
+    "ring": dict(ingest=4, sync=1),
+    "alone": dict(create=40, change=20, move=10, link=2, remove=20, retag=20, sync=0.3),
+    "reader": dict(read_cell=6, get_attribute=8, read_replaced=4, read_slot=4, sweep=0.3, look=10, watch=2, scan=0.3, listing=0.5, tail=4, tail_safely=2, read_word=1),
+    "hermit": dict(store=5, load=2, write_word=0.3),
+    "sitter": dict(sit=1),
+    "appender": dict(append=20, write_cell=2, sync=0.2),
+    "tailer": dict(tail_anyhow=10, touch_log=1.5, splice_cell=2, get_attribute=1, sit=0.1),
+    "burst_appender": dict(burst=1),
+    "burst_sender": dict(burst=1),
+    "filler": dict(fill=1),
+}  # fmt: skip
+SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3}
+
+# Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
+BUSY, QUIET, READING = ["files", "files", "cells", "cells", "mapper", "searcher", "user", "sitter"], ["alone", "ring", "hermit"], ["reader", "sitter", "sitter", "sitter", "user"]
+ENDS = [["appender", "tailer", "cells"], ["tailer", "tailer", *READING], ["appender", "tailer", "mapper", "sitter"], ["cells", "tailer", "files"],
+        ["appender", "tailer", "cells"], ["tailer", "tailer", *READING], ["appender", "tailer", "mapper"], ["burst_appender", "burst_sender"]]  # fmt: skip
+
+FAULTS = dict(kill=5, kill_at_sync=4, terminate=4, pause=12, stutter=1, crash=2, blackout=0.5, outage=1.5, cut=8, reset=2, lose_packets=1, kill_warden=1,
+              pause_warden=1, detach=0.7, unmount=1, hit_program=1, starve=1.5, hold=1.5, compact=1.5)  # fmt: skip
+SMALL = ("page_bytes=1KiB", "shard_bytes=32KiB", "merge_delay=200ms", "rest_time=0s", "list_entries=16", "compact_fan_in=2", "compact_delay=50ms",
+         "compact_slice_entries=512", "journal_bytes=2MiB", "inode_grant=64", "node_cache_bytes=256KiB", "server_cache_bytes=1MiB")  # fmt: skip
+ANY = dict(
+    lease=["2s", "3500ms", "5s"], page_bytes=["512", "4KiB", "64KiB"], inline_data_bytes=["0", "512", "4KiB"],
+    inline_xattr_bytes=["0", "512", "4KiB"], max_locks=["32", "8192"], lock_idle_time=["200ms", "30s"], item_cache_bytes=["64KiB", "16MiB"],
+    commit_interval=["20ms", "1s", "10s"], commit_item_bytes=["8KiB", "4MiB"], inode_grant=["4", "16KiB"], busy_time=["50ms", "750ms"],
+    name_filter_misses=["1", "256"], whole_path_wait=["0s", "100ms"], search_leader_matches=["0", "4", "1KiB"], search_tried_files=["0", "4", "8KiB"],
+    search_window_bytes=["1KiB", "16MiB"], leader_searches_per_s=["0", "500"], leader_locks_per_s=["0", "1G"], lock_stripe=["8", "16KiB"],
+    merge_delay=["50ms", "3s"], shard_bytes=["32KiB", "32MiB"], deferral=["never", "by_cost", "always"], rest_time=["0s", "5s"],
+    list_entries=["2", "1024"], compact_fan_in=["2", "6"], trim_step_spans=["1", "16"],
+)  # fmt: skip
+
+LEAST = dict(
+    max_locks=["8", "32", "8192"], inode_grant=["1", "16KiB"], page_bytes=["128", "16KiB"], item_cache_bytes=["1KiB", "16MiB"], node_cache_bytes=["16KiB", "8MiB"],
+    data_cache_bytes=["8KiB", "16MiB"], server_cache_bytes=["16KiB", "1GiB"], commit_item_bytes=["512", "4MiB"], commit_data_bytes=["4KiB", "16MiB"],
+    space_grant_bytes=["64KiB", "16MiB"], pool_bytes=["16MiB", "2GiB"], pool_extents=["256", "64KiB"], lock_stripe=["1", "16KiB"], lock_idle_time=["10ms", "30s"],
+    server_threads=["1", "0"], session_threads=["1", "0"], compact_max_chunks=["2", "256"], compact_slice_entries=["64", "8MiB"], compact_jobs=["1", "4"],
+    list_entries=["1", "1024"], search_window_bytes=["16", "16MiB"], busy_time=["1ms", "750ms"], backlog_extents=["512", "256KiB"], heartbeat=["50ms", "250ms"],
+)  # fmt: skip
+
+# These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
+RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
+        "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves"}  # fmt: skip
+
+
+@dataclass
+class Profile:
+    about: str
+    proves: tuple = ()
+    lacks: tuple = ()
+    nodes: int = 8
+    servers: int = 3
+    stores: int = 3
+    size: str = "6GiB"
+    settings: tuple = ()
+    drawn: dict = field(default_factory=dict)  # Each start of a process draws one value of each.
+    before_mount: tuple = ()
+    seats: tuple = (BUSY, BUSY, QUIET, READING, BUSY + ["ring"], BUSY, QUIET, READING + ["searcher"])
+    crews: dict = field(default_factory=lambda: CREWS)
+    pause: float = 0.01  # Between a client's jobs, in seconds.
+    scale: float = 1  # Of files' sizes.
+    faults: dict = field(default_factory=lambda: FAULTS)
+    aims: dict = field(default_factory=lambda: dict(node=5, leader=3, standby=1.5, store=2))
+    gap: float = 1.5  # Between faults.
+    at_once: int = 3
+    lease: float = 3.5
+
+    def staff(self, node):
+        return self.seats[node % len(self.seats)] + ["filler"] * ("full-volume" in self.proves and node in (2, 4))
+
+
+AT_STANDBYS = dict(node=3, leader=2, standby=5, store=1)
+NO_FILES = ("tag-saves", "rings", "search-own", "search-counts")
+PROFILES = {
+    "mixed": Profile("default settings, and all ordinary faults"),
+    "calm": Profile("no fault but the last crash", faults={}),
+    "small": Profile("tiny pages, shards and caches, and space reused at once", ("helpers",), settings=SMALL, size="768MiB", stores=2),
+    "spread": Profile("standbys grant the locks", ("spread-locks",), servers=4, settings=("leader_locks_per_s=0", "lock_stripe=64"), aims=AT_STANDBYS, gap=4),
+    "standbys": Profile("standbys answer the searches", ("standby-searches",), settings=SMALL + ("leader_searches_per_s=0",), aims=AT_STANDBYS,
+                        seats=(BUSY + ["searcher"], BUSY, QUIET + ["searcher"], READING + ["searcher"])),
+    "backlog": Profile("merging and compaction are held, with low limits", ("backlog",), faults=FAULTS | dict(hold=40, compact=6),
+                       settings=("backlog_runs=150", "backlog_chunks=100", "backlog_entries=4000", "rest_time=0s", "merge_delay=300ms")),
+    "full": Profile("the volume is filled and emptied", ("full-volume",), size="256MiB", stores=2, scale=0.3, gap=5),
+    "reuse": Profile("the same, under many searches by standbys, with no rest for freed space", ("full-volume", "standby-searches"), size="256MiB", stores=2, scale=0.3,
+                     settings=("page_bytes=1KiB", "rest_time=0s", "leader_searches_per_s=0"), seats=(BUSY + ["counter"], BUSY, QUIET + ["counter"], ["searcher", "counter"]),
+                     aims=dict(leader=3, standby=1), faults=dict(kill=1, terminate=2), gap=4, at_once=1),
+    "ends": Profile("sendfile, splice, AIO and FIONREAD race appends", ("spliced-bytes", "fionread"), NO_FILES, seats=ENDS),
+    "lapses": Profile("the same, with short leases that keep lapsing", ("spliced-bytes", "fionread"), NO_FILES, seats=ENDS, settings=("lease=1500ms",), lease=1.5,
+                      gap=0.7, aims=dict(node=3, leader=2), faults=dict(pause=10, cut=5, outage=4, stutter=2, kill=1)),
+    "starved": Profile("the same, with starved threads, suspended nodes, and wardens that can't give priorities", ("spliced-bytes", "fionread"), NO_FILES,
+                       seats=ENDS, before_mount=("setpriv", "--bounding-set=-sys_nice"), faults=dict(starve_programs=8, starve=2, suspend=2, pause=1, kill=1)),
+    "suspends": Profile("nodes stand still along with their wardens", lacks=("rings",), seats=(BUSY, READING, READING, READING), settings=("lease=1500ms",), lease=1.5,
+                        gap=0.7, at_once=1, faults=dict(suspend=1)),
+    "hungry": Profile("the usual calls, by starved threads", faults=dict(starve_programs=8, starve=3, pause=1, cut=1)),
+    "leases": Profile("nodes are paused and cut off for about their lease, which is short", settings=("lease=1500ms", "absence_timeout=15s"), lease=1.5, gap=0.6, at_once=4,
+                      aims=dict(node=10, leader=1, standby=0.3, store=0.5), faults=dict(pause=10, cut=10, stutter=2, reset=1, starve=1, terminate=1)),
+    "stops": Profile("nodes stop cleanly, one at a time", ("stop-saves",), seats=(BUSY, QUIET, BUSY + QUIET, QUIET), aims=dict(node=1), gap=0.3, at_once=1,
+                     faults=dict(terminate=4, unmount=3, detach=2, kill_warden=3)),
+    "syncs": Profile("nodes, servers and stores are killed as a sync returns", ("msync-saves", "tag-saves", "syncfs-saves"), seats=(BUSY, QUIET, QUIET, QUIET),
+                     settings=("lease=1500ms",), lease=1.5, gap=0.5, faults=dict(kill_at_sync=1)),
+    "outages": Profile("faults of servers and stores alone, which may cost no mount", aims=dict(leader=3, standby=1, store=2),
+                       faults=dict(outage=4, long_outage=1.5, kill=2, pause=2, terminate=1), at_once=1),
+    "changes": Profile("nodes are evicted, and disks added", ("changes",), size="768MiB", stores=2, faults=FAULTS | dict(evict=8, add_disk=4, terminate=10)),
+    "settings": Profile("every process has settings of its own", ("any-settings",), drawn=ANY),
+    "extremes": Profile("likewise, with the least that each may be", ("any-settings",), drawn=ANY | LEAST, size="1GiB", gap=3),
+    "misdeeds": Profile("helping servers return wrong results", ("helpers",), servers=4, settings=SMALL + ("test_misdeed=any", "leader_locks_per_s=0"), size="1GiB", aims=AT_STANDBYS),
+    "wide": Profile("16 mounts, one store, short leases and many faults", nodes=16, stores=1, settings=("lease=1500ms",), lease=1.5, pause=0.02, gap=1, at_once=4),
+    "selftest": Profile("a little of every call, for tests/promises/selftest", nodes=4, faults={}, seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY), pause=0.02),
+}  # fmt: skip
