@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-# The weights of each kind of client's jobs, which are functions of jobs.py.
+# The weights of each kind of client's jobs, which worker.py finds by name.
 CREWS = {
     "files": dict(create=20, change=8, move=8, link=2, remove=10, new_directory=2, retag=14, look=30, watch=3, scan=0.5, listing=2, directory_time=1, race=0.5, sync=2),
     "cells": dict(write_cell=8, read_cell=16, set_attribute=4, get_attribute=10, replace=2, read_replaced=5, write_word=2, read_word=3,
@@ -21,8 +21,26 @@ CREWS = {
     "burst_appender": dict(burst=1),
     "burst_sender": dict(burst=1),
     "filler": dict(fill=1),
+    "tag_filler": dict(fill_with_tags=1),
+    "name_filler": dict(fill_with_names=1),
+    "shuffler": dict(shuffle=1),
+    "dealer": dict(deal=1),
+    "claimer": dict(claim=30, sync=1),
+    "guard": dict(guard=3, share_name=1),
+    "squatter": dict(squat=3, share_name=1),
+    "ouster": dict(oust=1),
+    "lender": dict(take_over=1),
+    "borrower": dict(make_set_id=1),
+    "storer": dict(store_beside=1, churn_beside=1),
+    "copier": dict(change_beside=1),
+    "closer": dict(close_many=1),
+    "trier": dict(try_crowded=1),
+    "commuter": dict(commute=1),
+    "library": dict(node_write=20, node_ingest=0.5, node_look=30, node_read_replaced=10, node_retag=14, node_remove=8, node_sync=2, node_search=5),
 }  # fmt: skip
-SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3}
+SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3, "dealer": 0.1, "claimer": 0.1, "guard": 0.3, "squatter": 0.1,
+          "ouster": 0.1, "borrower": 0.1, "trier": 3}  # fmt: skip
+WITHOUT_ROOT = CREWS | {"cells": CREWS["cells"] | dict(turn_gate=0)}
 
 # Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
 BUSY, QUIET, READING = ["files", "files", "cells", "cells", "mapper", "searcher", "user", "sitter"], ["alone", "ring", "hermit"], ["reader", "sitter", "sitter", "sitter", "user"]
@@ -53,7 +71,7 @@ LEAST = dict(
 
 # These get checks only where a profile aims at them, or by luck. Every other promise that has a test must get some in each run.
 RARE = {"changes", "any-settings", "spliced-bytes", "fionread", "standby-searches", "spread-locks", "helpers", "backlog", "full-volume",
-        "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves"}  # fmt: skip
+        "lost-last", "seen-kept", "stop-saves", "msync-saves", "tag-saves", "syncfs-saves", "python", "sticky", "set-id", "remounts", "failed-disk", "any-mount"}  # fmt: skip
 
 
 @dataclass
@@ -61,6 +79,10 @@ class Profile:
     about: str
     proves: tuple = ()
     lacks: tuple = ()
+    is_narrow: bool = False  # It owes checks only of what it `proves`.
+    reaches: tuple = ()  # Events that the metrics must show.
+    mounts: str = "root"  # Or "user", or "no-loop" for root's where there are no loop devices.
+    libraries: int = 0
     nodes: int = 8
     servers: int = 3
     stores: int = 3
@@ -79,11 +101,15 @@ class Profile:
     lease: float = 3.5
 
     def staff(self, node):
-        return self.seats[node % len(self.seats)] + ["filler"] * ("full-volume" in self.proves and node in (2, 4))
+        return self.seats[node % len(self.seats)] + ["filler"] * ("full-volume" in self.proves and not self.is_narrow and node in (2, 4))
 
 
 AT_STANDBYS = dict(node=3, leader=2, standby=5, store=1)
 NO_FILES = ("tag-saves", "rings", "search-own", "search-counts")
+RIVALS = (["dealer", "claimer", "lender", "ouster"], ["claimer", "borrower", "guard", "squatter"], ["claimer", "squatter", "storer", "copier"], ["claimer", "guard", "storer", "copier"])
+OWNERS = (["files", "cells", "mapper", "searcher", "sitter"], ["files", "cells", "mapper"], ["alone", "hermit"], ["reader", "sitter"])
+LIGHT = (["files", "cells"], ["files", "searcher"], ["alone"], ["reader", "searcher"])
+SHORT_LEASE = dict(settings=("lease=1500ms",), lease=1.5)
 PROFILES = {
     "mixed": Profile("default settings, and all ordinary faults"),
     "calm": Profile("no fault but the last crash", faults={}),
@@ -118,5 +144,27 @@ PROFILES = {
     "extremes": Profile("likewise, with the least that each may be", ("any-settings",), drawn=ANY | LEAST, size="1GiB", gap=3),
     "misdeeds": Profile("helping servers return wrong results", ("helpers",), servers=4, settings=SMALL + ("test_misdeed=any", "leader_locks_per_s=0"), size="1GiB", aims=AT_STANDBYS),
     "wide": Profile("16 mounts, one store, short leases and many faults", nodes=16, stores=1, settings=("lease=1500ms",), lease=1.5, pause=0.02, gap=1, at_once=4),
-    "selftest": Profile("a little of every call, for tests/promises/selftest", nodes=4, faults={}, seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY), pause=0.02),
+    "rivals": Profile("nodes and users race by rename, in a sticky directory, by chown and chmod, and within a page", ("one-winner", "sticky", "set-id", "mappings"),
+                      is_narrow=True, nodes=4, seats=RIVALS, gap=4, at_once=2),
+    "closes": Profile("a lock is closed behind a thousand others, while the leader falters", ("lock-excludes", "lock-frees", "lock-sees"), is_narrow=True, nodes=4,
+                      seats=(["closer"], ["trier", "cells"], ["closer"], ["files"]), aims=dict(leader=4, node=1), faults=dict(stutter=6, pause=1, kill=1, reset=1), at_once=1),
+    "tags": Profile("the volume is filled with tags, and emptied", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=4, size="128MiB", stores=1, scale=0.1,
+                    seats=(["files", "cells"], ["tag_filler"], ["tag_filler", "searcher"], ["reader"]), faults=FAULTS | dict(compact=10), gap=6, at_once=1),
+    "names": Profile("likewise with long names, while merging is often held", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=4, size="128MiB", stores=1, scale=0.1,
+                     seats=(["files", "name_filler"], ["name_filler"], ["name_filler"], ["reader", "searcher", "name_filler"]), faults=FAULTS | dict(hold=60), gap=4, at_once=1),
+    "holds": Profile("merging is held for most of a minute, under scattered renames", ("no-crash",), is_narrow=True, nodes=6, seats=LIGHT[:2] + (["shuffler"],) * 4,
+                     faults=dict(hold_merging=1), gap=0.3, at_once=1),
+    "refusals": Profile("compaction is held until searches are refused", ("backlog",), is_narrow=True, reaches=("search_refused",), nodes=4, seats=(BUSY, *LIGHT[1:]),
+                        settings=("backlog_chunks=20",), faults=dict(hold_compaction=8, pause=1, terminate=1, reset=1), gap=1, at_once=2),
+    "flushes": Profile("a store's flush fails, and its host restarts later", ("failed-disk",), is_narrow=True, nodes=4, stores=1, size="768MiB", seats=LIGHT, scale=0.01,
+                       aims=dict(node=1, leader=2), faults=dict(fail_flush=6, kill=1), gap=0.5, at_once=1),
+    "users": Profile("the mounts are an ordinary user's", ("any-mount",), is_narrow=True, mounts="user", nodes=4, seats=OWNERS, crews=WITHOUT_ROOT,
+                     faults=FAULTS | dict(kill_at_sync=15, unmount=4)),
+    "loopless": Profile("they are root's, with no loop devices", ("any-mount",), mounts="no-loop", nodes=5, faults=FAULTS | dict(kill_at_sync=15, unmount=4)),
+    "remounts": Profile("a user's dead mounts are replaced, under programs that go by path", ("remounts",), is_narrow=True, mounts="user", nodes=4, crews=WITHOUT_ROOT,
+                        seats=[those[:2] + ["commuter"] for those in OWNERS], aims=dict(node=1), faults=dict(kill=1), gap=1, **SHORT_LEASE),
+    "library": Profile("library nodes work beside the mounts, and fail too", ("python",), is_narrow=True, nodes=4, libraries=4, seats=(BUSY, *LIGHT[1:]),
+                       aims=dict(library=6, node=2, leader=3, standby=1, store=1)),
+    "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
+                        seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip
