@@ -138,7 +138,10 @@ impl Watch {
 
 impl Site {
     pub fn open(args: &SiteArgs) -> Result<Self> {
-        Self::open_with(args, Plan::default())
+        // These benchmarks save by `fsync`. A cluster that is running keeps to the default.
+        let is_running = |dir| Cluster::open(dir).is_ok_and(|it| it.ps().iter().any(|process| process.alive));
+        let only_fsync_saves = !args.dir.as_deref().is_some_and(is_running);
+        Self::open_with(args, Plan { only_fsync_saves, ..Plan::default() })
     }
 
     /// A cluster of our own follows `usual` wherever `args` say nothing.

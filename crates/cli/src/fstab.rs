@@ -5,12 +5,15 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use nix::mount::MsFlags;
+use rustix::fs::StatVfsMountFlags;
+use shoal_cluster::Config;
 use shoal_format::Settings;
+use shoal_fuse::Restrictions;
 
 use crate::Exit;
+use crate::mount::volume_name;
 
 pub const NAME: &str = "mount.shoal";
 
@@ -33,12 +36,6 @@ const IGNORED: &[&str] = &[
     "dev",
     "exec",
 ];
-const RESTRICTIONS: [(&str, MsFlags); 4] = [
-    ("ro", MsFlags::MS_RDONLY),
-    ("nosuid", MsFlags::MS_NOSUID),
-    ("nodev", MsFlags::MS_NODEV),
-    ("noexec", MsFlags::MS_NOEXEC),
-];
 
 /// Mount a Shoal volume, for `mount -t shoal` and fstab
 #[derive(Parser)]
@@ -47,7 +44,7 @@ const RESTRICTIONS: [(&str, MsFlags); 4] = [
 pub struct Helper {
     /// A configuration file by its absolute path, or the stores as HOST:PORT,HOST:PORT
     volume: String,
-    /// The directory to mount on. A live mount there is left alone, and a dead one is replaced
+    /// The directory to mount on. A live mount of this volume there is left alone, and a dead one is replaced
     at: PathBuf,
     /// ro, nosuid, nodev, noexec and remount; any flag of `shoal mount`, such as wait or name=NAME; and any
     /// setting, such as node_cache_bytes=64MiB
@@ -72,39 +69,51 @@ impl Helper {
     fn mount(&self) -> Result<()> {
         let volume = if self.volume.starts_with('/') { "--config" } else { "--store" };
         let mut flags: Vec<OsString> = vec![volume.into(), (&self.volume).into()];
-        let (mut restrictions, mut remount) = (MsFlags::empty(), false);
+        let has = |name| self.options.iter().any(|option| option == name);
+        let restrictions =
+            Restrictions { ro: has("ro"), nosuid: has("nosuid"), nodev: has("nodev"), noexec: has("noexec") };
+        if has("remount") {
+            return shoal_fuse::remount(&self.at, restrictions)
+                .with_context(|| format!("can't set the options of {}", self.at.display()));
+        }
+        // `mount -a` can't tell, since the kernel has our source as a loop device.
+        if shoal_cluster::is_mounted(&self.at)? {
+            return self.check_present(restrictions);
+        }
         for option in &self.options {
-            if let Some((_, flag)) = RESTRICTIONS.iter().find(|(name, _)| name == option) {
-                restrictions |= *flag;
-            } else if option == "remount" {
-                remount = true;
-            } else if Settings::default().set(option).is_ok() {
+            if Settings::default().set(option).is_ok() {
                 flags.extend(["--set".into(), option.into()]);
             } else if !IGNORED.contains(&&**option) && !option.starts_with("x-") {
                 flags.push(format!("--{option}").into());
             }
         }
-        if remount {
-            return self.restrict(restrictions);
-        }
-        // `mount -a` can't tell, since the kernel has our source as a loop device.
-        if shoal_cluster::is_mounted(&self.at)? {
-            return Ok(());
-        }
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["mount", "--background"]).args(flags).arg("--").arg(&self.at);
         let ended = command.stdout(Stdio::null()).output()?;
         let said = String::from_utf8_lossy(&ended.stderr);
-        anyhow::ensure!(ended.status.success(), "{}", said.trim().trim_start_matches("shoal: "));
-        if restrictions.is_empty() {
-            return Ok(());
-        }
-        self.restrict(restrictions).inspect_err(|_| drop(shoal_fuse::force_unmount(&self.at)))
+        ensure!(ended.status.success(), "{}", said.trim().trim_start_matches("shoal: "));
+        Ok(())
     }
 
-    fn restrict(&self, restrictions: MsFlags) -> Result<()> {
-        let flags = MsFlags::MS_REMOUNT | MsFlags::MS_BIND | MsFlags::MS_NOATIME | restrictions;
-        nix::mount::mount(None::<&str>, &self.at, None::<&str>, flags, None::<&str>)
-            .with_context(|| format!("can't set the options of {}", self.at.display()))
+    /// Fails unless the live mount that is there is what was asked for. Another user's lets us read no attribute.
+    fn check_present(&self, wanted: Restrictions) -> Result<()> {
+        let stores = match self.volume.starts_with('/') {
+            true => Config::load(self.volume.as_ref())?.stores,
+            false => self.volume.split(',').map(Into::into).collect(),
+        };
+        let (at, mut volume) = (self.at.display(), vec![0; 64 << 10]);
+        let len = rustix::fs::getxattr(&self.at, shoal_fuse::VOLUME_XATTR, &mut volume[..]).unwrap_or(0);
+        ensure!(
+            volume[..len] == *volume_name(&stores).as_bytes(),
+            "{at} already has a mount, which isn't of these stores; unmount that first"
+        );
+        let flags = rustix::fs::statvfs(&self.at)?.f_flag;
+        let lacks = |is_wanted: bool, flag| is_wanted && !flags.contains(flag);
+        let differs = wanted.ro != flags.contains(StatVfsMountFlags::RDONLY)
+            || lacks(wanted.nosuid, StatVfsMountFlags::NOSUID)
+            || lacks(wanted.nodev, StatVfsMountFlags::NODEV)
+            || lacks(wanted.noexec, StatVfsMountFlags::NOEXEC);
+        ensure!(!differs, "{at} is already mounted with other options; unmount it first, or add `remount`");
+        Ok(())
     }
 }

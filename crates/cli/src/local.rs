@@ -38,6 +38,9 @@ pub struct Up {
     /// Log one JSON object a line, as SHOAL_LOG_FORMAT=json does
     #[arg(long)]
     json_logs: bool,
+    /// Give this to each mount; see `shoal mount --help`
+    #[arg(long)]
+    only_fsync_saves: bool,
     /// For tests: a store that is killed loses what it hadn't flushed
     #[arg(long)]
     power_loss: bool,
@@ -59,6 +62,7 @@ impl Up {
             no_metrics,
             json_logs,
             power_loss,
+            only_fsync_saves,
             settings,
         } = self;
         let plan = Plan {
@@ -69,6 +73,7 @@ impl Up {
             outside,
             tls: !no_tls,
             power_loss,
+            only_fsync_saves,
             settings,
             watch: Watch { no_metrics, json_logs: json_logs || logging::wants_json() },
             ..Plan::default()

@@ -13,6 +13,7 @@ use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
 use shoal_env::Threads;
+use shoal_fuse::{Options, Restrictions};
 use shoal_node::Node;
 
 use crate::Exit;
@@ -30,10 +31,35 @@ pub struct Mount {
     /// Wait for stores that are unreachable at the start
     #[arg(long)]
     wait: bool,
+    /// Where the kernel won't pass `syncfs`, `sync` and `umount` on, let them return without saving
+    ///
+    /// That is so for an ordinary user's mount, without loop devices, and before Linux 6.18. Such a mount otherwise
+    /// commits each change before it answers, which is slow, and `shoal run` doesn't speed it up. Give this only if
+    /// all its programs save by `fsync`, `fdatasync` or `O_SYNC`. Any other mount ignores it.
+    #[arg(long)]
+    only_fsync_saves: bool,
+    /// Refuse all changes
+    #[arg(long)]
+    ro: bool,
+    /// Ignore set-user-ID and set-group-ID bits
+    #[arg(long)]
+    nosuid: bool,
+    /// Open no devices
+    #[arg(long)]
+    nodev: bool,
+    /// Run no programs
+    #[arg(long)]
+    noexec: bool,
     #[command(flatten)]
     daemon: daemon::Flags,
     #[command(flatten)]
     reach: Reach,
+}
+
+pub fn volume_name(stores: &[String]) -> String {
+    let mut stores = stores.to_vec();
+    stores.sort();
+    stores.join(",")
 }
 
 impl Mount {
@@ -50,6 +76,9 @@ impl Mount {
             .metadata()
             .map_or_else(|error| error.kind() == std::io::ErrorKind::NotFound, |it| !it.is_dir());
         ensure!(!absent, "can't mount on {at}: there is no such directory");
+        let Self { ro, nosuid, nodev, noexec, only_fsync_saves, .. } = self;
+        let restrictions = Restrictions { ro, nosuid, nodev, noexec };
+        let options = Options { restrictions, only_fsync_saves, volume: volume_name(&config.stores) };
         let host = || nix::unistd::gethostname().unwrap_or_default();
         let name = self.name.unwrap_or_else(|| format!("{}:{at}", host().display()));
 
@@ -69,7 +98,7 @@ impl Mount {
             else {
                 return Ok(());
             };
-            let mount = match shoal_fuse::Mount::new(node.clone(), &self.at, warden) {
+            let mount = match shoal_fuse::Mount::new(node.clone(), &self.at, options, warden) {
                 Ok(mount) => mount,
                 Err(error) => {
                     daemon.unless_stopped(node.leave()).await;

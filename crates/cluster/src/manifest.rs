@@ -91,6 +91,8 @@ pub struct Options {
     pub power_loss: bool,
     #[serde(default)]
     pub own_groups: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_fsync_saves: bool,
     /// Each `name=value`.
     pub settings: Vec<String>,
 }

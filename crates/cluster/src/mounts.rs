@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
@@ -10,8 +11,7 @@ use anyhow::{Context, Result, ensure};
 #[derive(Debug, PartialEq, Eq)]
 pub struct Mounted {
     pub at: PathBuf,
-    /// Its name in the FUSE control file system.
-    connection: u64,
+    device: (u32, u32),
 }
 
 pub fn ensure_fuse() -> Result<()> {
@@ -34,15 +34,20 @@ pub fn under(dir: &Path) -> Result<Vec<Mounted>> {
 
 /// Whether a FUSE mount at `at` has a daemon. This one waits for it, if it is paused.
 pub fn is_mounted(at: &Path) -> Result<bool> {
-    let Ok(at) = at.canonicalize() else { return Ok(false) };
+    let Ok(at) = shoal_fuse::resolve(at) else { return Ok(false) };
     Ok(under(&at)?.iter().any(|mount| mount.at == at) && nix::sys::statfs::statfs(&at).is_ok())
 }
 
 impl Mounted {
+    /// Fails every call that waits on the mount, and every later one. It stays in the tree.
+    pub fn abort(&self) -> io::Result<()> {
+        shoal_fuse::open_abort(self.device)?.write_all(b"1")
+    }
+
     /// Fails every call that waits on the mount, and unmounts it even if it is in use.
     pub fn remove(&self) -> Result<()> {
         // This is how a user aborts a connection; for root the forced unmount does it.
-        let _ = fs::write(format!("/sys/fs/fuse/connections/{}/abort", self.connection), "1");
+        let _ = self.abort();
         shoal_fuse::force_unmount(&self.at).with_context(|| format!("can't unmount {}", self.at.display()))
     }
 }
@@ -52,8 +57,8 @@ fn parse(line: &[u8]) -> Option<Mounted> {
     let fields: Vec<_> = line.split(|&byte| byte == b' ').collect();
     let kind = fields.iter().skip(6).skip_while(|&&field| field != b"-").nth(1)?;
     let (major, minor) = str::from_utf8(fields[2]).ok()?.split_once(':')?;
-    let connection = major.parse::<u64>().ok()? << 20 | minor.parse::<u64>().ok()?;
-    kind.starts_with(b"fuse").then_some(Mounted { at: unescape(fields[4])?, connection })
+    let device = (major.parse().ok()?, minor.parse().ok()?);
+    kind.starts_with(b"fuse").then_some(Mounted { at: unescape(fields[4])?, device })
 }
 
 /// Spaces and the like are written as a backslash and three octal digits.
@@ -75,7 +80,7 @@ mod tests {
     #[test]
     fn only_fuse_mounts_are_found_and_their_paths_are_unescaped() {
         let fuse = br"91 29 7:3 / /tmp/a\040b\134/mnt/0 rw shared:5 - fuseblk.shoal /dev/loop3 rw";
-        assert_eq!(parse(fuse), Some(Mounted { at: r"/tmp/a b\/mnt/0".into(), connection: 7 << 20 | 3 }));
+        assert_eq!(parse(fuse), Some(Mounted { at: r"/tmp/a b\/mnt/0".into(), device: (7, 3) }));
         assert_eq!(parse(b"29 1 254:0 / /fuse rw - ext4 fuse rw"), None);
         assert_eq!(parse(b""), None);
     }

@@ -81,7 +81,10 @@ impl Cluster {
     pub(crate) fn await_death(&self, name: Name) -> Result<()> {
         let is_gone = || self.sight(name).life == Life::Gone;
         if name.role == Role::Node && !wait_until(DYING_TIME, is_gone) {
-            mounts::under(&self.mount(name.index))?.iter().try_for_each(|mount| mount.remove())?;
+            // Unmounting would uncover the directory, so that is the last resort.
+            for mount in mounts::under(&self.mount(name.index))? {
+                mount.abort().or_else(|_| mount.remove())?;
+            }
         }
         ensure!(wait_until(PATIENCE, is_gone), "{name} was killed, but is stuck in the kernel");
         Ok(())
@@ -133,7 +136,8 @@ impl Cluster {
                         at.display()
                     );
                 }
-                command.args(["mount", "--wait", "--name", &name.to_string()]).arg(at)
+                command.args(["mount", "--wait", "--name", &name.to_string()]).arg(at);
+                command.args(self.manifest.options.only_fsync_saves.then_some("--only-fsync-saves"))
             }
         };
         command.args(self.manifest.address(name).map(|address| format!("--listen={address}")));

@@ -34,6 +34,8 @@ pub struct Plan {
     pub power_loss: bool,
     /// Whether each process runs in a group of its own, by which a firewall can know it. It takes root.
     pub own_groups: bool,
+    /// As for `shoal mount`.
+    pub only_fsync_saves: bool,
     /// Each `name=value`.
     pub settings: Vec<String>,
     pub watch: Watch,
@@ -51,6 +53,7 @@ impl Default for Plan {
             tls: true,
             power_loss: false,
             own_groups: false,
+            only_fsync_saves: false,
             settings: Vec::new(),
             watch: Watch::default(),
         }
@@ -84,6 +87,7 @@ impl Plan {
             tls: self.tls,
             power_loss: self.power_loss,
             own_groups: self.own_groups,
+            only_fsync_saves: self.only_fsync_saves,
             settings: self.settings.clone(),
         }
     }

@@ -1,4 +1,7 @@
-//! Puts a mount into the tree and takes it out, in the ways that only root can.
+//! Puts a mount into the tree and takes it out. An ordinary user's goes by `fusermount`.
+//!
+//! A dead mount is replaced without ever uncovering a directory that can be written, on which a program's
+//! writes and syncs would succeed and mean nothing.
 //!
 //! `sync` and `syncfs` never reach a plain FUSE daemon on most kernels, yet return success. Since
 //! Linux 6.18 they reach one that is mounted on a block device, so ours is: on an empty loop device that
@@ -7,65 +10,139 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
-use std::process::{Command, Stdio};
+use std::path::{Path, PathBuf};
 
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
-use rustix::fs::{AtFlags, CWD, MemfdFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
+use tracing::debug;
+
+use crate::fusermount;
+use crate::options::Restrictions;
 
 /// Dirty pages are dropped one round trip at a time, and all must go in the last quarter of a lease that
 /// isn't renewed. The default lease has room for about six times this.
 const MAX_DIRTY: u64 = 16 << 20;
 
-/// A `fuseblk` mount that isn't in the tree yet.
-pub struct Detached {
-    connection: File,
-    mount: OwnedFd,
+/// How a mount came to be where it is.
+#[derive(Clone, Copy)]
+pub struct Placed {
+    pub on_block_device: bool,
+    /// Whether a dead mount was there.
+    pub is_replacement: bool,
+    /// That one, if it is still beneath ours.
+    covered: Option<Identity>,
+    by_fusermount: bool,
 }
 
-impl Detached {
-    pub fn new() -> io::Result<Self> {
-        let context = mount::fsopen("fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        let (_until_mounted, source) = empty_loop_device()?;
-        let connection = File::options().read(true).write(true).open("/dev/fuse")?;
-        let fd = connection.as_raw_fd().to_string();
-        let options = [
-            ("source", &*source),
-            ("subtype", "shoal"),
-            ("fd", &fd),
-            ("rootmode", "40000"),
-            ("user_id", "0"),
-            ("group_id", "0"),
-            ("blksize", "4096"),
-        ];
-        for (name, value) in options {
-            mount::fsconfig_set_string(&context, name, value)?;
+impl Placed {
+    /// For once the mount has been taken out of the tree.
+    pub fn tidy(self, at: &Path) -> io::Result<()> {
+        if self.covered.is_some() && self.covered == identify(at).ok() {
+            while is_dead(at) {
+                force_unmount(at)?;
+            }
         }
-        for name in ["default_permissions", "allow_other"] {
-            mount::fsconfig_set_flag(&context, name)?;
+        if self.by_fusermount {
+            fusermount::unseal(at);
         }
-        mount::fsconfig_create(&context)?;
-        let mount =
-            mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOATIME)?;
-        Ok(Self { connection, mount })
+        Ok(())
     }
+}
 
-    /// Gives the connection to serve. A dead mount at `at` is replaced without ever uncovering the
-    /// directory, on which a program's writes and syncs would succeed and mean nothing.
-    pub fn attach(self, at: &Path) -> io::Result<OwnedFd> {
-        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
-        let place = |flags| mount::move_mount(&self.mount, "", CWD, at, flags);
-        // Linux before 6.5 can't do it, and the directory is then bare for a moment.
-        if is_dead(at) && place(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
-            force_unmount(at)?;
-        } else {
-            clear_if_dead(at)?;
-            place(flags)?;
+/// `at` without links. Unlike `canonicalize`, this asks nothing of a mount that is there.
+pub fn resolve(at: &Path) -> io::Result<PathBuf> {
+    let place = rustix::fs::open(at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    std::fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))
+}
+
+/// Mounts in the best way that this process may. Gives the connection to serve.
+pub fn attach(at: &Path, restrictions: Restrictions) -> io::Result<(OwnedFd, Placed)> {
+    let is_replacement = is_dead(at);
+    let dead = is_replacement.then(|| identify(at)).transpose()?;
+    let mut placed = Placed { on_block_device: true, is_replacement, covered: dead, by_fusermount: false };
+    let detached = detached("fuseblk", restrictions).or_else(|error| {
+        debug!(%error, "can't mount on a loop device");
+        placed.on_block_device = false;
+        detached("fuse", restrictions)
+    });
+    let connection = match detached {
+        Ok((connection, mount)) => {
+            let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
+            let place = |flags| mount::move_mount(&mount, "", CWD, at, flags);
+            // Linux before 6.5 can't do it, and ours then goes on top.
+            if is_replacement && place(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
+                force_unmount(at)?;
+                placed.covered = None;
+            } else {
+                place(flags)?;
+            }
+            connection
         }
-        Ok(self.connection.into())
+        Err(_) if crate::is_root() => mount_on_top(at, restrictions)?,
+        Err(_) => {
+            placed = Placed { covered: None, by_fusermount: true, ..placed };
+            fusermount::mount(at, restrictions)?
+        }
+    };
+    Ok((connection, placed))
+}
+
+const FLAGS: [&str; 2] = ["default_permissions", "allow_other"];
+
+/// A new connection, and the options that give it to a mount.
+fn connect() -> io::Result<(OwnedFd, [(&'static str, String); 5])> {
+    let connection = File::options().read(true).write(true).open("/dev/fuse")?;
+    let fd = connection.as_raw_fd().to_string();
+    let options =
+        [("subtype", "shoal"), ("fd", &fd), ("rootmode", "40000"), ("user_id", "0"), ("group_id", "0")];
+    Ok((connection.into(), options.map(|(name, value)| (name, value.into()))))
+}
+
+/// A connection, and its mount, which isn't in the tree yet.
+fn detached(kind: &str, restrictions: Restrictions) -> io::Result<(OwnedFd, OwnedFd)> {
+    let context = mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    let until_mounted = (kind == "fuseblk").then(empty_loop_device).transpose()?;
+    mount::fsconfig_set_string(&context, "source", until_mounted.as_ref().map_or("shoal", |(_, path)| path))?;
+    if until_mounted.is_some() {
+        mount::fsconfig_set_string(&context, "blksize", "4096")?;
     }
+    let (connection, options) = connect()?;
+    for (name, value) in options {
+        mount::fsconfig_set_string(&context, name, value)?;
+    }
+    for name in FLAGS.into_iter().chain(restrictions.ro.then_some("ro")) {
+        mount::fsconfig_set_flag(&context, name)?;
+    }
+    mount::fsconfig_create(&context)?;
+    Ok((connection, mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?))
+}
+
+/// For a sandbox that allows only the older call.
+fn mount_on_top(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let (connection, options) = connect()?;
+    let options = options.map(|(name, value)| format!("{name}={value}")).join(",");
+    let options = std::ffi::CString::new(format!("{options},{}", FLAGS.join(",")))?;
+    mount::mount("shoal", at, "fuse", restrictions.flags(), &*options)?;
+    Ok(connection)
+}
+
+/// As for any file system, `ro` then holds for every copy of the mount, and the rest for this one.
+pub fn remount(at: &Path, restrictions: Restrictions) -> io::Result<()> {
+    Ok(mount::mount_remount(at, restrictions.flags(), "")?)
+}
+
+/// Opens the file that ends a connection when it is written.
+pub fn open_abort((major, minor): (u32, u32)) -> io::Result<File> {
+    let name = format!("{}/abort", major << 20 | minor);
+    File::options().write(true).open(format!("/sys/fs/fuse/connections/{name}")).or_else(|_| {
+        // FUSE's control file system isn't mounted on this machine.
+        let context = mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        mount::fsconfig_create(&context)?;
+        let root = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+        Ok(rustix::fs::openat(root, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
+    })
 }
 
 /// The device, which stays ours for as long as something has it open, and its path.
@@ -101,13 +178,6 @@ pub fn is_dead(at: &Path) -> bool {
     matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED))
 }
 
-pub fn clear_if_dead(at: &Path) -> io::Result<()> {
-    while is_dead(at) {
-        force_unmount(at)?;
-    }
-    Ok(())
-}
-
 /// A device number goes to the next mount as soon as it is free. So does `id`, before Linux 6.8.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Identity {
@@ -136,12 +206,7 @@ pub fn limit_dirty_pages(Identity { device: (major, minor), .. }: Identity) -> i
 /// itself wait for the daemon, and for ever if that is us and we are killed meanwhile.
 pub fn force_unmount(at: &Path) -> io::Result<()> {
     match mount::unmount(at, UnmountFlags::FORCE | UnmountFlags::DETACH) {
-        Err(Errno::PERM) => {
-            let helper =
-                Command::new("fusermount3").args(["-uz", "--"]).arg(at).stdin(Stdio::null()).output()?;
-            let said = String::from_utf8_lossy(&helper.stderr);
-            if helper.status.success() { Ok(()) } else { Err(io::Error::other(said.trim())) }
-        }
+        Err(Errno::PERM) => fusermount::unmount(at),
         unmounted => Ok(unmounted?),
     }
 }

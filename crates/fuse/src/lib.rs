@@ -13,6 +13,7 @@ mod control;
 mod convert;
 mod credentials;
 mod entrance;
+mod fusermount;
 mod held;
 mod hurry;
 mod kept_modes;
@@ -26,6 +27,7 @@ mod mount_table;
 mod mounted;
 mod moves;
 mod open_files;
+mod options;
 mod outbox;
 mod outside;
 mod owners;
@@ -43,27 +45,27 @@ mod warden;
 mod whole_paths;
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 
-use fuser::{Config, Filesystem, MountOption, Session, SessionACL};
+use fuser::{Config, Filesystem, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use shoal_node::Node;
 use tracing::{debug, error, warn};
 
-use crate::attach::Detached;
-pub use crate::attach::force_unmount;
+pub use crate::attach::{force_unmount, open_abort, remount, resolve};
 pub use crate::control::{counts, query, query_after, retag, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
-use crate::requests::Requests;
+pub use crate::options::{Options, Restrictions, VOLUME_XATTR};
 pub use crate::requests::negotiate;
+use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
 use crate::rings::Rings;
 use crate::warden::Warden;
@@ -71,43 +73,23 @@ pub use crate::warden::run as run_warden;
 
 /// Whether this process can use FUSE at all.
 pub fn available() -> bool {
-    let has_helper = || {
-        let path = std::env::var_os("PATH").unwrap_or_default();
-        std::env::split_paths(&path)
-            .any(|dir| dir.join("fusermount3").exists() || dir.join("fusermount").exists())
-    };
-    std::fs::File::options().read(true).write(true).open("/dev/fuse").is_ok() && (is_root() || has_helper())
+    std::fs::File::options().read(true).write(true).open("/dev/fuse").is_ok()
+        && (is_root() || fusermount::find().is_some())
 }
 
 fn is_root() -> bool {
     nix::unistd::geteuid().is_root()
 }
 
-fn plain_config() -> Config {
-    let mut config = Config::default();
-    config.mount_options = vec![
-        MountOption::FSName("shoal".into()),
-        MountOption::Subtype("shoal".into()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-    ];
-    if is_root() {
-        config.mount_options.extend([MountOption::Dev, MountOption::Suid]);
-        config.acl = SessionACL::All;
-    }
-    config
-}
-
 /// Mounts any file system with our options. `files` is told whether that is on a block device.
 pub fn session<F: Filesystem>(at: &Path, files: impl FnOnce(bool) -> F) -> io::Result<Session<F>> {
-    match Detached::new() {
-        Ok(mount) => Session::from_fd(files(true), mount.attach(at)?, SessionACL::All, Config::default()),
-        Err(error) => {
-            debug!(%error, "can't mount on a loop device");
-            attach::clear_if_dead(at)?;
-            Session::new(files(false), at, &plain_config())
-        }
-    }
+    let (connection, placed) = attach::attach(&resolve(at)?, Restrictions::default())?;
+    serve(files(placed.on_block_device), connection)
+}
+
+/// The kernel keeps other users out of an ordinary user's mount.
+fn serve<F: Filesystem>(files: F, connection: OwnedFd) -> io::Result<Session<F>> {
+    Session::from_fd(files, connection, SessionACL::All, Config::default())
 }
 
 /// Dropping it leaves the mount in place, so that if the process dies, programs get errors rather
@@ -115,14 +97,15 @@ pub fn session<F: Filesystem>(at: &Path, files: impl FnOnce(bool) -> F) -> io::R
 pub struct Mount {
     at: PathBuf,
     identity: attach::Identity,
+    placed: attach::Placed,
     warden: Arc<Warden>,
     ended: Shared<oneshot::Receiver<()>>,
 }
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
-    pub fn new(node: Node, at: &Path, program: Command) -> io::Result<Mount> {
-        let at = std::path::absolute(at)?;
+    pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
+        let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {
             warn!(
                 "on this kernel `sendfile` and `splice` can give zeros at the end of a file that is being changed; use one with \"fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO\", such as Linux 6.12.124"
@@ -138,19 +121,18 @@ impl Mount {
         let (revoker, warden) = (Revoker::new(node.env(), &at, open_files)?, Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
         let rings = Rings::new(node.clone(), revoker.clone(), &at);
-        let requests = |on_block_device| {
-            let (revoker, warden, linger) = (revoker.clone(), warden.clone(), linger.clone());
-            Requests::new(Mounted::new(
-                node.clone(),
-                revoker,
-                warden,
-                linger,
-                rings.clone(),
-                &at,
-                on_block_device,
-            ))
-        };
-        let session = session(&at, requests)?;
+        let (connection, placed) = attach::attach(&at, options.restrictions)?;
+        let terms = Terms::new(options, placed.on_block_device);
+        let mounted = Mounted::new(
+            node.clone(),
+            revoker.clone(),
+            warden.clone(),
+            linger.clone(),
+            rings.clone(),
+            &at,
+            terms,
+        );
+        let session = serve(Requests::new(mounted), connection)?;
         revoker.start(&session)?;
         linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
@@ -173,10 +155,12 @@ impl Mount {
             let _ = ending.send(());
         })?;
         if let Ok(Err(error)) = started.recv() {
-            let _ = force_unmount(&at);
+            if !placed.is_replacement {
+                let _ = force_unmount(&at).and_then(|()| placed.tidy(&at));
+            }
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
-        Ok(Mount { identity, at, warden: ours, ended: ended.shared() })
+        Ok(Mount { identity, placed, at, warden: ours, ended: ended.shared() })
     }
 
     /// Resolves once it is aborted; or is unmounted, by us or by anybody, and no file on it is open any more.
@@ -200,7 +184,10 @@ impl Mount {
         let is_ours = if self.has_ended() { self.is_aborted() } else { self.is_in_place() };
         // No page can be dropped once the connection has been cut.
         self.warden.dismiss();
-        if is_ours { force_unmount(&self.at) } else { Ok(()) }
+        if is_ours {
+            force_unmount(&self.at)?;
+        }
+        self.placed.tidy(&self.at)
     }
 
     fn has_ended(&self) -> bool {

@@ -30,8 +30,6 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::SignalFd;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
-use rustix::fs::{Mode, OFlags};
-use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use serde::{Deserialize, Serialize};
 use shoal_env::{Instant, Lane, RealHost};
 use shoal_format::limits::SECTOR;
@@ -39,6 +37,7 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use crate::attach::open_abort;
 use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
@@ -336,17 +335,6 @@ impl Warden {
         let post = self.0.lock().take();
         let _ = post.map(|mut post| post.process.wait());
     }
-}
-
-fn open_abort((major, minor): (u32, u32)) -> io::Result<File> {
-    let name = format!("{}/abort", major << 20 | minor);
-    File::options().write(true).open(format!("/sys/fs/fuse/connections/{name}")).or_else(|_| {
-        // FUSE's control file system isn't mounted on this machine.
-        let context = mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        mount::fsconfig_create(&context)?;
-        let root = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        Ok(rustix::fs::openat(root, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
-    })
 }
 
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.

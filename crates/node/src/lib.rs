@@ -121,6 +121,16 @@ impl Node {
         Ok(())
     }
 
+    /// Commits the changes that have been made. Unlike a sync, it doesn't vouch that none was refused.
+    pub async fn commit_now(&self) -> Result<()> {
+        self.core.sync().await
+    }
+
+    /// Whether the kernel has been told to drop this file's pages, and may be writing some back for that.
+    pub fn is_dropping_pages(&self, ino: shoal_format::Ino) -> bool {
+        self.core.with(|state| state.promises.is_draining(ino))
+    }
+
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
     pub async fn leave(&self) -> Result<()> {
         // First, while we still take changes and renew the lease.

@@ -1,7 +1,7 @@
 //! Holds writers back: when the open set is full, and when the server's backlog is long.
 //!
 //! Under pressure each changed byte earns a delay, which grows without bound towards the hard limit.
-//! Every node pays the same for a byte, and commits themselves are never delayed.
+//! Every node pays the same for a byte, and commits themselves are never delayed. The debt is bounded, and ends with the pressure.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const DOUBLINGS: f64 = 8.0;
 const GRACE: Duration = Duration::from_millis(2);
 /// The longest delay that one operation can earn. The pressure is stale by then.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Write-backs and commits earn delays without waiting them out, so the sum needs a bound too. The hard limit stops whoever gains by it.
+const MAX_DEBT: Duration = Duration::from_secs(2);
 
 /// What a commit costs the server apart from its items, in bytes.
 pub const COMMIT_COST: u64 = 8 << 10;
@@ -38,7 +40,7 @@ impl State {
     pub fn admit(&self, now: Instant) -> Step<()> {
         let miss = if !self.has_room() {
             Miss::Room
-        } else if self.pacer.paid_at > now + GRACE {
+        } else if self.news.pressure > 0 && self.pacer.paid_at > now + GRACE {
             Miss::Pace(self.pacer.paid_at)
         } else {
             return Ok(());
@@ -77,7 +79,7 @@ impl State {
             let pressure = f64::from(self.news.pressure.min(News::STOP - 1)) / f64::from(News::STOP);
             let delay =
                 DELAY_PER_BYTE.mul_f64(bytes as f64 * (DOUBLINGS * pressure).exp2() / (1.0 - pressure));
-            self.pacer.paid_at = self.pacer.paid_at.max(now) + delay.min(MAX_DELAY);
+            self.pacer.paid_at = (self.pacer.paid_at.max(now) + delay.min(MAX_DELAY)).min(now + MAX_DEBT);
         }
     }
 }

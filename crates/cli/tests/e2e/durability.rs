@@ -108,7 +108,7 @@ fn every_form_of_sync_saves_all_that_came_before() {
 }
 
 #[test]
-fn without_a_loop_device_syncfs_saves_or_the_mount_says_that_it_cannot() {
+fn without_a_loop_device_syncfs_saves() {
     let cluster = Scratch::on_disk();
     let script = format!(
         "mount --bind /dev/null /dev/loop-control
@@ -121,8 +121,7 @@ fn without_a_loop_device_syncfs_saves_or_the_mount_says_that_it_cannot() {
     );
     fs::write(cluster.path("script"), script).unwrap();
     let said = cluster.ok("unshare --mount bash -e script");
-    let warned = cluster.ok("cat D/log/node-0.log").contains("`syncfs` can't reach this mount");
-    assert_eq!(said, if warned { "fuse.shoal\n" } else { "fuse.shoal\nsaved\n" });
+    assert_eq!(said, "fuse.shoal\nsaved\n");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod ingest;
 mod leases;
 mod lifecycle;
 mod machines;
+mod mounting;
 mod old_disks;
 mod posix;
 mod python;

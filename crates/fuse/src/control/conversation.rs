@@ -81,7 +81,9 @@ async fn skipped(
     let (work, outcomes) = FutureExt::remote_handle(async move {
         let _seat = seat;
         let paths = Vec::from_iter(paths.strip_suffix(&[0]).unwrap_or_default().split(|&byte| byte == 0));
-        node.retag_paths(top, &paths, &retag, &by).await
+        let outcomes = node.retag_paths(top, &paths, &retag, &by).await?;
+        // On some mounts no later `syncfs` would. Beside a batch, a commit costs little.
+        node.commit_now().await.map(|()| outcomes)
     });
     let thread = std::thread::Builder::new().name("retag".into());
     thread.spawn(move || futures::executor::block_on(work)).map_err(|_| Error::Retry)?;

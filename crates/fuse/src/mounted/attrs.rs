@@ -71,7 +71,14 @@ impl Mounted {
     }
 
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        if name == crate::VOLUME_XATTR.to_bytes() {
+            return Ok(self.terms.options.volume.clone().into());
+        }
         if name == shoal_ring::ADDRESS_XATTR.to_bytes() {
+            // A call in a ring returns before it is committed.
+            if self.terms.commits_each_change() {
+                return Err(Error::NoAttribute);
+            }
             return self.rings.address().map_err(|_| Error::NoAttribute);
         }
         let value = if name.starts_with(b"system.posix_acl_") {

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, WriteFlags};
+use futures::future::{Either, select};
 use shoal_format::Ino;
 use shoal_node::Result;
 
 use super::Mounted;
 use crate::owners::Asker;
+use crate::warden::Lease;
 
 impl Mounted {
     pub async fn read(
@@ -42,7 +44,8 @@ impl Mounted {
         flags: i32,
     ) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.held.write_back(&self.node, ino, offset, data).await;
+            self.held.write_back(&self.node, ino, offset, data).await?;
+            return self.commit_pages_if_due(ino).await;
         }
         if asker.thread == 0 {
             self.revoker.seekers.lock_was_taken(ino);
@@ -55,12 +58,25 @@ impl Mounted {
         if flags & libc::O_DSYNC != 0 {
             self.node.sync().await?;
         }
+        self.commit_if_due().await?;
         self.kept_sizes.raise(ino, end);
         // Threads that we can't see are all 0.
         if asker.thread != 0 && self.revoker.open_files.has_readers(ino) {
             self.node.note_writer(ino, asker.thread);
         }
         Ok(())
+    }
+
+    /// The kernel drops pages one by one, and waits for each write-back. So this holds up neither a recall, which
+    /// ends in a commit anyway, nor the warden as the lease closes.
+    async fn commit_pages_if_due(&self, ino: Ino) -> Result<()> {
+        if !self.terms.commits_each_change() || self.node.is_dropping_pages(ino) {
+            return Ok(());
+        }
+        match select(Box::pin(self.node.commit_now()), Box::pin(Lease::closing(&self.node))).await {
+            Either::Left((committed, _)) => committed,
+            Either::Right(_) => Ok(()),
+        }
     }
 
     pub async fn copy(

@@ -27,6 +27,7 @@ use crate::known::Known;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
+use crate::requests::Terms;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
 use crate::rings::Rings;
@@ -42,7 +43,7 @@ pub struct Mounted {
     pub held: Arc<Held>,
     pub linger: Arc<Linger>,
     rings: Arc<Rings>,
-    pub on_block_device: bool,
+    pub terms: Terms,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     at: PathBuf,
     known: Known,
@@ -63,7 +64,7 @@ impl Mounted {
         linger: Arc<Linger>,
         rings: Arc<Rings>,
         at: &Path,
-        on_block_device: bool,
+        terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
         let (locks, at) = (Locks::attach(&node, at), at.to_owned());
@@ -76,7 +77,7 @@ impl Mounted {
             held,
             linger,
             rings,
-            on_block_device,
+            terms,
             dirs,
             at,
             known,
@@ -88,6 +89,11 @@ impl Mounted {
             measuring,
             last_handle,
         }
+    }
+
+    /// After a change, and before its answer.
+    pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
+        if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
     }
 
     pub fn device(&self) -> Option<(u32, u32)> {

@@ -13,7 +13,7 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use shoal_env::Lane;
 
-pub use self::terms::negotiate;
+pub use self::terms::{Terms, negotiate};
 use crate::mounted::Mounted;
 
 #[derive(Clone)]
@@ -71,3 +71,14 @@ macro_rules! answer {
     }};
 }
 use answer;
+
+/// [`answer`], for a request that changes something. Some mounts must commit that first.
+macro_rules! change {
+    ($requests:ident, $reply:ident, $($asker:ident,)? |$fs:ident| $call:expr, |$ok:pat_param| $send:expr) => {
+        answer!($requests, $reply, $($asker,)? |$fs| {
+            let changed = $call?;
+            $fs.commit_if_due().await.map(|()| changed)
+        }, |$ok| $send)
+    };
+}
+use change;

@@ -19,7 +19,7 @@ use futures::executor::block_on;
 use shoal_env::Lane;
 use shoal_node::{Attr, New};
 
-use super::{Requests, answer, terms};
+use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::owners::Asker;
@@ -45,7 +45,7 @@ impl Requests {
         } else {
             Ok(())
         };
-        answer!(
+        change!(
             self,
             reply,
             |fs| {
@@ -61,7 +61,7 @@ impl Requests {
 #[rustfmt::skip]
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        terms::warn_if_syncs_are_lost(config, self.mounted.on_block_device);
+        self.mounted.terms.settle(config);
         terms::negotiate(config)
     }
 
@@ -104,7 +104,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        answer!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.set_attr(asker, ino(file), &set, by).await },
+        change!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.set_attr(asker, ino(file), &set, by).await },
             |attr| fs.changed_attr(reply, turn, attr, set.size.is_some()).await);
     }
 
@@ -133,7 +133,7 @@ impl Filesystem for Requests {
     ) {
         let (dir, name) = (ino(dir), own(name));
         let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
-        answer!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
+        change!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
             |attr| fs.entry(reply, dir, &name, &attr));
     }
 
@@ -144,7 +144,7 @@ impl Filesystem for Requests {
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
-        answer!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
+        change!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
             |attr| fs.created(reply, setter, attr, flags).await);
     }
 
@@ -162,18 +162,18 @@ impl Filesystem for Requests {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        answer!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.node.link(ino(file), dir, &name).await },
+        change!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.node.link(ino(file), dir, &name).await },
             |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = own(name);
-        answer!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
+        change!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (asker, name) = (Asker::of(request), own(name));
-        answer!(self, reply, |fs| fs.rmdir(asker, ino(dir), &name).await, |()| reply.ok());
+        change!(self, reply, |fs| fs.rmdir(asker, ino(dir), &name).await, |()| reply.ok());
     }
 
     fn rename(
@@ -181,7 +181,7 @@ impl Filesystem for Requests {
         flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
-        answer!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
+        change!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
             |()| reply.ok());
     }
 
@@ -282,7 +282,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
         let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
-        answer!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await, |copied| reply.copied(copied));
+        change!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await, |copied| reply.copied(copied));
     }
 
     fn fallocate(
@@ -290,7 +290,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how, by).await, |()| reply.ok());
+        change!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how, by).await, |()| reply.ok());
     }
 
     fn lseek(
@@ -352,7 +352,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, name, value) = (Asker::of(request), own(name), Name::from_slice(value));
         let (file, existing) = (ino(file), convert::existing(flags));
-        answer!(self, reply, asker, |fs| fs.set_xattr(asker, file, &name, &value, existing, drop_sgid).await,
+        change!(self, reply, asker, |fs| fs.set_xattr(asker, file, &name, &value, existing, drop_sgid).await,
             |()| reply.ok());
     }
 
@@ -370,6 +370,6 @@ impl Filesystem for Requests {
 
     fn removexattr(&self, request: &Request, file: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (asker, name) = (Asker::of(request), own(name));
-        answer!(self, reply, asker, |fs| fs.remove_xattr(asker, ino(file), &name).await, |()| reply.ok());
+        change!(self, reply, asker, |fs| fs.remove_xattr(asker, ino(file), &name).await, |()| reply.ok());
     }
 }

@@ -1,9 +1,12 @@
 //! What we agree with the kernel as a mount begins.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{InitFlags, KernelConfig};
 use tracing::warn;
+
+use crate::Options;
 
 /// The most that the kernel sends or asks for at once, which the node writes atomically.
 const MAX_IO: u32 = 1 << 20;
@@ -36,11 +39,36 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     allowed.map(drop).map_err(|_| io::Error::other("the kernel refuses a deep queue"))
 }
 
-pub fn warn_if_syncs_are_lost(config: &KernelConfig, on_block_device: bool) {
-    let as_block_device = on_block_device && config.kernel_abi() >= BLOCK_DEVICES_SYNC;
-    if !as_block_device && !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
+/// What this mount was asked to be, and what follows from that on this kernel.
+pub struct Terms {
+    pub options: Options,
+    on_block_device: bool,
+    commits_each_change: AtomicBool,
+}
+
+impl Terms {
+    pub fn new(options: Options, on_block_device: bool) -> Self {
+        Self { options, on_block_device, commits_each_change: AtomicBool::new(false) }
+    }
+
+    /// Where the kernel passes on neither `syncfs` nor the sync before unmounting, they are true only if nothing is ever unsaved.
+    pub(super) fn settle(&self, config: &KernelConfig) {
+        let as_block_device = self.on_block_device && config.kernel_abi() >= BLOCK_DEVICES_SYNC;
+        if as_block_device || config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
+            return;
+        }
+        self.commits_each_change.store(!self.options.only_fsync_saves, Ordering::Relaxed);
+        let so = if self.options.only_fsync_saves {
+            "and with --only-fsync-saves they return without saving"
+        } else {
+            "so it commits each change before it answers, which is slow; if your programs save by `fsync` alone, --only-fsync-saves turns that off"
+        };
         warn!(
-            "`sync` and `syncfs` can't reach this mount, and will return without saving; use `fsync`, or mount as root, with loop devices, on Linux 6.18 or later"
+            "`sync` and `syncfs` can't reach this mount, {so}. They reach one that root makes, with loop devices, on Linux 6.18 or later"
         );
+    }
+
+    pub fn commits_each_change(&self) -> bool {
+        self.commits_each_change.load(Ordering::Relaxed)
     }
 }

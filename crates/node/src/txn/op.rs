@@ -304,8 +304,9 @@ impl<'a> Op<'a> {
             }
             Wait::Told(untold) => core.wait(|state| (!state.must_wait(untold)).then_some(())).await,
             Wait::Until(time) => {
-                core.env.sleep_until(time).await;
-                Ok(())
+                let is_over = |state: &State| state.news.pressure == 0 || state.skips_backlog(self.pages_of);
+                let spared = core.wait(|state| is_over(state).then_some(()));
+                core.env.timeout(time - core.env.now(), spared).await.unwrap_or(Ok(()))
             }
         }
     }

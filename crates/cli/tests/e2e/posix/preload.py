@@ -473,7 +473,7 @@ def a_mount_that_root_did_not_make_gives_rings_and_real_descriptors():
             check=True,
         )
         directory("top"), become(1000)
-        mount = "own/shoal mount own/mnt --background --config own/shoal.toml --log-file own/log"
+        mount = "own/shoal mount own/mnt --background --only-fsync-saves --config own/shoal.toml --log-file own/log"
         node = int(subprocess.check_output(mount.split(), env={"PATH": os.environ["PATH"]}))
         try:
             fd, path = fast("own/mnt/top", 0o400)

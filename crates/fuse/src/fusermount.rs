@@ -1,0 +1,210 @@
+//! Mounts for an ordinary user, through `fusermount3`.
+//!
+//! That can't mount on a dead mount, nor on a directory that its user may not write. Yet nothing must land on the
+//! bare directory while a dead mount is replaced. So the directory is *sealed*, by taking away its owner's right to
+//! write, as soon as it is covered. The next mount is made on a new directory beside it, which is then renamed into its place.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use nix::unistd::{ForkResult, Pid, fork, geteuid};
+use rustix::io::{Errno, FdFlags};
+use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use crate::attach::{force_unmount, identify, is_dead};
+use crate::options::Restrictions;
+
+/// The source that a mount shows if the directory beneath it is another's, and so can't be sealed.
+const UNSEALED: &str = "shoal-unsealed";
+
+/// Gives the connection to serve.
+pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    if is_dead(at) {
+        let refusal = |why: io::Error| {
+            io::Error::other(format!(
+                "its dead mount can't be replaced safely ({why}); stop the programs that write there, \
+                 run `fusermount3 -uz` on it, and mount again"
+            ))
+        };
+        let beside = check_sealed(at).and_then(|()| Beside::new(at)).map_err(refusal)?;
+        // This one only shows that it can be done. It would still have the dead mount.
+        Renamer::start(&beside.0, at).map_err(refusal)?;
+        while is_dead(at) {
+            force_unmount(at)?;
+        }
+        set_sealed(&File::open(at)?, true)?;
+        return beside.mount_and_rename(at, restrictions).map_err(|why| {
+            io::Error::other(format!("{why}; stop the programs that write there, and mount again"))
+        });
+    }
+    // A sealed one has lost its dead mount to somebody else, and programs may still be trying it.
+    let was_sealed = at.metadata().is_ok_and(|dir| is_ours(&dir) && dir.mode() & libc::S_IWUSR == 0);
+    let moved = was_sealed.then(|| Beside::new(at)?.mount_and_rename(at, restrictions));
+    moved.and_then(Result::ok).map_or_else(|| mount_and_seal(at, restrictions), Ok)
+}
+
+/// For once the mount has gone, and no other has come.
+pub fn unseal(at: &Path) {
+    let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
+    if is_bare && let Ok(dir) = File::open(at) {
+        let _ = set_sealed(&dir, false);
+    }
+}
+
+fn is_ours(dir: &fs::Metadata) -> bool {
+    dir.uid() == geteuid().as_raw()
+}
+
+/// Only its owner can use such a mount, so only the owner's right matters.
+fn set_sealed(dir: &File, is_sealed: bool) -> io::Result<()> {
+    let mode = dir.metadata()?.mode();
+    let mode = if is_sealed { mode & !libc::S_IWUSR } else { mode | libc::S_IWUSR };
+    dir.set_permissions(Permissions::from_mode(mode))
+}
+
+fn check_sealed(at: &Path) -> io::Result<()> {
+    let (major, minor) = identify(at)?.device;
+    let (device, source) = (format!(" {major}:{minor} "), format!(" - fuse.shoal {UNSEALED} "));
+    let table = fs::read("/proc/self/mountinfo")?;
+    let is_unsealed = |line: &str| line.contains(&device) && line.contains(&source);
+    if String::from_utf8_lossy(&table).lines().any(is_unsealed) {
+        return Err(io::Error::other("the directory is another user's"));
+    }
+    Ok(())
+}
+
+fn mount_and_seal(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let sealable = |dir: &File| dir.metadata().is_ok_and(|it| is_ours(&it)) && set_sealed(dir, false).is_ok();
+    let Some(dir) = File::open(at).ok().filter(sealable) else { return run(at, UNSEALED, restrictions) };
+    let connection = run(at, "shoal", restrictions)?;
+    set_sealed(&dir, true)?;
+    Ok(connection)
+}
+
+fn run(at: &Path, source: &str, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let always = format!("fsname={source},subtype=shoal,default_permissions,noatime");
+    let options = restrictions.names().fold(always, |all, name| format!("{all},{name}"));
+    let (ours, theirs) = UnixStream::pair()?;
+    let mut command = Command::new(program());
+    command.args(["-o", &options, "--"]).arg(at).env("_FUSE_COMMFD", theirs.as_raw_fd().to_string());
+    // SAFETY: a bare system call is allowed between `fork` and `exec`.
+    unsafe { command.pre_exec(move || Ok(rustix::io::fcntl_setfd(&theirs, FdFlags::empty())?)) };
+    finish(command)?;
+
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut sent = RecvAncillaryBuffer::new(&mut room);
+    recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut sent, RecvFlags::CMSG_CLOEXEC)?;
+    let connection = sent.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    connection.ok_or_else(|| io::Error::other("fusermount3 gave no connection"))
+}
+
+pub fn unmount(at: &Path) -> io::Result<()> {
+    let mut command = Command::new(program());
+    command.args(["-uz", "--"]).arg(at);
+    finish(command)
+}
+
+pub fn find() -> Option<PathBuf> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let named = |name| std::env::split_paths(&path).map(|dir| dir.join(name)).find(|it| it.exists());
+    named("fusermount3").or_else(|| named("fusermount"))
+}
+
+fn program() -> PathBuf {
+    find().unwrap_or_else(|| "/bin/fusermount3".into())
+}
+
+fn finish(mut command: Command) -> io::Result<()> {
+    let ended = command.stdin(Stdio::null()).output()?;
+    let said = String::from_utf8_lossy(&ended.stderr);
+    if ended.status.success() { Ok(()) } else { Err(io::Error::other(said.trim())) }
+}
+
+/// A new directory next to the place of a mount. It is removed when dropped, if it is still there.
+struct Beside(PathBuf);
+
+impl Beside {
+    fn new(at: &Path) -> io::Result<Self> {
+        let time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let path = at.with_file_name(format!(".shoal-{}-{time:x}", std::process::id()));
+        let failure = |error| io::Error::other(format!("no directory can be made beside it: {error}"));
+        fs::create_dir(&path).map(|()| Self(path)).map_err(failure)
+    }
+
+    fn mount_and_rename(self, at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+        fs::set_permissions(&self.0, at.metadata()?.permissions())?;
+        let renamer = Renamer::start(&self.0, at)?;
+        let connection = mount_and_seal(&self.0, restrictions)?;
+        renamer.rename().inspect_err(|_| drop(unmount(&self.0))).map(|()| connection)
+    }
+}
+
+impl Drop for Beside {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.0);
+    }
+}
+
+/// A process that can rename a directory with a mount on it. Linux refuses that only within a mount namespace
+/// that has the mount, so the process makes one of its own beforehand.
+struct Renamer {
+    process: Pid,
+    socket: UnixStream,
+}
+
+impl Renamer {
+    fn start(from: &Path, to: &Path) -> io::Result<Self> {
+        let [from, to] = [from, to].map(|path| std::ffi::CString::new(path.as_os_str().as_encoded_bytes()));
+        let (from, to, (socket, mut theirs)) = (from?, to?, UnixStream::pair()?);
+        // SAFETY: the child makes only system calls.
+        let process = match unsafe { fork() }? {
+            ForkResult::Parent { child } => child,
+            // SAFETY: it has one thread, which is alone in using what it unshares.
+            ForkResult::Child => unsafe {
+                drop(socket);
+                let code = |outcome: Result<(), Errno>| [outcome.err().map_or(0, Errno::raw_os_error) as u8];
+                let apart = unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS).and_then(|()| {
+                    mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+                });
+                if theirs.write_all(&code(apart)).and_then(|()| theirs.read_exact(&mut [0])).is_ok() {
+                    let _ = theirs.write_all(&code(rustix::fs::rename(&*from, &*to)));
+                }
+                libc::_exit(0)
+            },
+        };
+        drop(theirs);
+        let mut renamer = Self { process, socket };
+        renamer.outcome("no user namespace can be made").map(|()| renamer)
+    }
+
+    fn rename(mut self) -> io::Result<()> {
+        self.socket.write_all(&[0])?;
+        self.outcome("no other directory can take its place")
+    }
+
+    fn outcome(&mut self, failure: &str) -> io::Result<()> {
+        let mut code = [0];
+        self.socket.read_exact(&mut code)?;
+        let error = io::Error::from_raw_os_error(code[0].into());
+        if code == [0] { Ok(()) } else { Err(io::Error::other(format!("{failure}: {error}"))) }
+    }
+}
+
+impl Drop for Renamer {
+    fn drop(&mut self) {
+        let _ = self.socket.shutdown(std::net::Shutdown::Both);
+        let _ = nix::sys::wait::waitpid(self.process, None);
+    }
+}

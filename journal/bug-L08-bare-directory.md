@@ -1,0 +1,16 @@
+# L8: replacing a dead mount lost fsynced files
+
+**How it showed.** On a user's mount, or root's without loop devices, a program that kept trying wrote and synced files while the mount was replaced. They landed on the bare directory.
+
+**Cause.** Those mounts unmounted the dead one first. So did any mount before Linux 6.5, and `shoal restart` when a killed node was slow to die.
+
+**Fix.** Root's mounts all go beneath the dead one, or on top where the kernel can't do that (`fuse/attach.rs`). `restart` aborts the connection and leaves the mount.
+
+For a user neither way is open. `fusermount3` refuses a dead mount as its place, and also a directory that the user can't write, so making the directory unwritable isn't enough by itself.
+Now the directory loses its owner's right to write as soon as it is first covered. A replacement unmounts, mounts on a new directory beside it, and renames that into place.
+Linux allows that rename from a mount namespace that lacks the mount, so a child makes one beforehand (`fuse/fusermount.rs`). Meanwhile writes get `EACCES`.
+
+**Tests.** The trial `remount-uncovers-directory`; `a_users_dead_mount_is_replaced_safely_or_left_alone`. Mounting on top is untested, since this kernel doesn't need it.
+
+**Cost.** Without user namespaces, or if the directory is another's or the one above can't be written, a user's dead mount isn't replaced. One line says to stop the writers and unmount by hand.
+If the covered directory holds files, the dead mount goes but the first attempt fails likewise.

@@ -1,0 +1,16 @@
+# L9: `syncfs`, `sync` and `umount` returned without saving
+
+**How it showed.** On a user's mount, or root's without loop devices, `sync -f` or `umount` returned 0, the node was killed, and the file was gone. `shoal bench faults` failed for any user but root.
+
+**Cause.** Linux passes those calls on only to a mount on a block device, and `syncfs` only since 6.18. The mount just logged a warning.
+
+**Fix.** Such a mount commits each change before it answers (`change!` in `fuse/requests/`, and writes), and lends no rings. So those calls have nothing left to save. A batch of tags is committed on every mount.
+`--only-fsync-saves` turns it off. The benchmarks other than `faults` save by `fsync`, and give that flag to a cluster that they start.
+
+**What is left.** The kernel starts writing back a mapping's dirty pages at `syncfs`, but needn't wait for them. A write-back is committed before its answer, so `munmap` and `close` save. It isn't if a recall
+or a closing lease is waiting for it, since pages are then dropped one at a time. The commit follows at once.
+
+**Tests.** The trials `syncfs-unheard` and `umount-without-loop`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
+`without_a_loop_device_syncfs_saves` no longer accepts a warning in place of the data.
+
+**Cost.** On those mounts each change takes as long as an `fsync`, and `shoal run` gains nothing.
