@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use rustix::thread::{CapabilitySet, Pid, capabilities};
+use shoal_node::Powers;
 
 /// Its number is 0 if it lives outside our PID namespace.
 #[derive(Clone, Copy)]
@@ -29,20 +30,35 @@ impl Thread {
         })
     }
 
-    /// Whether it has any of `wanted` over the files of user `owner`.
-    pub fn has_any_over(self, wanted: CapabilitySet, owner: u32) -> bool {
-        self.effective().is_some_and(|effective| effective.intersects(wanted))
-            && (self.is_in_our_namespace() || self.users().any(|users| users.contains(&owner.into())))
+    /// `None` if it can't be seen from here.
+    pub fn powers(self) -> Option<Powers> {
+        let effective = self.effective()?;
+        let is_confined = !effective.is_empty() && !self.is_in_our_namespace();
+        Some(Powers {
+            chown: effective.contains(CapabilitySet::CHOWN),
+            dac_override: effective.contains(CapabilitySet::DAC_OVERRIDE),
+            dac_read_search: effective.contains(CapabilitySet::DAC_READ_SEARCH),
+            fowner: effective.contains(CapabilitySet::FOWNER),
+            fsetid: effective.contains(CapabilitySet::FSETID),
+            within: is_confined.then(|| ["uid_map", "gid_map"].map(|map| self.ids(map).collect())),
+        })
+    }
+
+    /// Its supplementary groups, if it touches files as this user and group.
+    pub fn groups_as(self, uid: u32, gid: u32) -> Option<Vec<u32>> {
+        let status = self.read("status");
+        let is = |field, id| numbers(&status, field).is_some_and(|ids| ids.get(3) == Some(&id));
+        numbers(&status, "Groups:").filter(|_| is("Uid:", uid) && is("Gid:", gid))
     }
 
     /// The supplementary ones. `None` if it can't be seen from here.
     pub fn groups(self) -> Option<Vec<u32>> {
-        self.numbers("Groups:")
+        numbers(&self.read("status"), "Groups:")
     }
 
     /// The user by whom it touches files, unless the kernel acts for it as another, as overlayfs does.
     pub fn file_user(self) -> Option<u32> {
-        self.numbers("Uid:")?.get(3).copied()
+        numbers(&self.read("status"), "Uid:")?.get(3).copied()
     }
 
     /// Whether neither SELinux, AppArmor nor Smack has given it a label. Before a policy is loaded, SELinux says `kernel`.
@@ -59,13 +75,13 @@ impl Thread {
         match std::fs::read_link(format!("/proc/{}/ns/user", self.0)) {
             Ok(theirs) => OURS.as_ref() == Some(&theirs),
             // We may not trace it, or the kernel has only one namespace. One that has all users is as good as ours.
-            Err(_) => OURS.is_none() || self.users().any(|users| users == (0..u32::MAX.into())),
+            Err(_) => OURS.is_none() || self.ids("uid_map").any(|users| users == (0..u32::MAX.into())),
         }
     }
 
-    /// The users that belong to its namespace, by our numbers for them.
-    fn users(self) -> impl Iterator<Item = std::ops::Range<u64>> {
-        let numbers: Vec<u64> = self.read("uid_map").split_whitespace().flat_map(str::parse).collect();
+    /// The users or groups that belong to its namespace, by our numbers for them.
+    fn ids(self, map: &str) -> impl Iterator<Item = std::ops::Range<u64>> + use<> {
+        let numbers: Vec<u64> = self.read(map).split_whitespace().flat_map(str::parse).collect();
         numbers
             .as_chunks()
             .0
@@ -75,18 +91,17 @@ impl Thread {
             .into_iter()
     }
 
-    fn numbers(self, field: &str) -> Option<Vec<u32>> {
-        let status = self.read("status");
-        status
-            .lines()
-            .find_map(|line| line.strip_prefix(field))?
-            .split_whitespace()
-            .map(|it| it.parse().ok())
-            .collect()
-    }
-
     /// Empty if it can't be seen from here.
     fn read(self, file: &str) -> String {
         String::from_utf8_lossy(&std::fs::read(format!("/proc/{}/{file}", self.0)).unwrap_or_default()).into()
     }
+}
+
+fn numbers(status: &str, field: &str) -> Option<Vec<u32>> {
+    status
+        .lines()
+        .find_map(|line| line.strip_prefix(field))?
+        .split_whitespace()
+        .map(|it| it.parse().ok())
+        .collect()
 }

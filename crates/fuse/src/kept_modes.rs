@@ -5,15 +5,13 @@
 //! waits until the kernel has taken that mode in by a look of our own (`mounted/modes.rs`). Dropping it is then harmless.
 //!
 //! The kernel gets modes only from us, and we note each before we send it. It always takes in a file's first.
+//! So we also know the files for which it can have gone by no other than the last (`node/fs/actor.rs`).
 
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::Attr;
-
-/// The mode, user and group. A notice of a `chown` is no proof, since its look may have found no way to the file.
-type Mode = (u16, u32, u32);
+use shoal_node::{Attr, Permissions, Told};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -24,9 +22,13 @@ enum Stage {
 }
 
 struct File {
-    mode: Mode,
+    /// With the owner. A notice of a `chown` is no proof, since its look may have found no way to the file.
+    mode: Permissions,
     stage: Stage,
     changes: u32,
+    /// As in [`Told`].
+    is_steady: bool,
+    has_one_group: bool,
 }
 
 #[derive(Default)]
@@ -47,11 +49,32 @@ impl KeptModes {
     fn note<T>(&self, attr: &Attr, first: Stage, then: impl FnOnce(&mut File) -> T) -> T {
         let mode = (attr.mode, attr.uid, attr.gid);
         let files = &mut *self.files.lock();
-        let file = files.entry(attr.ino).or_insert(File { mode, stage: first, changes: 0 });
+        let is_offer = first != Stage::Set;
+        let stage = if is_offer { first } else { Stage::Offered };
+        let new = File { mode, stage, changes: 0, is_steady: true, has_one_group: true };
+        let file = files.entry(attr.ino).or_insert(new);
         if file.mode != mode {
-            *file = File { mode, stage: Stage::Offered, changes: file.changes.wrapping_add(1) };
+            // No check of the kernel's can span a `SETATTR`, since both hold the file's lock.
+            file.is_steady &= !is_offer;
+            file.has_one_group &= !is_offer || file.mode.2 == attr.gid;
+            (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
         }
         then(file)
+    }
+
+    /// The kernel is about to be sent an ACL of this file.
+    pub fn offer_acl(&self, ino: Ino) {
+        self.files.lock().entry(ino).and_modify(|file| file.is_steady = false);
+    }
+
+    /// What it has been sent for those of these files that it has.
+    pub fn told(&self, inos: impl IntoIterator<Item = Ino>) -> Vec<Told> {
+        let files = self.files.lock();
+        let told = |ino| {
+            let &File { mode, is_steady, has_one_group, .. } = files.get(&ino)?;
+            Some(Told { ino, last: mode, is_steady, has_one_group })
+        };
+        inos.into_iter().filter_map(told).collect()
     }
 
     /// The kernel is about to be sent this mode, and may or may not take it in.
@@ -62,7 +85,7 @@ impl KeptModes {
 
     /// The same, in the answer to a `SETATTR`.
     pub fn set(&self, attr: &Attr) {
-        self.note(attr, Stage::Offered, |file| {
+        self.note(attr, Stage::Set, |file| {
             if file.stage == Stage::Offered {
                 file.stage = Stage::Set;
             }

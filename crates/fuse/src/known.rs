@@ -52,12 +52,6 @@ impl Tables {
 }
 
 impl Known {
-    /// For a file that the kernel has.
-    pub fn is_directory(&self, ino: Ino) -> bool {
-        ino == Ino::ROOT
-            || self.0.lock().files.get(&ino).is_some_and(|it| it.attr.file_type == FileType::Directory)
-    }
-
     /// The kernel is about to be given `attr` for a name.
     pub fn found(&self, dir: Ino, name: &[u8], attr: &Attr) {
         if is_kept(attr) {

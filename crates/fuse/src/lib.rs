@@ -40,6 +40,7 @@ mod revoker;
 mod rings;
 mod seekers;
 mod setters;
+mod sightings;
 mod sweep;
 mod warden;
 mod whole_paths;

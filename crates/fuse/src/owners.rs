@@ -1,17 +1,10 @@
-//! The checks that the kernel makes from attributes which it knows to be out of date.
-//!
-//! It refreshes a file's mode before it grants any access, but not before it decides whether a caller
-//! owns the file, or whether a write must clear its set-user-ID bit. So we look again.
+//! Who made a request, in the terms in which the node judges a change (`node/fs/actor.rs`), a search or a batch of tags.
 
 use fuser::Request;
 use rustix::thread::CapabilitySet as Capabilities;
-use shoal_format::Ino;
-use shoal_node::{Attr, Caller, Covered, Error, Node, Result, SetAttr, SetTime, Tagger};
+use shoal_node::{Actor, Caller, Covered, Error, Powers, Result, Tagger, Told};
 
 use crate::credentials::Thread;
-
-const PRIVILEGES: u16 = 0o6000;
-const STICKY: u16 = 0o1000;
 
 /// Who made a request.
 #[derive(Clone, Copy)]
@@ -78,82 +71,24 @@ impl Asker {
         self.uid == 0 && self.has(needed)
     }
 
-    fn check_owns(self, file: &Attr) -> Result<()> {
-        let acts_as_owner = Capabilities::CHOWN | Capabilities::FOWNER;
-        let may = file.uid == self.uid || Thread(self.thread).has_any_over(acts_as_owner, file.uid);
-        if may { Ok(()) } else { Err(Error::NotPermitted) }
+    /// For a change that the kernel has checked, going by what it was `told`.
+    pub fn actor(self, told: Vec<Told>) -> Actor {
+        let (thread, uid, gid) = (Thread(self.thread), self.uid, self.gid.unwrap_or(u32::MAX));
+        let groups = thread.groups_as(uid, gid);
+        // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
+        let powers = if groups.is_none() && uid == 0 { Some(Powers::ALL) } else { thread.powers() };
+        Actor { uid, gid, groups, powers: powers.unwrap_or_default(), told }
     }
 
-    /// Setting both times to now is for the owner, and for whoever may write.
-    async fn check_touch(self, node: &Node, file: &Attr) -> Result<()> {
-        let overrides = Capabilities::DAC_OVERRIDE | Capabilities::FOWNER;
-        if file.uid == self.uid || self.gid.is_none() || Thread(self.thread).has_any_over(overrides, file.uid)
-        {
-            return Ok(());
-        }
-        // Of a thread that we can't see, the kernel's word must do.
-        let Some(caller) = self.without_capabilities() else { return Ok(()) };
-        node.check_writer(file.ino, &caller).await
-    }
-
-    /// For setting or removing an attribute.
-    pub async fn check_xattr(self, node: &Node, ino: Ino, is_directory: bool, name: &[u8]) -> Result<()> {
-        let is_for_the_owner = name.starts_with(b"system.");
-        if (is_for_the_owner || is_directory && name.starts_with(b"user.")) && !self.is_root() {
-            let file = node.glance(ino).await?;
-            if is_for_the_owner || file.mode & STICKY != 0 {
-                self.check_owns(&file)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// For taking away a name that may be a directory's. Whatever else is wrong, the call will say.
-    pub async fn check_removal(self, node: &Node, dir: Ino, name: &[u8]) -> Result<()> {
-        if !self.is_root()
-            && node.glance(dir).await.is_ok_and(|dir| dir.mode & STICKY != 0 && dir.uid != self.uid)
-            && let Ok(file) = node.lookup(dir, name).await
-        {
-            // The kernel doesn't get to see this lookup.
-            node.forget([(file.ino, 1)].into_iter());
-            self.check_owns(&file)?;
-        }
-        Ok(())
-    }
-
-    pub async fn set_attr(self, node: &Node, ino: Ino, set: SetAttr) -> Result<Attr> {
-        let (is_resized, setting) = (set.size.is_some(), self.check_and_set(node, ino, set));
-        if is_resized { node.while_truncating(ino, Box::pin(setting)).await } else { setting.await }
-    }
-
-    async fn check_and_set(self, node: &Node, ino: Ino, mut set: SetAttr) -> Result<Attr> {
-        let (is_given, is_resized) = (set.uid.is_some() || set.gid.is_some(), set.size.is_some());
-        let glance =
-            async || if is_resized { node.glance_for_truncation(ino).await } else { node.glance(ino).await };
-        if !self.is_root() {
-            let file @ Attr { mode, .. } = glance().await?;
-            // The kernel clears privileges on a writer's behalf, and that looks like a `chmod`.
-            let only_clears = |new| new < mode && new | (mode & PRIVILEGES) == mode;
-            let is_chmod = set.size.is_none() && set.mode.is_some_and(|new| !only_clears(new));
-            let sets_times = [set.atime, set.mtime].iter().any(|time| matches!(time, Some(SetTime::To(_))));
-            if is_chmod || sets_times || set.uid.is_some() || set.gid.is_some() {
-                self.check_owns(&file)?;
-            } else if set.atime.is_some() && set.size.is_none() {
-                self.check_touch(node, &file).await?;
-            }
-            set.drop_privileges |= set.size.is_some();
-        }
-        let attr = node.set_attr(ino, set).await?;
-        let has_waited =
-            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
-        // The kernel takes in the size that we give it, whatever it has heard meanwhile.
-        if has_waited { glance().await } else { Ok(attr) }
+    /// Whether its changes to a file's contents leave the set-ID bits.
+    pub fn keeps_privileges(self) -> bool {
+        self.has(Capabilities::FSETID)
     }
 
     /// For a change of contents that is neither a write nor a truncation.
-    pub async fn drop_privileges(self, node: &Node, ino: Ino) -> Result<()> {
-        if !self.is_root() && node.glance(ino).await?.mode & PRIVILEGES != 0 {
-            node.set_attr(ino, SetAttr { drop_privileges: true, ..SetAttr::default() }).await?;
+    pub async fn drop_privileges(self, node: &shoal_node::Node, ino: shoal_format::Ino) -> Result<()> {
+        if !self.keeps_privileges() && node.glance(ino).await?.mode & 0o6000 != 0 {
+            node.set_attr(ino, shoal_node::SetAttr { drop_privileges: true, ..Default::default() }).await?;
         }
         Ok(())
     }

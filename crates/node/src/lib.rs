@@ -43,8 +43,8 @@ use shoal_format::{Ino, Settings};
 
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Attr, Caller, Covered, Existing, Listing, New, Owner, Place, Rename, Retag, SetAttr, SetTime, Tagger,
-    Turn, Usage, Whence, WriteBack, Written,
+    Actor, Attr, Caller, Covered, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
+    SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};

@@ -17,6 +17,7 @@ impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
+        self.sightings.note_attributes(asker);
         if is_ticket(ino) {
             return Ok(Rings::ticket(asker, ino));
         }
@@ -67,7 +68,28 @@ impl Mounted {
                 return Ok(unchanged);
             }
         }
-        self.or_remains(asker.set_attr(&self.node, ino, set.clone()).await, ino, set, Ok)
+        let setting = self.set_and_tell(asker, ino, set);
+        let outcome = if set.size.is_some() {
+            self.node.while_truncating(ino, Box::pin(setting)).await
+        } else {
+            setting.await
+        };
+        self.or_remains(outcome, ino, set, Ok)
+    }
+
+    /// Returns once other kernels know of a new owner or size.
+    async fn set_and_tell(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
+        let (node, is_given, is_resized) =
+            (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
+        let attr = node.set_attr_as(&self.actor(asker, [ino]), ino, set).await?;
+        let has_waited =
+            (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
+        // The kernel takes in the size that we give it, whatever it has heard meanwhile.
+        match (has_waited, is_resized) {
+            (false, _) => Ok(attr),
+            (true, false) => node.glance(ino).await,
+            (true, true) => node.glance_for_truncation(ino).await,
+        }
     }
 
     pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
@@ -82,7 +104,8 @@ impl Mounted {
             return self.rings.address().map_err(|_| Error::NoAttribute);
         }
         let value = if name.starts_with(b"system.posix_acl_") {
-            Box::pin(self.warden.guard(&self.node, (ino, 0..0), || self.node.get_xattr(ino, name))).await
+            let reading = self.warden.guard(&self.node, (ino, 0..0), || self.node.get_xattr(ino, name));
+            Box::pin(reading).await.inspect(|_| self.kept_modes.offer_acl(ino))
         } else {
             self.node.get_xattr(ino, name).await
         };
@@ -107,17 +130,11 @@ impl Mounted {
         existing: Existing,
         drop_sgid: bool,
     ) -> Result<()> {
-        asker.check_xattr(&self.node, ino, self.known.is_directory(ino), name).await?;
-        if drop_sgid {
-            let mode = Some(self.node.glance(ino).await?.mode & !(libc::S_ISGID as u16));
-            self.node.set_attr(ino, SetAttr { mode, ..SetAttr::default() }).await?;
-        }
-        self.node.set_xattr(ino, name, value, existing).await
+        self.node.set_xattr_as(&self.actor(asker, [ino]), ino, (name, value), existing, drop_sgid).await
     }
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
-        asker.check_xattr(&self.node, ino, self.known.is_directory(ino), name).await?;
-        self.node.remove_xattr(ino, name).await
+        self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await
     }
 
     /// Answers from what is left of a file that is stale, if anything is.

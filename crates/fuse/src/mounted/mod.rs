@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use shoal_node::Node;
+use shoal_format::Ino;
+use shoal_node::{Actor, Node};
 
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
@@ -27,10 +28,12 @@ use crate::known::Known;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
+use crate::owners::Asker;
 use crate::requests::Terms;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
 use crate::rings::Rings;
+use crate::sightings::Sightings;
 use crate::warden::Warden;
 use crate::whole_paths::WholePaths;
 
@@ -48,6 +51,7 @@ pub struct Mounted {
     at: PathBuf,
     known: Known,
     moves: Moves,
+    sightings: Sightings,
     whole_paths: WholePaths,
     pub retries: Retries,
     pub locks: Arc<Locks>,
@@ -82,6 +86,7 @@ impl Mounted {
             at,
             known,
             moves,
+            sightings: Sightings::default(),
             whole_paths: WholePaths::default(),
             retries,
             locks,
@@ -94,6 +99,11 @@ impl Mounted {
     /// After a change, and before its answer.
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
         if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
+    }
+
+    /// `checked` are the files whose permissions the kernel has checked for this request.
+    pub fn actor(&self, asker: Asker, checked: impl IntoIterator<Item = Ino>) -> Actor {
+        asker.actor(self.kept_modes.told(checked))
     }
 
     pub fn device(&self) -> Option<(u32, u32)> {

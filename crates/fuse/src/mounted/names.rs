@@ -1,7 +1,7 @@
 //! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
 
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, New, Rename, Result};
+use shoal_node::{Attr, Entry, Error, FileType, New, Rename, Result};
 
 use super::Mounted;
 use crate::outside;
@@ -26,6 +26,10 @@ impl Mounted {
             && self.whole_paths.may_pay(&self.node, dir, name)
             && !Box::pin(self.whole_paths.lock(&self.node, asker, dir, name)).await;
         let found = self.look_up_one(asker, dir, name).await;
+        let entry = found.as_ref().ok().map(|found| Entry { ino: found.ino, file_type: found.file_type });
+        if !matches!(name, b"." | b"..") {
+            self.sightings.note_lookup(asker, dir, name, entry, self.node.env().now());
+        }
         if found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
             self.whole_paths.note_passage(dir);
         } else if is_last {
@@ -50,6 +54,14 @@ impl Mounted {
             b".." => return self.node.find(self.node.parent(dir).await?).await,
             _ => self.retries.lookup(&self.node, asker.thread, dir, name).await?,
         };
+        // If both of a rename's names lead to one file, the kernel reports success without asking us.
+        if let Some((old, _)) =
+            self.sightings.source(asker, dir, name).filter(|(_, old)| old.ino == found.ino)
+            && Box::pin(self.node.are_both(found.ino, [(old.0, &old.1), (dir, name)])).await != Ok(true)
+        {
+            self.withhold(found.ino);
+            return Err(Error::Stale);
+        }
         if self.known.has_moved(&found, dir) {
             self.moves.note(asker.thread, found.ino, self.node.env().now());
             self.revoker.make_way(found.ino);
@@ -63,14 +75,19 @@ impl Mounted {
 
     /// Makes a file of any type.
     pub async fn make(&self, asker: Asker, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
-        let attr = self.node.create(dir, name, new).await?;
+        let attr = self.node.create_as(&self.actor(asker, [dir]), dir, name, new).await?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
     }
 
+    pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
+        let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
+        self.node.unlink_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name).await
+    }
+
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
-        asker.check_removal(&self.node, dir, name).await?;
-        self.node.rmdir(dir, name).await
+        let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
+        self.node.rmdir_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name, seen).await
     }
 
     pub async fn rename(
@@ -81,9 +98,10 @@ impl Mounted {
         how: Rename,
     ) -> Result<()> {
         let under_way = (dir != new_dir).then(|| self.moves.begin_rename(self.node.env().now()));
-        asker.check_removal(&self.node, dir, old).await?;
-        asker.check_removal(&self.node, new_dir, new).await?;
-        self.node.rename(dir, old, new_dir, new, how).await?;
+        let seen = [(dir, old), (new_dir, new)].map(|(dir, name)| self.sightings.take(asker, dir, name));
+        let actor = self.actor(asker, seen.iter().flatten().map(|seen| seen.ino).chain([dir, new_dir]));
+        let directories = seen.map(|seen| Some(seen.filter(|it| it.file_type == FileType::Directory)?.ino));
+        self.node.rename_as(&actor, (dir, old), (new_dir, new), how, directories).await?;
         drop(under_way);
         self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
         Ok(())

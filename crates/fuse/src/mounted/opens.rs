@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, New, Result, SetAttr};
+use shoal_node::{Attr, Error, New, Result, SetAttr};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -67,9 +67,9 @@ impl Mounted {
         if has_room { Ok(()) } else { Err(Error::TooManyOpen) }
     }
 
-    pub async fn create_unnamed(&self, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
+    pub async fn create_unnamed(&self, asker: Asker, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
         self.check_room(None, flags)?;
-        self.node.create_unnamed(dir, new).await
+        self.node.create_unnamed_as(&self.actor(asker, [dir]), dir, new).await
     }
 
     pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
@@ -130,36 +130,29 @@ impl Mounted {
                 Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
                 created => return created,
             }
-            let found = match self.node.lookup(dir, name).await {
-                Err(Error::NotFound) => continue,
-                found => found?,
-            };
-            let ino = found.ino;
-            match self.open_existing(found, asker, flags).await.inspect_err(|_| self.withhold(ino)) {
+            match Box::pin(self.open_existing(asker, dir, name, flags)).await {
                 Err(Error::NotFound) => {}
                 opened => return opened,
             }
         }
     }
 
-    /// The kernel takes this for a new file and checks no permissions. So we open only what the
-    /// caller plainly may; "stale" makes the kernel look the name up again and decide for itself.
-    async fn open_existing(&self, found: Attr, asker: Asker, flags: i32) -> Result<Attr> {
-        let is_theirs = asker.uid == found.uid && found.mode & 0o600 == 0o600 || asker.is_root();
-        if found.file_type != FileType::Regular || !is_theirs {
-            return Err(Error::Stale);
+    /// The kernel takes this for a new file and checks no permissions, so the node does. If it can't, "stale"
+    /// makes the kernel look the name up again and decide for itself. That works only once in a call.
+    async fn open_existing(&self, asker: Asker, dir: Ino, name: &[u8], flags: i32) -> Result<Attr> {
+        let (mode, truncates) = (flags & libc::O_ACCMODE, flags & libc::O_TRUNC != 0);
+        let uses = (mode != libc::O_WRONLY, mode != libc::O_RDONLY || truncates);
+        let setting = std::fs::read_to_string("/proc/sys/fs/protected_regular");
+        let protection = setting.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(2);
+        let found = self.node.open_instead(&self.actor(asker, []), (dir, name), uses, protection).await?;
+        if !truncates {
+            return Ok(found);
         }
-        self.node
-            .open(found.ino)
-            .await
-            .map_err(|error| if error == Error::Stale { Error::NotFound } else { error })?;
-        let opened = if flags & libc::O_TRUNC == 0 {
-            // It may have grown before it was open.
-            self.node.stat(found.ino).await
-        } else {
-            self.node.set_attr(found.ino, SetAttr { size: Some(0), ..SetAttr::default() }).await
-        };
-        opened.inspect_err(|_| self.node.close(found.ino))
+        let set = SetAttr { size: Some(0), drop_privileges: !asker.keeps_privileges(), ..SetAttr::default() };
+        self.node.set_attr(found.ino, set).await.inspect_err(|_| {
+            self.node.close(found.ino);
+            self.withhold(found.ino);
+        })
     }
 
     pub fn open_dir(&self) -> FileHandle {

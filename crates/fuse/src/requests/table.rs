@@ -128,12 +128,12 @@ impl Filesystem for Requests {
     }
 
     fn symlink(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
+        &self, request: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        let (dir, name) = (ino(dir), own(name));
+        let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let (target, owner) = (own(target.as_os_str()), convert::owner(owner));
-        change!(self, reply, |fs| fs.node.create(dir, &name, New { owner, ..New::symlink(&target) }).await,
+        change!(self, reply, |fs| fs.make(asker, dir, &name, New { owner, ..New::symlink(&target) }).await,
             |attr| fs.entry(reply, dir, &name, &attr));
     }
 
@@ -149,12 +149,12 @@ impl Filesystem for Requests {
     }
 
     fn tmpfile(
-        &self, _: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
+        &self, request: &Request, dir: INodeNo, mode: Mode, umask: Mode, OpenFlags(flags): OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let new = convert::new(FileType::RegularFile, mode, umask, owner);
+        let (asker, new) = (Asker::of(request), convert::new(FileType::RegularFile, mode, umask, owner));
         // The kernel expects one link, and takes it away itself.
-        answer!(self, reply, |fs| fs.create_unnamed(ino(dir), new, flags).await,
+        answer!(self, reply, |fs| fs.create_unnamed(asker, ino(dir), new, flags).await,
             |attr| fs.created_unnamed(reply, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
@@ -162,13 +162,15 @@ impl Filesystem for Requests {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        change!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.node.link(ino(file), dir, &name).await },
-            |attr| fs.linked(reply, turn, (dir, &name), attr).await);
+        change!(self, reply, asker, |fs| {
+            fs.check_setter(setter, true)?;
+            fs.node.link_as(&fs.actor(asker, [dir]), ino(file), dir, &name).await
+        }, |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 
-    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = own(name);
-        change!(self, reply, |fs| fs.node.unlink(ino(dir), &name).await, |()| reply.ok());
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (asker, name) = (Asker::of(request), own(name));
+        change!(self, reply, |fs| fs.unlink(asker, ino(dir), &name).await, |()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_format::Ino;
 pub use shoal_format::inode::ACCESS_ACL;
 use shoal_format::inode::Inode;
-use shoal_format::lock::Intent;
 
 use super::File;
-use crate::txn::{Effect, Step, Txn};
-use crate::{Error, Node, Result};
+use crate::txn::{Step, Txn};
+use crate::{Error, Result};
 
 pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
@@ -161,16 +160,5 @@ impl Caller {
         };
         let mut ours = rules.iter().filter(is_ours).peekable();
         if ours.peek().is_some() { ours.any(masked) } else { grants(inode.mode) }
-    }
-}
-
-impl Node {
-    /// Fails unless the file's mode and ACL let `caller` write to it.
-    pub async fn check_writer(&self, ino: Ino, caller: &Caller) -> Result<()> {
-        let checking = self.core.transact(Effect::Reads, |txn| {
-            let file = File::load(txn, ino, Intent::Pass)?;
-            Ok(caller.may(Caller::WRITE, &file, file.xattr(txn, ACCESS_ACL)?.as_deref()))
-        });
-        if checking.await? { Ok(()) } else { Err(Error::Denied) }
     }
 }

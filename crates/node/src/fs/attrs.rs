@@ -7,14 +7,14 @@ use shoal_format::lock::Intent;
 use shoal_format::wire::{Call, Notice};
 use shoal_format::{Ino, Key, Kind, Timestamp};
 
-use super::File;
+use super::{Actor, File};
 use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-const SET_UID: u16 = 0o4000;
+pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
-const GROUP_EXECUTE: u16 = 0o010;
+pub const GROUP_EXECUTE: u16 = 0o010;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Attr {
@@ -159,15 +159,34 @@ impl Node {
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        self.set_attr_if(ino, &set, |_, _| Ok(set.clone())).await
+    }
+
+    /// The same, for a kernel's request.
+    pub async fn set_attr_as(&self, actor: &Actor, ino: Ino, set: &SetAttr) -> Result<Attr> {
+        self.set_attr_if(ino, set, |txn, file| actor.check_setting(txn, file, set)).await
+    }
+
+    /// `judge` gives what is to be done for `set`.
+    async fn set_attr_if(
+        &self,
+        ino: Ino,
+        set: &SetAttr,
+        judge: impl Fn(&Txn, &File) -> Step<SetAttr>,
+    ) -> Result<Attr> {
         let effect = if set.size.is_some() { Effect::Deletes } else { Effect::Adds };
         self.change_file_for(set.size.map(|_| ino), ino, effect, |txn, file| {
-            let now = txn.wall_time();
+            let (set, now) = (judge(txn, file)?, txn.wall_time());
             if let Some(size) = set.size {
                 file.resize(txn, size)?;
                 file.mtime = now;
             }
-            if set.drop_privileges {
+            let is_chown = (set.uid.is_some() || set.gid.is_some()) && !file.is_dir();
+            if set.drop_privileges && !file.is_dir() || is_chown {
                 file.drop_privileges();
+            }
+            if set.size.is_some() || is_chown {
+                file.put_xattr(txn, b"security.capability", None)?;
             }
             if let Some(mode) = set.mode {
                 file.chmod(txn, mode & 0o7777)?;

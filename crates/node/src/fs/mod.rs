@@ -1,10 +1,10 @@
 //! File operations. Each is one transaction, or for large ones a series.
 //!
-//! They check what the file system must (types, names, emptiness, loops), and leave permissions to
-//! the caller: the kernel has checked them before a mount sees the call, and a program that links
-//! this library holds the keys to the disk anyway.
+//! They check what the file system must (types, names, emptiness, loops). Those that are made for a kernel also judge
+//! their caller (`actor`). A program that links this library holds the keys to the disk anyway.
 
 mod access;
+mod actor;
 mod ahead;
 mod around;
 mod attrs;
@@ -29,6 +29,7 @@ mod sweeps;
 mod xattrs;
 
 pub use self::access::{ACCESS_ACL, Caller, Covered, DEFAULT_ACL};
+pub use self::actor::{Actor, Permissions, Powers, Told};
 pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SET_GID, SetAttr, SetTime, Usage};
 pub use self::bulk::{Retag, Tagger};

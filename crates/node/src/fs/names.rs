@@ -11,7 +11,8 @@ use shoal_format::lock::Intent;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
-use super::{Attr, File, New};
+use super::attrs::{GROUP_EXECUTE, SET_GID};
+use super::{Actor, Attr, Caller, File, New};
 use crate::txn::{Effect, Step, Stop, Txn};
 use crate::{Error, Node, Result};
 
@@ -139,9 +140,13 @@ impl Node {
     }
 
     pub async fn create(&self, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
+        self.create_as(Actor::ROOT, dir, name, new).await
+    }
+
+    pub async fn create_as(&self, actor: &Actor, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
         let creating = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
-            let mut file = File::make(txn, &parent, name, &new)?;
+            let mut file = make_as(txn, actor, &parent, name, new)?;
             parent.stamp(txn, file.is_dir().into())?;
             txn.put(key, &file.entry())?;
             file.store(txn)?;
@@ -150,12 +155,49 @@ impl Node {
         creating.await
     }
 
+    /// Looks up and opens a regular file, for an `open` that found the name missing and then couldn't make it. It is
+    /// stale if only a kernel can judge that. `protection` is that kernel's `fs.protected_regular`.
+    pub async fn open_instead(
+        &self,
+        actor: &Actor,
+        (dir, name): (Ino, &[u8]),
+        (reads, writes): (bool, bool),
+        protection: u8,
+    ) -> Result<Attr> {
+        let wanted = if reads { Caller::READ } else { 0 } | if writes { Caller::WRITE } else { 0 };
+        let opening = self.core.transact(Effect::Reads, |txn| {
+            let parent = File::load_dir(txn, dir, Intent::Pass)?;
+            let found = entry(txn, dir, name, Intent::Read)?.1.ok_or(Error::NotFound)?;
+            if found.file_type != FileType::Regular {
+                return Err(Error::Stale.into());
+            }
+            let file = File::load(txn, found.ino, Intent::Pass)?;
+            actor.check_opening(txn, &parent, &file, wanted, protection)?;
+            txn.open(file.ino)?;
+            Ok(file.looked_up(txn))
+        });
+        opening.await
+    }
+
+    /// Whether both these names lead to `ino`, at one moment.
+    pub async fn are_both(&self, ino: Ino, names: [(Ino, &[u8]); 2]) -> Result<bool> {
+        let looking = self.core.transact(Effect::Reads, |txn| {
+            let [first, second] = names.map(|(dir, name)| entry(txn, dir, name, Intent::Read));
+            Ok([first?.1, second?.1].iter().all(|found| found.is_some_and(|found| found.ino == ino)))
+        });
+        looking.await
+    }
+
     /// Makes a file with no name, open. It is deleted when closed, unless it has been linked.
     pub async fn create_unnamed(&self, dir: Ino, new: New<'_>) -> Result<Attr> {
+        self.create_unnamed_as(Actor::ROOT, dir, new).await
+    }
+
+    pub async fn create_unnamed_as(&self, actor: &Actor, dir: Ino, new: New<'_>) -> Result<Attr> {
         let creating = self.core.transact(Effect::Adds, |txn| {
             let parent = File::load_dir(txn, dir, Intent::Pass)?;
-            let mut file =
-                File::make(txn, &parent, b"", &New { open: true, file_type: FileType::Regular, ..new })?;
+            let new = New { open: true, file_type: FileType::Regular, ..new };
+            let mut file = make_as(txn, actor, &parent, b"", new)?;
             file.store(txn)?;
             txn.orphan(file.ino)?;
             Ok(file.looked_up(txn))
@@ -164,8 +206,13 @@ impl Node {
     }
 
     pub async fn link(&self, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
+        self.link_as(Actor::ROOT, ino, dir, name).await
+    }
+
+    pub async fn link_as(&self, actor: &Actor, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
         let linking = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
+            actor.check_adding(txn, &parent)?;
             let mut file = File::load(txn, ino, Intent::Write)?;
             match file.nlink {
                 _ if file.is_dir() => return Err(Error::NotPermitted.into()),
@@ -191,11 +238,24 @@ impl Node {
     }
 
     pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.core.transact(Effect::Deletes, |txn| remove(txn, dir, name, false)).await
+        self.unlink_as(Actor::ROOT, dir, name).await
+    }
+
+    pub async fn unlink_as(&self, actor: &Actor, dir: Ino, name: &[u8]) -> Result<()> {
+        self.core.transact(Effect::Deletes, |txn| remove(txn, actor, dir, name, false).map(drop)).await
     }
 
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.core.transact(Effect::Deletes, |txn| remove(txn, dir, name, true)).await
+        self.rmdir_as(Actor::ROOT, dir, name, None).await
+    }
+
+    /// `seen` is the directory that its kernel has under that name.
+    pub async fn rmdir_as(&self, actor: &Actor, dir: Ino, name: &[u8], seen: Option<Ino>) -> Result<()> {
+        let removing = self.core.transact(Effect::Deletes, |txn| {
+            let removed = remove(txn, actor, dir, name, true)?;
+            check_seen(txn, seen, Some(removed))
+        });
+        removing.await
     }
 
     pub async fn read_link(&self, ino: Ino) -> Result<Vec<u8>> {
@@ -207,7 +267,26 @@ impl Node {
     }
 }
 
-fn remove(txn: &mut Txn, dir: Ino, name: &[u8], is_dir: bool) -> Step<()> {
+/// [`File::make`], if `actor` may.
+fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: New) -> Step<File> {
+    actor.check_adding(txn, parent)?;
+    let runs_as_group = new.mode & (SET_GID | GROUP_EXECUTE) == SET_GID | GROUP_EXECUTE;
+    if runs_as_group && parent.mode & SET_GID != 0 && !actor.keeps_set_gid(txn, parent)? {
+        new.mode &= !SET_GID;
+    }
+    File::make(txn, parent, name, &new)
+}
+
+/// A kernel moves, or marks as dead for good, the directory that it has `seen` under a name, whatever we have `found`
+/// there. Unless that is the same, or has been deleted anyway, it must look again.
+pub fn check_seen(txn: &mut Txn, seen: Option<Ino>, found: Option<Ino>) -> Step<()> {
+    let Some(other) = seen.filter(|seen| found != Some(*seen)) else { return Ok(()) };
+    let is_alive = File::find(txn, other, Intent::Pass)?.is_some_and(|dir| dir.nlink > 0);
+    if is_alive { Err(Error::Stale.into()) } else { Ok(()) }
+}
+
+/// Gives the file that had the name.
+fn remove(txn: &mut Txn, actor: &Actor, dir: Ino, name: &[u8], is_dir: bool) -> Step<Ino> {
     // After a lookup we know the name, and lack only the right to change it.
     if !is_dir && matches!(txn.state.items.get(&Key::entry(dir, name)), Ok(Some(_))) {
         txn.lock_both([(range::body(dir), Intent::Stamp), (Key::entry(dir, name).only(), Intent::Write)])?;
@@ -215,13 +294,15 @@ fn remove(txn: &mut Txn, dir: Ino, name: &[u8], is_dir: bool) -> Step<()> {
     let mut parent = File::load_dir(txn, dir, Intent::Stamp)?;
     let (key, found) = entry(txn, dir, name, Intent::Write)?;
     let found = found.ok_or(Error::NotFound)?;
+    let file = File::load(txn, found.ino, Intent::Write)?;
+    actor.check_removal(txn, &parent, &file)?;
     match (found.file_type == FileType::Directory, is_dir) {
         (true, false) => return Err(Error::IsDir.into()),
         (false, true) => return Err(Error::NotDir.into()),
         (true, true) => check_empty(txn, found.ino)?,
         (false, false) => {}
     }
-    File::load(txn, found.ino, Intent::Write)?.unname(txn, dir, name)?;
+    file.unname(txn, dir, name)?;
     parent.stamp(txn, -i32::from(is_dir))?;
-    txn.delete(key)
+    txn.delete(key).map(|()| found.ino)
 }

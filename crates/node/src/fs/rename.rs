@@ -10,8 +10,8 @@ use shoal_format::item::Entry;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, Malformed};
 
-use super::names::{check_empty, entry};
-use super::{File, New, Owner};
+use super::names::{check_empty, check_seen, entry};
+use super::{Actor, File, New, Owner};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -56,14 +56,26 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        let (from, to) = ((dir, name), (new_dir, new_name));
+        self.rename_as(Actor::ROOT, (dir, name), (new_dir, new_name), how, [None; 2]).await
+    }
+
+    /// `seen` are the directories that its kernel has under the two names.
+    pub async fn rename_as(
+        &self,
+        actor: &Actor,
+        from: Place<'_>,
+        to: Place<'_>,
+        how: Rename,
+        seen: [Option<Ino>; 2],
+    ) -> Result<()> {
+        let rename = |txn: &mut Txn| rename_as(txn, actor, from, to, how, seen);
         // A new name can take more room than the old one did. So only a rename that deletes what it
         // replaces may use the space that is kept for deleting.
-        let replace = |txn: &mut Txn| match entry(txn, new_dir, new_name, Intent::Write)? {
-            (_, Some(_)) => rename(txn, from, to, how),
+        let replace = |txn: &mut Txn| match entry(txn, to.0, to.1, Intent::Write)? {
+            (_, Some(_)) => rename(txn),
             (_, None) => Err(Error::NoSpace.into()),
         };
-        match self.core.transact(Effect::Adds, |txn| rename(txn, from, to, how)).await {
+        match self.core.transact(Effect::Adds, rename).await {
             Err(Error::NoSpace) if how == Rename::Replace => {
                 self.core.transact(Effect::Deletes, replace).await
             }
@@ -73,6 +85,17 @@ impl Node {
 }
 
 pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
+    rename_as(txn, Actor::ROOT, from, to, how, [None; 2])
+}
+
+fn rename_as(
+    txn: &mut Txn,
+    actor: &Actor,
+    from: Place,
+    to: Place,
+    how: Rename,
+    seen: [Option<Ino>; 2],
+) -> Step<()> {
     let mut old_parent = File::load_dir(txn, from.0, Intent::Stamp)?;
     let new_parent = (to.0 != from.0).then(|| File::load_dir(txn, to.0, Intent::Stamp)).transpose()?;
     let (old_key, source) = entry(txn, from.0, from.1, Intent::Write)?;
@@ -85,8 +108,27 @@ pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
             return Err(Error::Exists.into());
         }
         (Rename::Exchange, None) => return Err(Error::NotFound.into()),
-        (_, Some(target)) if target.ino == source.ino => return Ok(()),
         _ => {}
+    }
+    check_seen(txn, seen[0], Some(source.ino))?;
+    check_seen(txn, seen[1], target.map(|target| target.ino))?;
+    if target.is_some_and(|target| target.ino == source.ino) {
+        return Ok(());
+    }
+    let sides = [
+        (&old_parent, Some(source), true),
+        (new_parent.as_ref().unwrap_or(&old_parent), target, how == Rename::Exchange),
+    ];
+    for (parent, entry, is_moved) in sides {
+        let Some(entry) = entry else {
+            actor.check_adding(txn, parent)?;
+            continue;
+        };
+        let file = File::load(txn, entry.ino, Intent::Write)?;
+        actor.check_removal(txn, parent, &file)?;
+        if is_moved && file.is_dir() && from.0 != to.0 {
+            actor.check_moving(txn, &file)?;
+        }
     }
     if from.0 != to.0 && is_dir(source) {
         check_outside(txn, to.0, source.ino)?;

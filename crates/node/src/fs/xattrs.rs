@@ -9,8 +9,8 @@ use shoal_format::lock::Intent;
 use shoal_format::tag::{Change, XATTR_PREFIX};
 use shoal_format::{Ino, Key, Kind, Tag};
 
-use super::File;
 use super::access::is_acl;
+use super::{ACCESS_ACL, Actor, File, SET_GID};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -129,12 +129,28 @@ impl Node {
     }
 
     pub async fn set_xattr(&self, ino: Ino, name: &[u8], value: &[u8], existing: Existing) -> Result<()> {
-        self.change_xattr(ino, name, Some(value), existing).await
+        self.change_xattr(Actor::ROOT, ino, name, Some(value), existing, false).await
+    }
+
+    /// With `drop_set_gid`, the kernel has found that an ACL's setter isn't in the file's group.
+    pub async fn set_xattr_as(
+        &self,
+        actor: &Actor,
+        ino: Ino,
+        (name, value): (&[u8], &[u8]),
+        existing: Existing,
+        drop_set_gid: bool,
+    ) -> Result<()> {
+        self.change_xattr(actor, ino, name, Some(value), existing, drop_set_gid).await
     }
 
     pub async fn remove_xattr(&self, ino: Ino, name: &[u8]) -> Result<()> {
-        self.change_xattr(ino, name, None, if is_acl(name) { Existing::Either } else { Existing::Required })
-            .await
+        self.remove_xattr_as(Actor::ROOT, ino, name).await
+    }
+
+    pub async fn remove_xattr_as(&self, actor: &Actor, ino: Ino, name: &[u8]) -> Result<()> {
+        let existing = if is_acl(name) { Existing::Either } else { Existing::Required };
+        self.change_xattr(actor, ino, name, None, existing, false).await
     }
 
     /// Gives a file the tag `key=value`, in place of any other value that it has for `key`.
@@ -145,15 +161,21 @@ impl Node {
 
     async fn change_xattr(
         &self,
+        actor: &Actor,
         ino: Ino,
         name: &[u8],
         value: Option<&[u8]>,
         existing: Existing,
+        drop_set_gid: bool,
     ) -> Result<()> {
         check_xattr(name, value.unwrap_or_default())?;
         let effect = if value.is_some() { Effect::Adds } else { Effect::Deletes };
         let changing = self.core.transact(effect, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
+            actor.check_xattr(txn, &file, name, value.is_some())?;
+            if name == ACCESS_ACL && value.is_some() && (drop_set_gid || !actor.keeps_set_gid(txn, &file)?) {
+                file.mode &= !SET_GID;
+            }
             match existing {
                 Existing::Required if file.xattr(txn, name)?.is_none() => {
                     return Err(Error::NoAttribute.into());

@@ -80,6 +80,12 @@ scenarios! {
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1",
     }
+    races {
+        the_first_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
+        the_second_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
+        the_third_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
+        the_last_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
+    }
     looks {
         a_root_that_may_not_open_by_handle_says_so_and_gives_no_zeros: "--nodes 2 --servers 1",
         a_mount_that_has_been_detached_still_takes_in_owners_and_sizes: "--nodes 2 --servers 1",

@@ -1,0 +1,90 @@
+//! What each thread's last lookups found.
+//!
+//! A request to remove or move a name doesn't say which file the kernel checked, and will itself remove or move. But its
+//! caller has just looked that name up, with the directory locked.
+//!
+//! Before any other lookup the kernel checks the directory's permissions, and so asks for its attributes. Two lookups with
+//! no such request between them are therefore those of one `rename`.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use shoal_env::Instant;
+use shoal_format::Ino;
+use shoal_node::Entry;
+
+use crate::known::Place;
+use crate::owners::Asker;
+
+/// Threads outside our process namespace all have the number 0, and share a longer list for each user.
+const KEPT: usize = 2;
+const KEPT_OF_UNSEEN: usize = 256;
+/// Once there are so many threads, those that have been silent for so long are forgotten.
+const MANY: usize = 4096;
+const MEMORY: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub struct Sightings(Mutex<Tables>);
+
+#[derive(Default)]
+struct Tables {
+    threads: HashMap<(u32, u32), Thread, FixedState>,
+    left_by_sweep: usize,
+}
+
+#[derive(Default)]
+struct Thread {
+    /// The latest first, and each name once.
+    found: VecDeque<(Place, Option<Entry>)>,
+    /// How many of those have come since it last asked for attributes.
+    in_a_row: usize,
+    last: Instant,
+}
+
+fn key(asker: Asker) -> (u32, u32) {
+    (asker.thread, if asker.thread == 0 { asker.uid } else { 0 })
+}
+
+fn is(place: &Place, dir: Ino, name: &[u8]) -> bool {
+    place.0 == dir && place.1 == name
+}
+
+impl Sightings {
+    pub fn note_lookup(&self, asker: Asker, dir: Ino, name: &[u8], found: Option<Entry>, now: Instant) {
+        let Tables { threads, left_by_sweep } = &mut *self.0.lock();
+        if threads.len() >= MANY.max(2 * *left_by_sweep) {
+            threads.retain(|_, thread| now - thread.last < MEMORY);
+            *left_by_sweep = threads.len();
+        }
+        let thread = threads.entry(key(asker)).or_default();
+        // The kernel asks twice for a name that has changed.
+        let is_repeated =
+            thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, _)| is(at, dir, name));
+        thread.found.retain(|(place, _)| !is(place, dir, name));
+        thread.found.push_front(((dir, name.to_vec()), found));
+        thread.found.truncate(if asker.thread == 0 { KEPT_OF_UNSEEN } else { KEPT });
+        (thread.in_a_row, thread.last) = (thread.in_a_row + usize::from(!is_repeated), now);
+    }
+
+    pub fn note_attributes(&self, asker: Asker) {
+        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.in_a_row = 0);
+    }
+
+    /// If this lookup is of a rename's new name: the old name, and what the kernel has for it.
+    pub fn source(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<(Place, Entry)> {
+        let threads = &self.0.lock().threads;
+        let thread = threads.get(&key(asker))?;
+        let (place, found) = thread.found.iter().take(thread.in_a_row).find(|(at, _)| !is(at, dir, name))?;
+        Some((place.clone(), (*found)?))
+    }
+
+    /// What the kernel has for a name that is about to change. `None` if it has nothing, or we don't know.
+    pub fn take(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Entry> {
+        let threads = &mut self.0.lock().threads;
+        let thread = threads.get_mut(&key(asker))?;
+        thread.in_a_row = 0;
+        thread.found.remove(thread.found.iter().position(|(place, _)| is(place, dir, name))?)?.1
+    }
+}

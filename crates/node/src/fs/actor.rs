@@ -1,0 +1,236 @@
+//! Judges a change in the transaction that makes it.
+//!
+//! A kernel checks permissions under locks that hold only on its own machine. By the time that its request comes, another
+//! node may have changed the file's owner or mode, or put another file under the name. So the kernel's word stands only
+//! for a file that it *surely* judged by the permissions that the file has now. For any other we apply Linux's rules ourselves.
+//!
+//! Ours can't simply replace the kernel's, since a request doesn't carry its caller's groups or capabilities. We can't see
+//! those outside our process namespace, nor where the kernel acts with another's, as overlayfs and the NFS server do.
+
+use std::ops::Range;
+
+use shoal_format::Ino;
+use shoal_format::inode::FileType;
+
+use super::attrs::{GROUP_EXECUTE, SET_GID, SET_UID};
+use super::{ACCESS_ACL, Caller, File, SetAttr, SetTime};
+use crate::Error;
+use crate::txn::{Step, Txn};
+
+const STICKY: u16 = 0o1000;
+
+/// On whose behalf a change is made.
+#[derive(Debug, Clone)]
+pub struct Actor {
+    pub uid: u32,
+    pub gid: u32,
+    /// The supplementary ones. `None` if they can't be seen, and then nor can all its powers.
+    pub groups: Option<Vec<u32>>,
+    pub powers: Powers,
+    /// What its kernel has been told of the files that it checked for this change.
+    pub told: Vec<Told>,
+}
+
+/// The capabilities that bear on files.
+#[derive(Debug, Clone, Default)]
+pub struct Powers {
+    pub chown: bool,
+    pub dac_override: bool,
+    pub dac_read_search: bool,
+    pub fowner: bool,
+    pub fsetid: bool,
+    /// In a user namespace they count only over the files of its users and groups.
+    pub within: Option<[Vec<Range<u64>>; 2]>,
+}
+
+/// The mode, user and group.
+pub type Permissions = (u16, u32, u32);
+
+#[derive(Debug, Clone, Copy)]
+pub struct Told {
+    pub ino: Ino,
+    pub last: Permissions,
+    /// The kernel has had no ACL for it, and no other permissions but through its own changes.
+    pub is_steady: bool,
+    /// Likewise, no other group.
+    pub has_one_group: bool,
+}
+
+impl Powers {
+    pub const ALL: Powers = Powers {
+        chown: true,
+        dac_override: true,
+        dac_read_search: true,
+        fowner: true,
+        fsetid: true,
+        within: None,
+    };
+}
+
+fn permit(may: bool) -> Step<()> {
+    if may { Ok(()) } else { Err(Error::NotPermitted.into()) }
+}
+
+impl Actor {
+    /// A program that links this library. It holds the keys to the disk anyway.
+    pub const ROOT: &Actor =
+        &Actor { uid: 0, gid: 0, groups: Some(Vec::new()), powers: Powers::ALL, told: Vec::new() };
+
+    /// What the kernel was last told of `file`, if that is still true.
+    fn told_of(&self, file: &File) -> Option<&Told> {
+        self.told.iter().find(|told| told.ino == file.ino && told.last == (file.mode, file.uid, file.gid))
+    }
+
+    /// Whether the kernel surely judged by the file's present permissions.
+    fn is_vouched_for(&self, txn: &Txn, file: &File) -> Step<bool> {
+        Ok(self.told_of(file).is_some_and(|told| told.is_steady) && file.xattr(txn, ACCESS_ACL)?.is_none())
+    }
+
+    fn maps(&self, which: usize, id: u32) -> bool {
+        let within = self.powers.within.as_ref();
+        within.is_none_or(|ids| ids[which].iter().any(|ids| ids.contains(&id.into())))
+    }
+
+    fn has(&self, power: bool, file: &File) -> bool {
+        power && self.maps(0, file.uid) && self.maps(1, file.gid)
+    }
+
+    fn acts_as_owner(&self, file: &File) -> bool {
+        self.uid == file.uid || self.powers.fowner && self.maps(0, file.uid)
+    }
+
+    /// The kernel has found that it is, unless it went by a former group of `file`.
+    fn is_in(&self, group: u32, file: &File) -> bool {
+        let is_same_group =
+            |told: &Told| told.ino == file.ino && told.has_one_group && told.last.2 == file.gid;
+        group == self.gid
+            || match &self.groups {
+                Some(groups) => groups.contains(&group),
+                None => self.told.iter().any(is_same_group),
+            }
+    }
+
+    /// Whether a set-group-ID bit that it asks for stays, on a file that has the group of `file`.
+    pub(super) fn keeps_set_gid(&self, txn: &Txn, file: &File) -> Step<bool> {
+        Ok(self.is_in(file.gid, file)
+            || self.has(self.powers.fsetid, file)
+            || self.is_vouched_for(txn, file)?)
+    }
+
+    /// By the file's mode and ACL. `None` if that depends on what we can't see.
+    fn may(&self, txn: &Txn, file: &File, wanted: u16) -> Step<Option<bool>> {
+        let only_reads = wanted == Caller::READ && self.powers.dac_read_search;
+        if self.has(self.powers.dac_override || only_reads, file) {
+            return Ok(Some(true));
+        }
+        let acl = file.xattr(txn, ACCESS_ACL)?;
+        let may_with = |groups: &[u32]| {
+            let groups = [groups, &[self.gid]].concat();
+            Caller { uid: self.uid, groups, ..Caller::ROOT }.may(wanted, file, acl.as_deref())
+        };
+        Ok(match &self.groups {
+            Some(groups) => Some(may_with(groups)),
+            None => (acl.is_none() && may_with(&[]) && may_with(&[file.gid])).then_some(true),
+        })
+    }
+
+    fn check_access(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+        match self.may(txn, file, wanted)? {
+            Some(true) => Ok(()),
+            _ if self.is_vouched_for(txn, file)? => Ok(()),
+            Some(false) => Err(Error::Denied.into()),
+            // The kernel asks before each such check. If it was told what no longer holds, it must check again.
+            None if self.told_of(file).is_some() => Ok(()),
+            None => Err(Error::Stale.into()),
+        }
+    }
+
+    /// For adding a name to `dir`.
+    pub(super) fn check_adding(&self, txn: &Txn, dir: &File) -> Step<()> {
+        self.check_access(txn, dir, Caller::WRITE | Caller::SEARCH)
+    }
+
+    /// For taking a name of `file` out of `dir`.
+    pub(super) fn check_removal(&self, txn: &Txn, dir: &File, file: &File) -> Step<()> {
+        self.check_adding(txn, dir)?;
+        let is_theirs = [dir.uid, file.uid].contains(&self.uid) || self.has(self.powers.fowner, file);
+        permit(
+            dir.mode & STICKY == 0
+                || is_theirs
+                || self.is_vouched_for(txn, dir)? && self.is_vouched_for(txn, file)?,
+        )
+    }
+
+    /// For giving a directory another parent.
+    pub(super) fn check_moving(&self, txn: &Txn, dir: &File) -> Step<()> {
+        self.check_access(txn, dir, Caller::WRITE)
+    }
+
+    /// For an `open` that was to make a file in `dir`, and has found one. The kernel has checked nothing.
+    /// `protection` is its setting `fs.protected_regular`.
+    pub(super) fn check_opening(
+        &self,
+        txn: &Txn,
+        dir: &File,
+        file: &File,
+        wanted: u16,
+        protection: u8,
+    ) -> Step<()> {
+        let is_shared = dir.mode & 0o002 != 0 && protection >= 1 || dir.mode & 0o020 != 0 && protection >= 2;
+        let is_protected = dir.mode & STICKY != 0 && is_shared && ![dir.uid, self.uid].contains(&file.uid);
+        match self.may(txn, file, wanted)? {
+            Some(true) if !is_protected => Ok(()),
+            Some(_) => Err(Error::Denied.into()),
+            None => Err(Error::Stale.into()),
+        }
+    }
+
+    /// For setting an attribute, or removing one.
+    pub(super) fn check_xattr(&self, txn: &Txn, file: &File, name: &[u8], is_set: bool) -> Step<()> {
+        if self.is_vouched_for(txn, file)? {
+            Ok(())
+        } else if name.starts_with(b"system.") {
+            permit(self.acts_as_owner(file))
+        } else if name.starts_with(b"user.") {
+            permit(!file.is_dir() || file.mode & STICKY == 0 || self.acts_as_owner(file))?;
+            self.check_access(txn, file, Caller::WRITE)
+        } else {
+            // The rest take a capability, which in a user namespace reaches only so far. Any writer's kernel may remove one.
+            permit(!is_set || self.has(true, file))
+        }
+    }
+
+    /// Gives what is to be done for the kernel's request `set`.
+    pub(super) fn check_setting(&self, txn: &Txn, file: &File, set: &SetAttr) -> Step<SetAttr> {
+        let mut set = set.clone();
+        let is_given = set.uid.is_some() || set.gid.is_some();
+        set.drop_privileges |= set.size.is_some() && !(self.powers.fsetid && self.powers.within.is_none());
+        if self.is_vouched_for(txn, file)? {
+            return Ok(set);
+        }
+        // No system call sets a mode along with these. It is one that the kernel once had, without its set-ID bits.
+        if (is_given || set.size.is_some()) && (self.groups.is_some() || self.told_of(file).is_none()) {
+            set.drop_privileges |= set.mode.take().is_some();
+        }
+        let (is_owner, may_give) = (self.uid == file.uid, self.has(self.powers.chown, file));
+        permit(may_give || set.uid.is_none_or(|uid| is_owner && uid == file.uid))?;
+        permit(may_give || set.gid.is_none_or(|gid| is_owner && (gid == file.gid || self.is_in(gid, file))))?;
+        if let Some(mode) = &mut set.mode {
+            // The kernel clears those bits on a writer's behalf too, and that looks like a `chmod`.
+            let cleared = SET_UID | if file.mode & GROUP_EXECUTE != 0 { SET_GID } else { 0 };
+            let only_clears = *mode != file.mode && *mode == file.mode & !cleared;
+            permit(self.acts_as_owner(file) || only_clears && file.file_type == FileType::Regular)?;
+            if !only_clears && !self.keeps_set_gid(txn, file)? {
+                *mode &= !SET_GID;
+            }
+        }
+        match [set.atime, set.mtime] {
+            _ if self.acts_as_owner(file) => {}
+            [None, None] => {}
+            [None, Some(SetTime::Now)] if set.size.is_some() => {}
+            [Some(SetTime::Now), Some(SetTime::Now)] => self.check_access(txn, file, Caller::WRITE)?,
+            _ => permit(false)?,
+        }
+        Ok(set)
+    }
+}

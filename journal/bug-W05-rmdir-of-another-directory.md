@@ -1,0 +1,12 @@
+# W5: after a racing `rmdir`, a full directory listed as empty
+
+**How it showed.** One node called `rmdir` while another exchanged that name with an empty directory's. The empty one was removed, and on the first node the full one then listed nothing.
+
+**Cause.** On success the kernel marks as dead the directory that it had looked up, and we had removed whichever had the name.
+
+**Fix.** The mount remembers each thread's last lookups (`fuse/sightings.rs`), and gives `rmdir` and `rename` the directories that the kernel has. If the name leads elsewhere and
+such a directory still exists, nothing changes. The answer is `ESTALE`, on which the kernel makes the call again.
+
+**Tests.** The trial `rmdir-spares-the-other-directory`, and `posix::races`.
+
+**Cost.** The kernel tries again only once, so a call that loses this race twice running gives `ESTALE`, as posix.md says of directories that several nodes move at once.
