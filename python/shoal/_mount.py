@@ -6,6 +6,7 @@ import errno
 import os
 import weakref
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 from . import _native
@@ -19,17 +20,19 @@ class Mount(Volume[Path]):
     """What lies beneath `root`, which is any directory of a mount, with the rights of whoever runs this.
 
     Searches give absolute paths, which any library can open, and the other methods take those too.
+    It keeps to the directory that it opened, even if that is moved or unmounted.
     """
 
     def __init__(self, root: AnyPath) -> None:
         self.root = Path(os.path.realpath(root, strict=True))
-        # If the mount dies with our changes and another takes its place, it is this one that we sync,
-        # and that fails.
+        # Every call starts from this, and never from `root`. That may come to be the bare directory, or another mount,
+        # which our sync wouldn't cover.
         self._fd = os.open(self.root, os.O_RDONLY | os.O_DIRECTORY)
         self._release = weakref.finalize(self, os.close, self._fd)
         # Other threads and exit handlers may still be using it then.
         self._release.atexit = False
-        if not _is_shoal(self._fd):
+        self._device = os.fstat(self._fd).st_dev
+        if not _is_shoal(self._device):
             raise OSError(errno.EINVAL, "not a Shoal mount", os.fspath(root))
 
     def __repr__(self) -> str:
@@ -39,30 +42,33 @@ class Mount(Volume[Path]):
         return type(self), (self.root,)
 
     def tags(self, path: AnyPath) -> dict[str, str]:
-        path, tags = self._locate(path), {}
-        for name in os.listxattr(path):
-            try:
-                if name.startswith(_PREFIX):
-                    tags[name.removeprefix(_PREFIX)] = os.getxattr(path, name).decode("utf-8", "surrogateescape")
-            except OSError as error:
-                # Unless it has just been removed.
-                if error.errno != errno.ENODATA:
-                    raise
+        tags = {}
+        with self._at(path) as place:
+            for name in os.listxattr(place):
+                try:
+                    if name.startswith(_PREFIX):
+                        tags[name.removeprefix(_PREFIX)] = os.getxattr(place, name).decode("utf-8", "surrogateescape")
+                except OSError as error:
+                    # Unless it has just been removed.
+                    if error.errno != errno.ENODATA:
+                        raise
         return tags
 
     def read(self, path: AnyPath) -> bytes:
-        with open(self._locate(path), "rb", buffering=0) as file:
+        with self._at(path) as place, open(place, "rb", buffering=0) as file:
             return file.read()
 
     def exists(self, path: AnyPath) -> bool:
         try:
-            os.lstat(self._locate(path))
+            with self._at(path) as place:
+                os.lstat(place)
         except (FileNotFoundError, NotADirectoryError):
             return False
         return True
 
     def remove(self, path: AnyPath) -> None:
-        os.unlink(self._locate(path))
+        with self._at(path) as place:
+            os.unlink(place)
 
     def sync(self) -> None:
         self._check_open()
@@ -79,14 +85,25 @@ class Mount(Volume[Path]):
         if not self._release.alive:
             raise ValueError("the volume is closed")
 
-    def _locate(self, path: AnyPath) -> str:
+    @contextmanager
+    def _at(self, path: AnyPath) -> Iterator[str]:
+        """The way to `path` from our descriptor. An error about that names the path instead."""
         self._check_open()
         root = os.path.join(self.root, "")
-        whole = os.path.join(root, path)
-        # An absolute path may lead here through a symbolic link.
-        if not whole.startswith(root) and not (os.path.realpath(whole) + "/").startswith(root):
-            raise ValueError(f"{whole} is not under {self.root}")
-        return whole
+        whole = inside = os.path.join(root, path)
+        if not whole.startswith(root):
+            # An absolute path may lead here through a symbolic link.
+            above = (os.path.join(os.path.realpath(it), whole[len(it) :].lstrip("/")) for it in _beginnings(whole))
+            inside = next((it for it in above if it.startswith(root)), "")
+            if not inside or not (os.path.realpath(whole) + "/").startswith(root):
+                raise ValueError(f"{whole} is not under {self.root}")
+        start = f"/proc/self/fd/{self._fd}/"
+        try:
+            yield start + (inside[len(root) :] or ".")
+        except OSError as error:
+            if isinstance(error.filename, str) and error.filename.startswith(start):
+                raise OSError(error.errno, error.strerror, whole) from None
+            raise
 
     def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
         try:
@@ -98,42 +115,59 @@ class Mount(Volume[Path]):
             super()._create(path, contents, tags)
 
     def _create_in_pieces(self, path: AnyPath, pieces: Iterator[bytes], tags: Tags) -> None:
-        path, xattrs = self._locate(path), _native.xattrs(tags)
-        try:
-            fd = _open_unnamed(os.path.dirname(path))
-        except OSError as error:
-            raise OSError(error.errno, error.strerror, path) from None
-        try:
-            for piece in pieces:
-                while piece:
-                    piece = piece[os.write(fd, piece) :]
-            for name, value in xattrs:
-                os.setxattr(fd, name, value)
+        xattrs = _native.xattrs(tags)
+        with self._at(path) as place:
             try:
-                # Only with a descriptor does Python ask for the link in /proc to be followed.
-                os.link(f"/proc/self/fd/{fd}", path, dst_dir_fd=self._fd)
+                fd = self._open_unnamed(os.path.dirname(place))
             except OSError as error:
-                raise OSError(error.errno, error.strerror, path) from None
-        finally:
+                raise OSError(error.errno, error.strerror, place) from None
+            try:
+                for piece in pieces:
+                    while piece:
+                        piece = piece[os.write(fd, piece) :]
+                for name, value in xattrs:
+                    os.setxattr(fd, name, value)
+                try:
+                    # Only with a descriptor does Python ask for the link in /proc to be followed.
+                    os.link(f"/proc/self/fd/{fd}", place, dst_dir_fd=self._fd)
+                except OSError as error:
+                    raise OSError(error.errno, error.strerror, place) from None
+            finally:
+                os.close(fd)
+
+    def _open_unnamed(self, directory: str) -> int:
+        try:
+            fd = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+        except FileNotFoundError:
+            os.makedirs(directory, exist_ok=True)
+            fd = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+        try:
+            # A link or a mount has led elsewhere, and our sync would vouch for a file that it doesn't cover.
+            if os.fstat(fd).st_dev != self._device:
+                raise OSError(errno.EXDEV, "not on this Shoal mount")
+        except BaseException:
             os.close(fd)
+            raise
+        return fd
 
     def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None:
-        path = self._locate(path)
-        for name, value in xattrs:
-            try:
-                os.removexattr(path, name) if value is None else os.setxattr(path, name, value)
-            except OSError as error:
-                if error.errno != errno.ENODATA:
-                    raise
+        with self._at(path) as place:
+            for name, value in xattrs:
+                try:
+                    os.removexattr(place, name) if value is None else os.setxattr(place, name, value)
+                except OSError as error:
+                    if error.errno != errno.ENODATA:
+                        raise
 
     def _index(self) -> _native.Index:
         self._check_open()
-        return _native.Index(self.root)
+        return _native.Index(Path(f"/proc/self/fd/{self._fd}"))
 
     def _directory(self, path: AnyPath) -> int:
-        place = os.path.join(self._locate(path), "")
-        found = os.stat(place)
-        if found.st_dev != os.fstat(self._fd).st_dev or not Path(place).resolve().is_relative_to(self.root):
+        with self._at(path) as place:
+            found = os.stat(os.path.join(place, ""))
+            is_beneath = Path(place).resolve().is_relative_to(Path(f"/proc/self/fd/{self._fd}").resolve())
+        if found.st_dev != self._device or not is_beneath:
             raise ValueError(f"{os.fspath(path)} is not a directory of {self.root}")
         return found.st_ino
 
@@ -141,16 +175,12 @@ class Mount(Volume[Path]):
         return self.root / found
 
 
-def _open_unnamed(directory: str) -> int:
-    try:
-        return os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
-    except FileNotFoundError:
-        os.makedirs(directory, exist_ok=True)
-        return os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+def _beginnings(path: str) -> Iterator[str]:
+    """Of an absolute path, each that ends with one of its names, shortest first."""
+    return (path[:end] for end in range(1, len(path) + 1) if path[end : end + 1] in ("", "/"))
 
 
-def _is_shoal(fd: int) -> bool:
-    device = os.fstat(fd).st_dev
+def _is_shoal(device: int) -> bool:
     number = f"{os.major(device)}:{os.minor(device)}".encode()
     with open("/proc/self/mountinfo", "rb") as table:
         mounts = (line.split() for line in table)

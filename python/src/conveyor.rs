@@ -17,11 +17,11 @@ use futures::future::{AbortHandle, abortable, join, poll_immediate};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use shoal_format::Ino;
-use shoal_node::{Error, Result};
+use shoal_node::Error;
 
 use crate::errors::{os_error, value_error};
 use crate::fork::Unforked;
-use crate::joined::{Joined, split};
+use crate::joined::Joined;
 use crate::text::{Xattrs, relative, xattrs};
 
 /// Python waits while the files that it has given weigh more than this.
@@ -112,10 +112,9 @@ impl Conveyor {
 async fn carry(joined: Arc<Joined>, files: Receiver<File>, skips_existing: bool, tally: Arc<Tally>) {
     while let Ok(first) = files.recv() {
         std::thread::sleep(NAP);
-        // Neighbours mostly share a directory. It is found anew after each pause.
-        let (mut last, mut prepared) = (None, VecDeque::from([first]));
+        let mut prepared = VecDeque::from([first]);
         while let Some(file) = prepared.pop_front().or_else(|| files.try_recv().ok()) {
-            let mut creating = pin!(create(&joined, &file, &mut last));
+            let mut creating = pin!(joined.create(&file.path, &file.contents, &file.xattrs));
             let created = match poll_immediate(&mut creating).await {
                 Some(created) => created,
                 // It may be waiting for its name in a shared directory, and then so would each of the next.
@@ -134,13 +133,4 @@ async fn carry(joined: Arc<Joined>, files: Receiver<File>, skips_existing: bool,
             tally.weight.fetch_sub(TARE + file.contents.len(), SeqCst);
         }
     }
-}
-
-async fn create(joined: &Joined, file: &File, last: &mut Option<(Vec<u8>, Ino)>) -> Result<()> {
-    let (dirs, name) = split(&file.path);
-    let dir = match last {
-        Some((known, dir)) if known == dirs => *dir,
-        _ => last.insert((dirs.to_vec(), joined.make_directories(dirs).await?)).1,
-    };
-    joined.create(dir, name, &file.contents, &file.xattrs).await
 }

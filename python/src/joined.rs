@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use shoal_format::Ino;
-use shoal_node::{Aim, Error, FileType, New, Node, Owner, Result};
+use shoal_format::tag::XATTR_PREFIX;
+use shoal_node::{Aim, Error, Existing, FileType, New, Node, Owner, Result};
 
 use crate::text::Xattrs;
 
@@ -18,9 +19,12 @@ impl Joined {
         New { owner: self.owner, umask: self.umask, ..new }
     }
 
-    pub async fn create(&self, dir: Ino, name: &[u8], contents: &[u8], xattrs: &Xattrs) -> Result<()> {
-        let new = New { contents, xattrs: &borrowed(xattrs), ..self.owned(New::file(0o666)) };
-        self.node.create(dir, name, new).await.map(drop)
+    /// The path is followed for each file, since another node may have moved the last one's directory.
+    pub async fn create(&self, path: &[u8], contents: &[u8], xattrs: &Xattrs) -> Result<()> {
+        let ((dirs, name), xattrs) = (split(path), &borrowed(xattrs));
+        let create =
+            |dir| self.node.create(dir, name, New { contents, xattrs, ..self.owned(New::file(0o666)) });
+        follow(|| self.make_directories(dirs), create).await.map(drop)
     }
 
     pub async fn create_unnamed(self: Arc<Self>, dir: Ino, xattrs: &Xattrs) -> Result<Open> {
@@ -31,6 +35,13 @@ impl Joined {
 
     /// Finds a directory, making it and those above it if need be.
     pub async fn make_directories(&self, path: &[u8]) -> Result<Ino> {
+        // A walk needs only the names, and not the directories' attributes. But it would follow `..`.
+        if !path.split(|&byte| byte == b'/').any(|name| name == b"..") {
+            match self.node.walk(Ino::ROOT, path, Aim::Pass).await {
+                Err(Error::NotFound | Error::Stale) => {}
+                found => return found,
+            }
+        }
         let mut at = Ino::ROOT;
         for name in path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
             let found = loop {
@@ -49,12 +60,56 @@ impl Joined {
         Ok(at)
     }
 
+    /// Keys and values.
+    pub async fn tags(&self, ino: Ino) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let mut tags = Vec::new();
+        for name in self.node.list_xattrs(ino).await? {
+            let Some(key) = name.strip_prefix(XATTR_PREFIX) else { continue };
+            match self.node.get_xattr(ino, &name).await {
+                // It has just been removed.
+                Err(Error::NoAttribute) => {}
+                value => tags.push((key.to_vec(), value?)),
+            }
+        }
+        Ok(tags)
+    }
+
+    /// A value of `None` removes the attribute, if it is there.
+    pub async fn change(&self, ino: Ino, xattrs: &[(Vec<u8>, Option<Vec<u8>>)]) -> Result<()> {
+        for (name, value) in xattrs {
+            match value {
+                Some(value) => self.node.set_xattr(ino, name, value, Existing::Either).await?,
+                None => match self.node.remove_xattr(ino, name).await {
+                    Err(Error::NoAttribute) => {}
+                    removed => removed?,
+                },
+            }
+        }
+        Ok(())
+    }
+
     /// On a mount it is the kernel that keeps tags off other kinds of file.
     pub async fn taggable(&self, path: &[u8], aim: Aim) -> Result<Ino> {
         let found = self.node.resolve_for(path, aim).await?;
         match found.file_type {
             FileType::Regular | FileType::Directory => Ok(found.ino),
             _ => Err(Error::Invalid("only files and directories have tags")),
+        }
+    }
+}
+
+/// Acts on the inode that a path leads to. If that is deleted meanwhile, another may have taken its name, which then
+/// was never missing. So the path is followed again, for as long as it leads somewhere new.
+pub async fn follow<T, F: Future<Output = Result<Ino>>, A: Future<Output = Result<T>>>(
+    find: impl Fn() -> F,
+    act: impl Fn(Ino) -> A,
+) -> Result<T> {
+    let mut gone = None;
+    loop {
+        let ino = find().await?;
+        match act(ino).await {
+            Err(Error::Stale) if gone.replace(ino) != Some(ino) => {}
+            outcome => return outcome,
         }
     }
 }

@@ -11,13 +11,12 @@ use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
 use shoal_cluster::Config;
 use shoal_env::Threads;
 use shoal_format::Ino;
-use shoal_format::tag::XATTR_PREFIX;
-use shoal_node::{Aim, Error, Existing, FileType, Node, Owner, Result};
+use shoal_node::{Aim, Error, FileType, Node, Owner, Result};
 
 use crate::conveyor::Conveyor;
 use crate::errors::{os_error, value_error};
 use crate::fork::{self, Unforked};
-use crate::joined::{Joined, Open, split};
+use crate::joined::{Joined, Open, follow, split};
 use crate::search::{Index, Way};
 use crate::text::{decode, relative, xattrs};
 use crate::wait::{Deadline, finish, in_background};
@@ -99,10 +98,7 @@ impl Library {
     /// For contents of at most a [`PIECE`].
     fn create(&self, path: &Bound<PyString>, contents: PyBackedBytes, tags: &Bound<PyAny>) -> PyResult<()> {
         let xattrs = xattrs(tags)?;
-        self.call(path, async move |joined, path| {
-            let (dirs, name) = split(&path);
-            joined.create(joined.make_directories(dirs).await?, name, &contents, &xattrs).await
-        })
+        self.call(path, async move |joined, path| joined.create(&path, &contents, &xattrs).await)
     }
 
     /// For many such files.
@@ -134,8 +130,9 @@ impl Library {
 
     fn read<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyBytes>> {
         let contents = self.call(path, async |joined, path| {
-            let ino = joined.node.resolve(&path).await?.ino;
-            joined.node.open(ino).await?;
+            let node = &joined.node;
+            let find = || async { Ok(node.resolve(&path).await?.ino) };
+            let ino = follow(find, |ino| async move { node.open(ino).await.map(|_| ino) }).await?;
             let (_open, mut contents) = (Open(joined.clone(), ino), Vec::new());
             loop {
                 let piece = joined.node.read(ino, contents.len() as u64, PIECE).await?;
@@ -157,23 +154,14 @@ impl Library {
 
     fn remove(&self, path: &Bound<PyString>) -> PyResult<()> {
         self.call(path, async |joined, path| {
-            let (_, name) = split(&path);
-            joined.node.unlink(joined.node.walk(Ino::ROOT, &path, Aim::Remove).await?, name).await
+            let (node, (_, name)) = (&joined.node, split(&path));
+            follow(|| node.walk(Ino::ROOT, &path, Aim::Remove), |dir| node.unlink(dir, name)).await
         })
     }
 
     fn tags<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyDict>> {
         let found = self.call(path, async |joined, path| {
-            let (ino, mut tags) = (joined.taggable(&path, Aim::Read).await?, Vec::new());
-            for name in joined.node.list_xattrs(ino).await? {
-                let Some(key) = name.strip_prefix(XATTR_PREFIX) else { continue };
-                match joined.node.get_xattr(ino, &name).await {
-                    // It has just been removed.
-                    Err(Error::NoAttribute) => {}
-                    value => tags.push((key.to_vec(), value?)),
-                }
-            }
-            Ok(tags)
+            follow(|| joined.taggable(&path, Aim::Read), |ino| joined.tags(ino)).await
         })?;
         let (py, tags) = (path.py(), PyDict::new(path.py()));
         found.iter().try_for_each(|(key, value)| tags.set_item(decode(py, key)?, decode(py, value)?))?;
@@ -183,17 +171,7 @@ impl Library {
     /// A value of `None` removes the attribute, if it is there.
     fn change(&self, path: &Bound<PyString>, xattrs: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> PyResult<()> {
         self.call(path, async move |joined, path| {
-            let ino = joined.taggable(&path, Aim::Write).await?;
-            for (name, value) in xattrs {
-                match value {
-                    Some(value) => joined.node.set_xattr(ino, &name, &value, Existing::Either).await?,
-                    None => match joined.node.remove_xattr(ino, &name).await {
-                        Err(Error::NoAttribute) => {}
-                        removed => removed?,
-                    },
-                }
-            }
-            Ok(())
+            follow(|| joined.taggable(&path, Aim::Write), |ino| joined.change(ino, &xattrs)).await
         })
     }
 

@@ -5,9 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures::executor::block_on;
 use pyo3::prelude::*;
@@ -27,14 +31,19 @@ pub struct Index(pub Way);
 
 #[derive(Clone)]
 pub enum Way {
-    Mount(PathBuf),
+    /// The directory itself, since its path may come to lead elsewhere.
+    Mount(Arc<File>),
     Node(Node),
+}
+
+fn path_to(dir: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", dir.as_raw_fd()).into()
 }
 
 impl Way {
     fn hits(&self, query: Query, after: Ino) -> io::Result<Stream<Hit>> {
         Ok(match self {
-            Way::Mount(root) => Box::new(shoal_fuse::query_after(root, query, after)?),
+            Way::Mount(root) => Box::new(shoal_fuse::query_after(&path_to(root), query, after)?),
             Way::Node(node) => {
                 let mut search = node.search_after(query, after);
                 Box::new(std::iter::from_fn(move || block_on(search.next()).map_err(io_error).transpose()))
@@ -44,7 +53,7 @@ impl Way {
 
     fn counts(&self, key: Option<&[u8]>) -> io::Result<Stream<Count>> {
         Ok(match self {
-            Way::Mount(root) => Box::new(shoal_fuse::counts(root, key)?),
+            Way::Mount(root) => Box::new(shoal_fuse::counts(&path_to(root), key)?),
             Way::Node(node) => {
                 let mut counts = node.counts(key, Ino::ROOT, Caller::ROOT);
                 Box::new(std::iter::from_fn(move || block_on(counts.next()).map_err(io_error).transpose()))
@@ -66,8 +75,10 @@ impl Index {
 #[pymethods]
 impl Index {
     #[new]
-    fn of_mount(root: PathBuf) -> Self {
-        Self(Way::Mount(root))
+    fn of_mount(root: PathBuf) -> io::Result<Self> {
+        // This asks the mount nothing, so it doesn't wait for one that is stuck.
+        let root = File::options().read(true).custom_flags(libc::O_PATH).open(root)?;
+        Ok(Self(Way::Mount(Arc::new(root))))
     }
 
     fn search(

@@ -208,3 +208,21 @@ def test_what_is_no_volume_is_refused(tmp_path):
     pytest.raises(FileNotFoundError, shoal.Node, "absent.toml").match("absent.toml")
     pytest.raises(ConnectionError, shoal.Node, tmp_path / "far.toml").match("127.0.0.1:1")
     assert pickle.loads(pickle.dumps(shoal.Mount(OTHER))).root == OTHER.absolute()
+
+
+def test_a_mount_keeps_to_its_directory_when_that_is_moved(own):
+    (OTHER / own).mkdir()
+    with shoal.Mount(OTHER / own) as volume:
+        (OTHER / own).rename(OTHER / f"{own}-moved")
+        (OTHER / own).mkdir()
+        volume.write("sub/file", b"ours", {own: "1"})
+        assert [volume.read(path) for path in volume.search(f"{own}=1", under="sub")] == [b"ours"]
+        pytest.raises(FileNotFoundError, volume.tags, "absent").match(f"{own}/absent")
+    assert found_elsewhere(f"{own}=1") == [f"{own}-moved/sub/file"]
+
+
+def test_a_mount_writes_nothing_that_its_sync_would_not_cover(own, tmp_path):
+    (OTHER / own).symlink_to(tmp_path)
+    with shoal.Mount(MOUNT) as volume:
+        pytest.raises(OSError, volume.ingest, [(f"{own}/file", b"", {})]).match("not on this Shoal mount")
+    assert list(tmp_path.iterdir()) == []

@@ -83,6 +83,9 @@ pub enum Lane {
     Search(usize),
     /// Tasks that do, such as merges. They delay no task of the other lane.
     Bulk,
+    /// A mount's work on searches, of which any user can ask any amount. It delays neither the lease nor a commit.
+    /// First hits have a thread apart from long searches.
+    Query { is_long: bool },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -62,6 +62,8 @@ pub struct RealHost {
     prompt: Vec<Background>,
     first_transfer: usize,
     bulk: Background,
+    /// Started when they are first needed, since most nodes never search.
+    queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
 }
 
@@ -112,7 +114,10 @@ impl RealHost {
         };
         let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
-        Ok(Env::new(Arc::new(Self { prompt, first_transfer, bulk, keys }), Arc::default()))
+        Ok(Env::new(
+            Arc::new(Self { prompt, first_transfer, bulk, queries: Default::default(), keys }),
+            Arc::default(),
+        ))
     }
 
     /// `CLOCK_BOOTTIME`, because a lease must run out while the machine is suspended too.
@@ -188,6 +193,11 @@ impl Host for RealHost {
                 threads.get(place % threads.len().max(1)).unwrap_or(&self.prompt[0]).1.spawn(task)
             }
             Lane::Bulk => self.bulk.1.spawn(task),
+            Lane::Query { is_long } => {
+                let start = || Background::new(&mut Builder::new_multi_thread(), "query", 1, 0, 0).ok();
+                let thread = self.queries[usize::from(is_long)].get_or_init(start);
+                thread.as_ref().unwrap_or(&self.bulk).1.spawn(task)
+            }
         };
     }
 

@@ -40,6 +40,11 @@ pub struct Commits {
 }
 
 impl Commits {
+    /// How many open sets have been frozen, and how many of those are committed.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.frozen, self.done)
+    }
+
     /// The counter of the commit in flight.
     pub fn in_flight(&self) -> Option<u64> {
         (self.frozen > self.done).then(|| self.frozen - self.inherited)

@@ -19,6 +19,7 @@ use crate::clause::{Clause, Stream};
 use crate::scout::Scout;
 
 /// The steps after which a caller gets control back, with or without matches. They take some 10 ms.
+/// Each counts once for every two conditions.
 const TURN: u64 = 2048;
 /// How many inode numbers are settled at once, when all are candidates.
 const STRIDE: u64 = 4096;
@@ -128,14 +129,24 @@ impl Matches {
             // Set first, since a step that is dropped half way leaves the streams in no state to go on.
             self.failure = Some(Error::Volume("a search was resumed after it was abandoned".into()));
             self.failure = self.step(from, most, &mut is_patient).await.err();
-            self.steps += 1;
-            if self.steps.is_multiple_of(TURN) {
+            let turn = self.steps / TURN;
+            self.steps += self.streams.len().div_ceil(2).max(1) as u64;
+            if self.steps / TURN > turn {
                 break;
             }
         }
         match &self.failure {
             Some(error) if self.ready.is_empty() => Err(error.clone()),
             _ => Ok(self.ready.drain(..most.min(self.ready.len())).collect()),
+        }
+    }
+
+    /// Gives none below `least` from now on.
+    pub fn skip_to(&mut self, least: Ino) {
+        self.ready.retain(|ino| *ino >= least);
+        if self.failure.is_none() {
+            self.from = self.from.map(|from| from.max(least));
+            self.leap();
         }
     }
 

@@ -24,6 +24,10 @@ use crate::lists::{Lists, Scope};
 /// The first window is small, so that a few huge tags give their first files soon. Later ones grow.
 const FIRST_BYTES: usize = 16 << 10;
 const GROWTH: usize = 8;
+/// A window that holds a few files would take a pass for each few, and so time by the square of their number. So however
+/// little it is allowed, it may double at every other pass, from the one size to the other.
+const LEAST_BYTES: usize = 16;
+const ROOMY_BYTES: usize = 1 << 20;
 /// Every pass has to visit every tag, so with many of them a small window saves nothing.
 const BYTES_PER_TAG: usize = 16;
 /// The most entries that wait, unsorted, to be flipped together.
@@ -48,6 +52,8 @@ pub struct Window {
     files: RoaringTreemap,
     /// What it may take.
     bytes: usize,
+    /// How many came before it.
+    number: u32,
 }
 
 impl Sweep {
@@ -66,17 +72,19 @@ impl Sweep {
     pub async fn files(&mut self, Ino(mut from): Ino) -> Result<Vec<Posting>> {
         while !self.is_near(Ino(from)) {
             let last = self.window.take();
+            let number = last.as_ref().map_or(0, |last| last.number.saturating_add(1));
+            self.most_bytes = self.most_bytes.max(ROOMY_BYTES.min(LEAST_BYTES << (number / 2).min(16)));
             let bytes = last.as_ref().map_or(FIRST_BYTES, |last| GROWTH * last.bytes).min(self.most_bytes);
             from = last.filter(|last| last.inos.contains(&from)).map_or(from, |last| last.inos.end() + 1);
-            self.window = Some(Box::pin(self.pass(from, bytes)).await?);
+            self.window = Some(Box::pin(self.pass(from, bytes, number)).await?);
         }
         let mut files = self.window.as_ref().expect("it is near").files.iter();
         files.advance_to(from);
         Ok(files.take(LIST).map(|ino| (Ino(ino), Change::Added)).collect())
     }
 
-    async fn pass(&self, from: u64, bytes: usize) -> Result<Window> {
-        let window = Window { inos: from..=u64::MAX, files: RoaringTreemap::new(), bytes };
+    async fn pass(&self, from: u64, bytes: usize, number: u32) -> Result<Window> {
+        let window = Window { inos: from..=u64::MAX, files: RoaringTreemap::new(), bytes, number };
         let pass = Mutex::new(Pass { window, waiting: Vec::new(), tags: 0, most_bytes: self.most_bytes });
         // The youngest first, since they are the first to be compacted away.
         let reads = (0..self.bodies.len()).rev().map(|body| self.read(&self.bodies[body], from, &pass));
@@ -138,7 +146,7 @@ impl Pass {
     }
 
     fn flip(&mut self) {
-        let Window { inos, files, bytes } = &mut self.window;
+        let Window { inos, files, bytes, .. } = &mut self.window;
         self.waiting.sort_unstable();
         let odd = self.waiting.chunk_by(|a, b| a == b).filter(|same| same.len() % 2 == 1).map(|same| same[0]);
         *files ^= RoaringTreemap::from_sorted_iter(odd).expect("they are sorted");

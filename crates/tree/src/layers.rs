@@ -169,6 +169,12 @@ impl Layers {
         keys.first()
     }
 
+    /// At most how many places in runs the [trails](Layers::trails) of sorted `keys` have.
+    pub fn looks(&self, keys: &[Key]) -> usize {
+        let place = |bound: &Key| keys.partition_point(|key| key < bound);
+        self.runs.iter().map(|run| place(&run.range.end).saturating_sub(place(&run.range.start))).sum()
+    }
+
     /// Where each of `keys`, which are sorted, may be.
     pub fn trails(&self, keys: &[Key]) -> Result<Vec<Trail>> {
         let shards = keys.iter().map(|key| self.shard_of(key)).collect::<Result<Vec<_>>>()?;

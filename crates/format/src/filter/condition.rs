@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
-use super::number::{self, Number};
+use super::number::{self, Limit, Number};
 use super::time::{self, Moment};
 use crate::Tag;
 use crate::catalog::Position;
@@ -33,8 +33,8 @@ pub struct Interval {
 
 #[derive(Debug, Clone, PartialEq)]
 enum Scale {
-    /// The nearest to each bound.
-    Numbers(f64, f64),
+    /// The low bound and the high one.
+    Numbers(Box<[Option<Limit>; 2]>),
     Dates(Range<Moment>),
 }
 
@@ -73,8 +73,10 @@ impl Condition {
                 let numbers = may_be_number.then(|| starting_with(at(&RANKED)));
                 numbers.into_iter().chain([starting_with(at(start))]).collect()
             }
-            Self::Within(Interval { scale: Scale::Numbers(low, high), .. }) => {
-                let [low, high] = [low, high].map(|bound| starting_with(at(&tag::rank(*bound))));
+            Self::Within(Interval { scale: Scale::Numbers(limits), .. }) => {
+                let [low, high] = [(&limits[0], f64::NEG_INFINITY), (&limits[1], f64::INFINITY)]
+                    .map(|(limit, none)| limit.as_ref().map_or(none, |limit| limit.nearest))
+                    .map(|nearest| starting_with(at(&tag::rank(nearest))));
                 vec![low.start..high.end]
             }
             Self::Within(Interval { scale: Scale::Dates(moments), .. }) => {
@@ -97,12 +99,12 @@ impl Condition {
 impl Interval {
     /// `None` unless the bounds are all numbers, or all dates.
     pub(super) fn new(key: Bytes, low: Bound<Bytes>, high: Bound<Bytes>) -> Option<Self> {
-        let nearest = |bound: &Bound<Bytes>, none| match bound {
-            Bound::Included(text) | Bound::Excluded(text) => number::nearest(text),
-            Bound::Unbounded => Some(none),
+        let limit = |bound: &Bound<Bytes>| match bound {
+            Bound::Included(text) | Bound::Excluded(text) => Limit::parse(text).map(Some),
+            Bound::Unbounded => Some(None),
         };
-        let scale = match (nearest(&low, f64::NEG_INFINITY), nearest(&high, f64::INFINITY)) {
-            (Some(low), Some(high)) => Scale::Numbers(low, high),
+        let scale = match (limit(&low), limit(&high)) {
+            (Some(low), Some(high)) => Scale::Numbers(Box::new([low, high])),
             _ => {
                 let start = match &low {
                     Bound::Included(text) => time::period(text)?.start,
@@ -123,14 +125,14 @@ impl Interval {
     fn contains(&self, value: &[u8]) -> bool {
         match &self.scale {
             Scale::Dates(moments) => time::moment(value).is_some_and(|moment| moments.contains(&moment)),
-            Scale::Numbers(low, high) => Number::parse(value).is_some_and(|number| {
-                let is_inside = |bound: &Bound<Bytes>, nearest, side| match bound {
-                    Bound::Included(text) => number.compare(Number { nearest, text }).reverse() != side,
-                    Bound::Excluded(text) => number.compare(Number { nearest, text }) == side,
-                    Bound::Unbounded => true,
+            Scale::Numbers(limits) => Number::parse(value).is_some_and(|number| {
+                let is_inside = |bound: &Bound<Bytes>, limit: &Option<Limit>, side| match (bound, limit) {
+                    (_, None) => true,
+                    (Bound::Excluded(_), Some(limit)) => number.compare(limit) == side,
+                    (_, Some(limit)) => number.compare(limit).reverse() != side,
                 };
-                is_inside(&self.low, *low, std::cmp::Ordering::Greater)
-                    && is_inside(&self.high, *high, std::cmp::Ordering::Less)
+                is_inside(&self.low, &limits[0], std::cmp::Ordering::Greater)
+                    && is_inside(&self.high, &limits[1], std::cmp::Ordering::Less)
             }),
         }
     }

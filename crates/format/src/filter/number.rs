@@ -10,8 +10,24 @@ pub fn nearest(text: &[u8]) -> Option<f64> {
 
 #[derive(Debug, Clone, Copy)]
 pub struct Number<'a> {
+    nearest: f64,
+    text: &'a [u8],
+}
+
+/// A number that many are compared with. It is taken apart once, so that its length doesn't count in each comparison.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Limit {
     pub nearest: f64,
-    pub text: &'a [u8],
+    sign: i8,
+    size: (i64, Vec<u8>),
+}
+
+impl Limit {
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let number = Number::parse(text)?;
+        let (sign, size) = number.exactly();
+        Some(Self { nearest: number.nearest, sign, size })
+    }
 }
 
 impl<'a> Number<'a> {
@@ -19,15 +35,15 @@ impl<'a> Number<'a> {
         Some(Self { nearest: nearest(text)?, text })
     }
 
-    pub fn compare(self, other: Number) -> Ordering {
-        match self.nearest.partial_cmp(&other.nearest) {
+    pub fn compare(self, limit: &Limit) -> Ordering {
+        match self.nearest.partial_cmp(&limit.nearest) {
             // Serial numbers, and times in nanoseconds, have more digits than an `f64`.
             Some(Ordering::Equal) | None => {
-                let ((sign, size), (other_sign, other_size)) = (self.exactly(), other.exactly());
-                sign.cmp(&other_sign).then(if sign < 0 {
-                    other_size.cmp(&size)
+                let (sign, size) = self.exactly();
+                sign.cmp(&limit.sign).then(if sign < 0 {
+                    limit.size.cmp(&size)
                 } else {
-                    size.cmp(&other_size)
+                    size.cmp(&limit.size)
                 })
             }
             Some(order) => order,

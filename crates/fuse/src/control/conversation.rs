@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
-use shoal_env::{Lane, Task, TimedOut, frame_onto};
+use shoal_env::{Env, Lane, Task, TimedOut, frame_onto};
 use shoal_format::{Ino, codec};
 use shoal_node::{Caller, Error, Node, Query, Retag, Search, Tagger};
 
@@ -19,7 +19,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Conversation {
     asked: Vec<u8>,
-    search: Option<Search>,
     slow: Option<Slow>,
     unsent: Bytes,
     /// Held for as long as any of those is.
@@ -35,20 +34,40 @@ struct Slow {
 }
 
 impl Slow {
-    fn start(node: &Node, work: impl Stream<Item = Result<Told, Error>> + Send + 'static) -> Self {
+    fn start(
+        node: &Node,
+        lane: Lane,
+        work: impl Stream<Item = Result<Told, Error>> + Send + 'static,
+    ) -> Self {
         let (sender, answers) = mpsc::channel(0);
-        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(|told| Ok(frame(told, false)));
-        Self { answers, _task: node.env().start(Lane::Bulk, work.forward(sender).map(drop)) }
+        let work = work.chain(stream::iter([Ok(Told::Complete)])).map(|told| Ok(frame(told)));
+        Self { answers, _task: node.env().start(lane, work.forward(sender).map(drop)) }
     }
 }
 
 /// The bytes of an answer, and whether nothing will follow them.
-fn frame(told: Result<Told, Error>, is_complete: bool) -> (Bytes, bool) {
+fn frame(told: Result<Told, Error>) -> (Bytes, bool) {
     let told = told.unwrap_or_else(|error| Told::Failed { errno: error.errno(), message: error.to_string() });
     match (frame_onto(&told, Vec::new()), told) {
         (bytes, Told::Complete | Told::Status(_) | Told::Failed { .. }) => (bytes.into(), true),
-        (bytes, _) if is_complete => (frame_onto(&Told::Complete, bytes).into(), true),
         (bytes, _) => (bytes.into(), false),
+    }
+}
+
+/// The next hits. A step that finds none isn't reported: that would tell the caller of matches which it may not know of.
+async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)>, Error> {
+    loop {
+        let lane = Lane::Query { is_long: !search.is_awaited() };
+        let stepping = env.start(lane, async move {
+            let told = search.step().await?.filter(|hits| !hits.is_empty()).map(|hits| Told::hits(&hits));
+            Ok::<_, Error>((told, search))
+        });
+        match stepping.await? {
+            (Some(told), search) => return Ok(Some((told, search))),
+            (None, search) if search.is_complete() => return Ok(None),
+            (None, stepped) => search = stepped,
+        }
+        shoal_env::yield_now().await;
     }
 }
 
@@ -66,7 +85,7 @@ async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<T
     Ok(tagger)
 }
 
-/// The node's one thread for slow work also has the commits, and often the search that finds these files. So a batch has
+/// The node's one thread for slow work also has the commits. So a batch has
 /// a thread of its own, which ends with the conversation. It is started from that one, to inherit its ordinary priority.
 ///
 /// The thread notices that end only when it next waits. So it has a `seat` of its own, or a user could pile them up.
@@ -109,9 +128,7 @@ impl Conversation {
             self.seat = Some(seats.take(asker)?);
         }
         let answer = self.exchange(node, seats, asker, (device, top), command, packet).await;
-        if answer.is_err()
-            || self.asked.is_empty() && self.search.is_none() && self.slow.is_none() && self.unsent.is_empty()
-        {
+        if answer.is_err() || self.asked.is_empty() && self.slow.is_none() && self.unsent.is_empty() {
             *self = Self::default();
         }
         answer
@@ -132,17 +149,17 @@ impl Conversation {
             return Ok(Vec::new());
         }
         if !self.asked.is_empty() {
-            (self.search, self.slow, self.unsent) = Default::default();
+            (self.slow, self.unsent) = Default::default();
             let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
             if let Err(error) = self.begin(node, seats, asker, place, ask).await {
-                self.unsent = frame(Err(error), true).0;
+                self.unsent = frame(Err(error)).0;
             }
         }
         if self.unsent.is_empty() {
             let (answer, is_last) = self.next(node).await;
             self.unsent = answer;
             if is_last {
-                (self.search, self.slow) = (None, None);
+                self.slow = None;
             }
         }
         Ok(wrap(&self.unsent.split_to(self.unsent.len().min(PACKET - 2))))
@@ -157,11 +174,13 @@ impl Conversation {
         ask: Ask,
     ) -> Result<(), Error> {
         match ask {
-            Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?))), true).0,
+            Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
             Ask::Search { filter, under, paths, limit, after } => {
                 let query =
                     Query { filter, top, under, paths, limit, caller: caller(node, asker, top).await? };
-                self.search = Some(node.search_after(query, after))
+                let (env, search) = (node.env().clone(), node.search_after(query, after));
+                let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
             }
             Ask::Retag { retag, paths } => {
                 if paths.iter().filter(|byte| **byte == 0).count() > MAX_PATHS {
@@ -169,42 +188,24 @@ impl Conversation {
                 }
                 let by = tagger(node, asker, top, device).await?;
                 let work = skipped(node.clone(), seats.take(asker)?, top, paths, retag, by);
-                self.slow = Some(Slow::start(node, stream::once(work)));
+                self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
                 let counts = node.counts(key.as_deref(), top, caller(node, asker, top).await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });
-                self.slow = Some(Slow::start(node, counts));
+                self.slow = Some(Slow::start(node, Lane::Query { is_long: true }, counts));
             }
         }
         Ok(())
     }
 
     async fn next(&mut self, node: &Node) -> (Bytes, bool) {
-        if let Some(search) = self.search.as_mut().filter(|search| search.is_awaited()) {
-            match search.step().await {
-                // To say so would tell the caller that there are matches which it may not know of.
-                Ok(Some(none)) if none.is_empty() => {}
-                hits => {
-                    let told = hits.map(|hits| hits.as_deref().map_or(Told::Complete, Told::hits));
-                    return frame(told, search.is_complete());
-                }
-            }
-        }
-        if let Some(search) = self.search.take() {
-            let hits = stream::try_unfold(search, async |mut search| {
-                let hits = search.next().await?;
-                shoal_env::yield_now().await;
-                Ok(hits.map(|hits| (Told::hits(&hits), search)))
-            });
-            self.slow = Some(Slow::start(node, hits));
-        }
-        let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked")), true) };
+        let Some(slow) = &mut self.slow else { return frame(Err(Error::Invalid("nothing was asked"))) };
         match node.env().timeout(PATIENCE, slow.answers.next()).await {
-            Ok(answer) => answer.unwrap_or_else(|| frame(Err(Error::Left), true)),
-            Err(TimedOut) => frame(Ok(Told::Working), false),
+            Ok(answer) => answer.unwrap_or_else(|| frame(Err(Error::Left))),
+            Err(TimedOut) => frame(Ok(Told::Working)),
         }
     }
 }

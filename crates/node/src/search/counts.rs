@@ -3,6 +3,9 @@
 //! It walks the index in the index's own order, and like a search goes on from where it was if a block
 //! has been reused. For root, from the volume's root, it only adds entries up. Otherwise it counts only
 //! the files that a search would give, which takes each file's inode.
+//!
+//! Going on is right for one value, whose entries are in order of inode. But a file can move from one value of a key to
+//! another, and so be met twice or never. So a key that one snapshot didn't last through is counted by a search instead.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -12,14 +15,15 @@ use serde::{Deserialize, Serialize};
 use shoal_disk::Error::Mismatch;
 use shoal_env::Mark;
 use shoal_format::catalog::Position;
-use shoal_format::filter::stretch_of_key;
+use shoal_format::filter::{Condition, stretch_of_key};
 use shoal_format::wire::Sought;
-use shoal_format::{Ino, Ptr, postings, tag};
+use shoal_format::{Filter, Ino, Malformed, Ptr, Tag, postings, tag};
 use shoal_tags::Terms;
 
 use super::metered::Metered;
 use super::sifter::Sifter;
 use super::snapshot::Snapshots;
+use super::{Query, Search};
 use crate::{Caller, Error, Node, Result};
 
 /// The entries that are counted before other tasks get a turn.
@@ -44,6 +48,8 @@ pub struct Counts {
     snapshots: Snapshots,
     /// The last, which may yet grow.
     open: Option<Count>,
+    /// For the files of that key, if it is being counted again.
+    recount: Option<Search>,
 }
 
 /// Some of the walk, which isn't counted until its files have been sifted.
@@ -59,10 +65,9 @@ struct Batch {
 impl Node {
     /// The values of `key`, or with none the keys, beneath `top` and as of no earlier than this call.
     pub fn counts(&self, key: Option<&[u8]>, top: Ino, caller: Caller) -> Counts {
-        self.core.with(|state| state.drain_rings());
         let (core, by_value, rest) = (Metered::new(&self.core), key.is_some(), Some(stretch_of_key(key)));
-        let (is_synced, terms, snapshots, open) = Default::default();
-        Counts { core, caller, top, by_value, rest, is_synced, terms, snapshots, open }
+        let (is_synced, terms, snapshots, open, recount) = Default::default();
+        Counts { core, caller, top, by_value, rest, is_synced, terms, snapshots, open, recount }
     }
 }
 
@@ -76,6 +81,12 @@ impl Counts {
         self.is_synced = true;
         let (mut restarts, mut suspect) = (0, None);
         while let Some(rest) = self.rest.clone() {
+            if !self.by_value && self.open.is_some() && self.terms.is_none() {
+                match self.count_again(rest.end).await? {
+                    Count { files: 0, .. } => continue,
+                    count => return Ok(Some(vec![count])),
+                }
+            }
             let mut batch = Batch { counts: self.open.iter().cloned().collect(), ..Batch::default() };
             let walked = self.walk(&mut batch, rest.clone(), suspect.take()).await?;
             if !batch.unsifted.is_empty() {
@@ -112,6 +123,24 @@ impl Counts {
             shoal_env::yield_now().await;
         }
         Ok(None)
+    }
+
+    /// Finishes the open key. `end` is that of the whole walk.
+    async fn count_again(&mut self, end: Position) -> Result<Count> {
+        let open = self.open.as_mut().expect("a key is open");
+        let any_value = Tag::new(&open.name, b"").map_err(|_| Malformed("tag index: a key"))?;
+        let search = self.recount.get_or_insert_with(|| {
+            open.files = 0;
+            let query = Query::new(Filter::Is(Condition::Prefix(any_value)));
+            let query = Query { top: self.top, paths: false, caller: self.caller.clone(), ..query };
+            Search::new(self.core.clone(), query, Ino(0))
+        });
+        while let Some(hits) = search.next().await? {
+            open.files += hits.len() as u64;
+            shoal_env::yield_now().await;
+        }
+        (self.rest, self.recount) = (Some(stretch_of_key(Some(&open.name)).end..end), None);
+        Ok(self.open.take().expect("a key is open"))
     }
 
     fn sifter(&self) -> Sifter<'_> {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use shoal_disk::{Meter, Volume};
-use shoal_format::wire::{Call, Cost, Reply};
-use shoal_format::{Term, codec};
+use shoal_format::wire::{Call, Cost, Reply, View};
+use shoal_format::{KeyRange, Term, codec};
+use shoal_tree::Layers;
 
 use super::connections;
-use crate::Result;
+use super::own::Own;
 use crate::state::Core;
+use crate::{Error, Result};
 
 /// Its own `volume`, `call` and `sync` stand in for the [`Core`]'s.
 #[derive(Clone)]
@@ -16,6 +18,8 @@ pub struct Metered {
     core: Arc<Core>,
     meter: Arc<Meter>,
     pub volume: Volume,
+    /// As of when the search began.
+    pub own: Own,
 }
 
 impl std::ops::Deref for Metered {
@@ -29,7 +33,11 @@ impl std::ops::Deref for Metered {
 impl Metered {
     pub fn new(core: &Arc<Core>) -> Self {
         let meter = Arc::default();
-        Self { core: core.clone(), volume: core.volume.metered(&meter), meter }
+        let own = core.with(|state| {
+            state.drain_rings();
+            Own::as_of(state)
+        });
+        Self { core: core.clone(), volume: core.volume.metered(&meter), meter, own }
     }
 
     /// Whether its reads go by the connections that are kept for the first hits of searches.
@@ -59,6 +67,15 @@ impl Metered {
         let cost =
             |called: &Result<(Reply, Cost)>| called.as_ref().map_or(Cost::ROUND_TRIP, |(_, cost)| *cost);
         Ok(self.meter.count(calling, cost).await?.0)
+    }
+
+    /// Where the items of `ranges` are, in `view` or else as of now.
+    pub async fn locate(&self, ranges: Vec<KeyRange>, view: Option<View>) -> Result<(View, Layers)> {
+        match self.call(Call::Locate { ranges, view }).await? {
+            Reply::Located { view, shards, runs, leaves } => Ok((view, Layers { shards, runs, leaves })),
+            Reply::Busy => Err(Error::Retry),
+            _ => Err(Error::unexpected()),
+        }
     }
 
     pub async fn sync(&self) -> Result<()> {

@@ -6,23 +6,25 @@
 //! repeats nor skips one.
 //!
 //! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
+//!
+//! A caller decides how much work a search is. So all of that is done in the caller's task, and none under the node's mutex.
 
 mod connections;
 mod counts;
 mod found;
+mod gaps;
 mod metered;
+mod own;
 mod paths;
 mod plan;
 mod sifter;
 mod snapshot;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::lock::Mutex;
 use shoal_disk::Error::Mismatch;
-use shoal_env::{Instant, Lane, Mark};
+use shoal_env::{Instant, Mark};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::wire::{Call, Cost, Matched, Matching, Reply};
 use shoal_format::{Filter, Ino, Ptr, Tag};
@@ -32,8 +34,9 @@ pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
 use self::found::Found;
 use self::metered::Metered;
+use self::own::Overlay;
 use self::plan::Plan;
-use self::sifter::{HeadStart, OwnInodes, Sifter};
+use self::sifter::{HeadStart, Sifter};
 use self::snapshot::Snapshots;
 use crate::{Caller, Error, Node, Result};
 
@@ -46,6 +49,8 @@ const GATHERING: Duration = Duration::from_millis(15);
 const LARGEST_BATCH: usize = 32 << 10;
 /// No more hits are given at once when their paths take this much.
 const PATH_BYTES: usize = 2 << 20;
+/// After so many bare inode numbers for each hit, it is worth asking where the next file is.
+const SPARSE: usize = 1024;
 
 #[derive(Debug, Clone)]
 pub struct Query {
@@ -80,9 +85,7 @@ pub struct Hit {
     pub path: Vec<u8>,
 }
 
-pub struct Search(Arc<Mutex<Progress>>);
-
-struct Progress {
+pub struct Search {
     core: Metered,
     query: Query,
     plan: Plan,
@@ -98,8 +101,6 @@ struct Progress {
     unspelled: VecDeque<Found>,
     batch: usize,
     left: u64,
-    /// For a caller that may have stopped waiting.
-    found: Option<Vec<Hit>>,
     /// Until it has been timed.
     began: Option<Instant>,
 }
@@ -112,32 +113,31 @@ impl Node {
 
     /// The rest of a search that was cut short, whose last hit was `after`.
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
-        self.core.with(|state| state.drain_rings());
-        let plan = self.core.with(|state| Plan::new(state, &query.filter));
-        let left = query.limit.unwrap_or(u64::MAX);
-        let batch = query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize);
-        Search(Arc::new(Mutex::new(Progress {
-            core: Metered::new(&self.core),
+        Search::new(Metered::new(&self.core), query, after)
+    }
+}
+
+impl Search {
+    fn new(core: Metered, query: Query, after: Ino) -> Self {
+        Self {
+            plan: Plan::new(&core.settings, &query.filter),
             is_steady: query.top == Ino::ROOT
                 && query.under.is_none()
                 && query.filter.is_anchored()
                 && query.filter.is_exact(),
-            query,
-            plan,
             asks_leader: true,
             matches: None,
             snapshots: Snapshots::default(),
             after,
             unspelled: VecDeque::new(),
-            batch,
-            left,
-            found: None,
-            began: Some(self.env().now()),
-        })))
+            batch: query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize),
+            left: query.limit.unwrap_or(u64::MAX),
+            began: Some(core.env.now()),
+            core,
+            query,
+        }
     }
-}
 
-impl Search {
     /// The next hits, or `None` once the answer is complete. After [`Error::Retry`] it can be called
     /// again, and goes on where it stopped.
     pub async fn next(&mut self) -> Result<Option<Vec<Hit>>> {
@@ -151,50 +151,30 @@ impl Search {
 
     /// The same, but gives no hits rather than go on for long without any.
     pub async fn step(&mut self) -> Result<Option<Vec<Hit>>> {
-        let shared = self.0.clone();
-        let finding = async move {
-            let progress = &mut *shared.lock().await;
-            if progress.found.is_none() {
-                let found = progress.find().await;
-                progress.core.with(|state| state.count_search(&mut progress.began, &found));
-                progress.found = found?;
-            }
-            Ok::<_, Error>(())
-        };
-        let env = self.0.lock().await.core.env.clone();
-        if self.is_awaited() {
-            env.start(Lane::Prompt, finding).await?
-        } else {
-            finding.await?
-        }
-        Ok(self.0.lock().await.found.take())
+        let found = self.find().await;
+        self.core.with(|state| state.count_search(&mut self.began, &found));
+        found
     }
 
     /// What it has taken so far. That tells of matches which the caller may not know of, so a mount never passes it on.
     pub async fn cost(&self) -> Cost {
-        self.0.lock().await.core.cost()
+        self.core.cost()
     }
 
     /// Whether [`Search::next`] is known to have no more.
     pub fn is_complete(&self) -> bool {
-        self.0.try_lock().is_some_and(|progress| progress.found.is_none() && progress.is_complete())
+        self.left == 0 && self.unspelled.is_empty()
     }
 
-    /// The first hits are what somebody is waiting for, and take a few round trips and little else.
-    /// So they are worked out where the replies arrive. The rest are the caller's own work.
+    /// The first hits are what somebody is waiting for, and as a rule take a few round trips and little else.
+    /// So they shouldn't queue behind long searches.
     pub fn is_awaited(&self) -> bool {
-        self.0.try_lock().is_some_and(|progress| progress.is_steady && progress.is_short())
+        self.is_steady && self.is_short()
     }
-}
 
-impl Progress {
     /// Whether it is at its first hits, or will give few.
     fn is_short(&self) -> bool {
         self.after == Ino(0) || self.query.limit.is_some_and(|limit| limit <= SHORT_ANSWER)
-    }
-
-    fn is_complete(&self) -> bool {
-        self.left == 0 && self.unspelled.is_empty()
     }
 
     async fn find(&mut self) -> Result<Option<Vec<Hit>>> {
@@ -219,6 +199,7 @@ impl Progress {
 
     async fn find_more(&mut self) -> Result<()> {
         self.core.set_awaited(self.is_short() && self.query.filter.is_exact());
+        self.plan.take_overrides(&self.core).await?;
         if self.asks_leader {
             let is_done = self.find_by_leader().await?;
             self.asks_leader = false;
@@ -230,11 +211,25 @@ impl Progress {
         let (inos, after, matches) = self.next_matches().await?;
         let (all, sifted) = self.sifter().sift(&self.core, &inos).await?;
         self.is_steady &= !matches.has_taken_long();
+        let hits: usize = all.iter().map(|found| found.hits.len()).sum();
+        let is_sparse = !self.plan.for_the_index().is_anchored() && sifted >= SPARSE * hits.max(1);
         let moves_on = self.plan.moves_on(sifted);
         if self.advance(all, &inos, sifted, (!matches.is_finished()).then_some(after)) && !moves_on {
             self.matches = Some(matches);
         }
+        if is_sparse && self.left > 0 {
+            self.leap().await;
+        }
         Ok(())
+    }
+
+    /// Passes the numbers that no file has. The search will meet any trouble again, and knows what to make of it.
+    async fn leap(&mut self) {
+        let Ok(next) = gaps::next_inode(&self.core, self.after.next()).await else { return };
+        if next.0.saturating_sub(self.after.0) > self.batch as u64 {
+            (self.after, self.batch) = (Ino(next.0 - 1), SPARSE);
+            self.matches.iter_mut().for_each(|matches| matches.skip_to(next));
+        }
     }
 
     /// Has the leader find the first batch, if the query is of that kind. Says whether it did.
@@ -246,7 +241,11 @@ impl Progress {
         if !asked.is_sound() {
             return Ok(false);
         }
-        let own = if asked.trails { OwnInodes::take(core).await? } else { OwnInodes::default() };
+        let mut overlay = core.with(|state| core.own.overlay(state))?;
+        if asked.trails && matches!(overlay, Overlay::Impossible) {
+            core.own.commit(core).await?;
+            overlay = Overlay::Needless;
+        }
         let (reply, latest) = futures::try_join!(core.call(Call::Match(asked)), core.term())?;
         let Matched { inos, progress, view, trails, .. } = match reply {
             // Its successor may have acknowledged commits before this search began.
@@ -259,7 +258,7 @@ impl Progress {
             Reply::Busy => return Err(Error::Retry),
             _ => return Err(Error::unexpected()),
         };
-        let (all, sifted) = sifter.sift_from(HeadStart { own, view, trails }, core, &inos).await?;
+        let (all, sifted) = sifter.sift_from(HeadStart { overlay, view, trails }, core, &inos).await?;
         self.advance(all, &inos, sifted, progress);
         Ok(true)
     }

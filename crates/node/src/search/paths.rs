@@ -6,18 +6,19 @@
 //!
 //! Memory is bounded whatever the shape of the tree. Directories are loaded ahead, mostly from the leader, only
 //! up to [`MAX_LOADED`]; any others are read one by one and not kept. No path is kept whole, and a batch
-//! ends early once its directories take [`MAX_DIRECTORY_BYTES`].
+//! ends early once its directories take [`MAX_DIRECTORY_BYTES`]. It also ends early, with the hits that it has, if its view does.
 
 use std::collections::BTreeSet;
 
 use foldhash::fast::FixedState;
+use shoal_disk::Error::Mismatch;
 use shoal_format::inode::{FileType, Head, Inode};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::lock::Trail;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Matching, Reply, View};
-use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag};
+use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag, TreeVersion};
 use shoal_tree::{Detail, Layers};
 use smallvec::SmallVec;
 
@@ -32,6 +33,13 @@ const MAX_LOADED: usize = 32 << 10;
 const MAX_DIRECTORY_BYTES: usize = 4 << 20;
 /// Each may take 64 KiB.
 const ACLS_AT_ONCE: usize = 64;
+/// Of those that didn't fit their inodes. Each may take 1 KiB.
+const TAGS_AT_ONCE: usize = 1024;
+/// A file's names that are tried together, and the most directories that are loaded for them beyond [`MAX_LOADED`].
+const LINKS_AT_ONCE: usize = 256;
+const MAX_ABOVE_LINKS: usize = 4 << 10;
+/// The most looks into runs for one read. Under a backlog each key may be in thousands.
+const MAX_LOOKS: usize = 128 << 10;
 
 /// The directories that have been asked for.
 type Seen = std::collections::HashSet<Ino, FixedState>;
@@ -143,7 +151,7 @@ impl<'a> Batch<'a> {
 
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
-        let Sifter { caller, top, under, paths, trial } = *self.sifter;
+        let Sifter { caller, paths, trial, .. } = *self.sifter;
         let dirs = Seen::default();
         if !caller.reads_everything {
             let mut laid_over: Vec<Ino> = self.inodes.keys().copied().collect();
@@ -152,52 +160,68 @@ impl<'a> Batch<'a> {
         }
         self.inodes.reserve(inos.len() + inos.len() / 8);
         self.load_with_ancestors(inos.to_vec(), dirs, trial.is_some()).await?;
-
-        let passed = match trial {
-            Some(filter) => Some(self.try_on(filter, inos).await?),
-            None => None,
-        };
-        let (mut unresolved, mut directory_bytes) = (None, 0);
         self.found.reserve(inos.len(), paths);
-        for &ino in passed.as_deref().unwrap_or(inos) {
-            if directory_bytes >= MAX_DIRECTORY_BYTES {
-                unresolved = Some(ino);
-                break;
-            }
-            let Some(file) = self.inodes[&ino].as_ref().filter(|file| file.rights().read) else { continue };
-            if ino == top || ino == Ino::ROOT {
-                // No directory is beneath itself. But the root has no other from which it could be found.
-                if top == Ino::ROOT && under.is_none() {
-                    self.add_hit(ino, PathId::EMPTY, b".");
-                }
-                continue;
-            }
-            let (parent, has_other_names) = (file.parent, file.has_other_names);
-            let mut name = Name::from_slice(&file.name);
-            let before = self.size();
-            let mut way = match self.ways.get(&parent) {
-                _ if caller.is_covered(parent, &name) => None,
-                Some(way) => *way,
-                None => self.climb(parent).await?,
+
+        let mut resolved = 0;
+        match self.go_through(inos, &mut resolved).await {
+            // The next batch begins with that file, and deals with the trouble.
+            Err(Error::Retry | Error::TooDeep(_) | Error::Disk(Mismatch(_))) if resolved > 0 => {}
+            outcome => outcome?,
+        }
+        Ok((std::mem::take(&mut self.found), resolved))
+    }
+
+    /// Adds the hits among `inos`, which are loaded, and counts the files that it is done with.
+    async fn go_through(&mut self, inos: &[Ino], resolved: &mut usize) -> Result<()> {
+        let mut directory_bytes = 0;
+        while *resolved < inos.len() {
+            let rest = &inos[*resolved..];
+            let verdicts = match self.sifter.trial {
+                Some(filter) => self.try_on(filter, rest).await?,
+                None => vec![true; rest.len()],
             };
-            if has_other_names && !way.is_some_and(|way| way.is_under) {
-                let other = self.other_name(ino).await?;
-                (way, name) = other.map_or((None, name), |(way, name)| (Some(way), name));
-            }
-            directory_bytes += self.size().saturating_sub(before);
-            let Some(way) = way.filter(|way| way.is_under) else { continue };
-            if !paths || way.depth <= MAX_SEARCH_DEPTH {
-                self.add_hit(ino, way.path, &name);
-            } else if ino == inos[0] {
-                return Err(Error::TooDeep(ino));
-            } else {
-                unresolved = Some(ino);
-                break;
+            for (&ino, passes) in rest.iter().zip(verdicts) {
+                if directory_bytes >= MAX_DIRECTORY_BYTES {
+                    return Ok(());
+                } else if passes {
+                    directory_bytes += self.reach(ino).await?;
+                }
+                *resolved += 1;
             }
         }
-        let resolved = unresolved.map_or(inos.len(), |first| inos.partition_point(|ino| *ino < first));
-        assert!(resolved > 0);
-        Ok((std::mem::take(&mut self.found), resolved))
+        Ok(())
+    }
+
+    /// Adds a hit if the caller can get to the file. Gives the memory that its directories took.
+    async fn reach(&mut self, ino: Ino) -> Result<usize> {
+        let Sifter { caller, top, under, paths, .. } = *self.sifter;
+        let Some(file) = self.inodes[&ino].as_ref().filter(|file| file.rights().read) else { return Ok(0) };
+        if ino == top || ino == Ino::ROOT {
+            // No directory is beneath itself. But the root has no other from which it could be found.
+            if top == Ino::ROOT && under.is_none() {
+                self.add_hit(ino, PathId::EMPTY, b".");
+            }
+            return Ok(0);
+        }
+        let (parent, has_other_names) = (file.parent, file.has_other_names);
+        let mut name = Name::from_slice(&file.name);
+        let before = self.size();
+        let mut way = match self.ways.get(&parent) {
+            _ if caller.is_covered(parent, &name) => None,
+            Some(way) => *way,
+            None => self.climb(parent).await?,
+        };
+        if has_other_names && !way.is_some_and(|way| way.is_under) {
+            let other = self.other_name(ino).await?;
+            (way, name) = other.map_or((None, name), |(way, name)| (Some(way), name));
+        }
+        let directory_bytes = self.size().saturating_sub(before);
+        match way.filter(|way| way.is_under) {
+            Some(way) if paths && way.depth > MAX_SEARCH_DEPTH => return Err(Error::TooDeep(ino)),
+            Some(way) => self.add_hit(ino, way.path, &name),
+            None => {}
+        }
+        Ok(directory_bytes)
     }
 
     fn add_hit(&mut self, ino: Ino, dir: PathId, name: &[u8]) {
@@ -210,12 +234,14 @@ impl<'a> Batch<'a> {
         self.ways.len() * size_of::<(Ino, Option<Way>)>() + self.found.size()
     }
 
-    /// Those of `inos`, which are loaded, for whose tags the filter holds. Only a regular file passes with
-    /// none of the filter's keys, or `not` would find every directory.
-    async fn try_on(&mut self, filter: &Filter, inos: &[Ino]) -> Result<Vec<Ino>> {
+    /// For each of the first of `inos`, which are loaded, whether the filter holds for its tags. Only a regular file
+    /// passes with none of the filter's keys, or `not` would find every directory.
+    async fn try_on(&mut self, filter: &Filter, inos: &[Ino]) -> Result<Vec<bool>> {
         let names: BTreeSet<_> =
             filter.conditions().iter().map(|condition| [XATTR_PREFIX, condition.key()].concat()).collect();
         let has_spilled = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(Known::has_spilled);
+        let too_many = inos.iter().filter(has_spilled).nth(TAGS_AT_ONCE / names.len());
+        let inos = too_many.map_or(inos, |first| &inos[..inos.partition_point(|ino| ino < first)]);
         let keys: Vec<_> = inos
             .iter()
             .filter(has_spilled)
@@ -231,7 +257,7 @@ impl<'a> Batch<'a> {
             let tags: Vec<Tag> = names.iter().filter_map(value).collect();
             filter.accepts(&tags) && (inode.file_type == FileType::Regular || !tags.is_empty())
         };
-        Ok(inos.iter().copied().filter(passes).collect())
+        Ok(inos.iter().map(passes).collect())
     }
 
     /// Goes up from `dir` to the top, or to a directory whose way is known, and notes the ways of those between.
@@ -277,12 +303,16 @@ impl<'a> Batch<'a> {
             ..way
         });
         for (ino, name) in lowest.into_iter().rev() {
+            // Its path would lack the names that weren't kept. That does only for one too deep to have any.
+            let lacks_names = paths && unkept > 0 && way.is_some_and(|above| above.depth < MAX_SEARCH_DEPTH);
             way = way.map(|above| {
-                let is_spelled = paths && above.depth < MAX_SEARCH_DEPTH;
+                let is_spelled = paths && !lacks_names && above.depth < MAX_SEARCH_DEPTH;
                 let path = if is_spelled { self.found.join(above.path, &name) } else { PathId::EMPTY };
                 Way { path, depth: above.depth + 1, is_under: above.is_under || under == Some(ino) }
             });
-            self.ways.insert(ino, way);
+            if !lacks_names {
+                self.ways.insert(ino, way);
+            }
         }
         Ok(way)
     }
@@ -293,20 +323,36 @@ impl<'a> Batch<'a> {
         let mut keys = range::kind(ino, Kind::Link);
         let layers = self.locate(vec![keys.clone()]).await?;
         while !keys.is_empty() {
-            let (covered, links) = layers.scan(&self.core.volume, &keys, &keys.end, 256).await?;
-            for (link, _) in links {
-                let (parent, name) = link.as_link()?;
-                if self.sifter.caller.is_covered(parent, name) {
-                    continue;
+            let (covered, links) = match layers.scan(&self.core.volume, &keys, &keys.end, LINKS_AT_ONCE).await
+            {
+                Ok(scanned) => scanned,
+                Err(error) => {
+                    self.failed = Some((layers, vec![keys.start]));
+                    return Err(error.into());
                 }
+            };
+            let mut links = links.iter().map(|(link, _)| link.as_link()).collect::<Result<Vec<_>, _>>()?;
+            links.retain(|(parent, name)| !self.sifter.caller.is_covered(*parent, name));
+            // One by one, their directories could take longer than a view lasts.
+            let unknown = links.iter().map(|(dir, _)| *dir).filter(|dir| !self.ways.contains_key(dir));
+            let borrowed = self.load_outlines(unknown.collect(), self.inodes.len() + MAX_ABOVE_LINKS).await?;
+            let mut other = None;
+            for (parent, name) in links {
                 if let Some(way) = self.climb(parent).await?.filter(|way| way.is_under) {
-                    return Ok(Some((way, Name::from_slice(name))));
+                    other = Some((way, Name::from_slice(name)));
+                    break;
                 }
                 // A file may have thousands of names, each deep in a tree of its own.
                 if self.size() > size + MAX_DIRECTORY_BYTES {
                     self.ways.clear();
                     self.found.keep_names(names);
                 }
+            }
+            if self.inodes.len() > MAX_LOADED {
+                borrowed.iter().for_each(|dir| drop(self.inodes.remove(dir)));
+            }
+            if other.is_some() {
+                return Ok(other);
             }
             keys.start = covered.end;
         }
@@ -339,19 +385,20 @@ impl<'a> Batch<'a> {
             }
             parents.sort_unstable();
             level = parents;
-            self.load_outlines([&level[..], &std::mem::take(&mut above_own)].concat()).await?;
+            self.load_outlines([&level[..], &std::mem::take(&mut above_own)].concat(), MAX_LOADED).await?;
             self.load(&level, &seen, false).await?;
         }
     }
 
     /// Asks the leader for those of `dirs` that we don't have, and for all above them. It may leave any out.
-    /// An outline has no tags, so the candidates must be loaded already.
-    async fn load_outlines(&mut self, mut dirs: Vec<Ino>) -> Result<()> {
+    /// An outline has no tags, so the candidates must be loaded already. Gives those that it has added, while
+    /// there were fewer than `most` inodes.
+    async fn load_outlines(&mut self, mut dirs: Vec<Ino>, most: usize) -> Result<Vec<Ino>> {
         dirs.retain(|dir| !self.inodes.contains_key(dir));
         dirs.sort_unstable();
         dirs.dedup();
         if dirs.is_empty() {
-            return Ok(());
+            return Ok(dirs);
         }
         let Sifter { caller, top, .. } = *self.sifter;
         let (view, outlines) = match self.core.call(Call::Directories { dirs, top, view: self.view }).await? {
@@ -362,13 +409,14 @@ impl<'a> Batch<'a> {
         self.view = Some(view);
         let mut loaded = Vec::new();
         for (dir, outline) in outlines {
-            if self.inodes.len() < MAX_LOADED && !self.inodes.contains_key(&dir) {
+            if self.inodes.len() < most && !self.inodes.contains_key(&dir) {
                 self.inodes.insert(dir, Known::decode(Some(&outline), caller, false)?);
                 loaded.push(dir);
             }
         }
         loaded.sort_unstable();
-        self.judge_by_spilled_acls(&loaded, &loaded.iter().copied().collect(), false).await
+        self.judge_by_spilled_acls(&loaded, &loaded.iter().copied().collect(), false).await?;
+        Ok(loaded)
     }
 
     /// Reads those of `inos`, which are sorted, that we don't have, and works out the caller's rights.
@@ -413,6 +461,9 @@ impl<'a> Batch<'a> {
         let clusters = keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= Matching::NEAR && !dirs.contains(&a.ino));
         let layers =
             self.locate(clusters.map(|near| near[0].clone()..near[near.len() - 1].next()).collect()).await?;
+        if keys[0].ino != keys[keys.len() - 1].ino && layers.looks(&keys) > MAX_LOOKS {
+            return Err(Error::Retry);
+        }
         let reading =
             async { shoal_tree::follow(&self.core.volume, &keys, &layers.trails(&keys)?, detail).await };
         match reading.await {
@@ -424,6 +475,12 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// The shards of the read that failed, each by its first key.
+    pub fn failed_shards(&self) -> Vec<(Key, TreeVersion)> {
+        let shards = self.failed.iter().flat_map(|(layers, _)| &layers.shards);
+        shards.map(|shard| (shard.keys.start.clone(), shard.version)).collect()
+    }
+
     /// Has the leader look into the key that couldn't be read. True if it knows of no damage there now.
     pub async fn report_damage(&self) -> Result<bool> {
         let Some((layers, keys)) = &self.failed else { return Ok(false) };
@@ -433,13 +490,8 @@ impl<'a> Batch<'a> {
     }
 
     async fn locate(&mut self, ranges: Vec<KeyRange>) -> Result<Layers> {
-        match self.core.call(Call::Locate { ranges, view: self.view }).await? {
-            Reply::Located { view, shards, runs, leaves } => {
-                self.view = Some(view);
-                Ok(Layers { shards, runs, leaves })
-            }
-            Reply::Busy => Err(Error::Retry),
-            _ => Err(Error::unexpected()),
-        }
+        let (view, layers) = self.core.locate(ranges, self.view).await?;
+        self.view = Some(view);
+        Ok(layers)
     }
 }

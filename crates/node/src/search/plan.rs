@@ -18,13 +18,15 @@ use shoal_env::Mark;
 use shoal_format::filter::Condition;
 use shoal_format::tag::Change;
 use shoal_format::wire::Sources;
-use shoal_format::{Filter, Ino, Tag};
+use shoal_format::{Filter, Ino, Settings, Tag};
 use shoal_tags::is_wide;
 
 use super::metered::Metered;
 use super::snapshot::Snapshots;
 use crate::Result;
-use crate::state::State;
+
+/// After trying a condition on more changes than this, other tasks get a turn.
+const TURN: usize = 1024;
 
 /// A condition, and whether the files that this node had changed but not committed met it at the start.
 type Overridden = (Condition, Overrides);
@@ -32,6 +34,7 @@ type Overrides = Vec<(Ino, bool)>;
 
 pub struct Plan {
     whole: Filter<Overridden>,
+    has_overrides: bool,
     is_chosen: bool,
     /// Some of the whole's conjuncts, or none.
     lead: Filter<Overridden>,
@@ -41,13 +44,29 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(state: &State, filter: &Filter) -> Self {
-        let whole = filter.clone().map(&mut |condition| {
-            let overrides = overrides(state, &condition);
-            (condition, overrides)
-        });
-        let tried = if filter.is_exact() { 0 } else { state.settings.search_tried_files };
-        Self { whole, is_chosen: tried == 0, lead: Filter::all([]), to_try: 0, next_time: tried }
+    pub fn new(settings: &Settings, filter: &Filter) -> Self {
+        let whole = filter.clone().map(&mut |condition| (condition, Vec::new()));
+        let tried = if filter.is_exact() { 0 } else { settings.search_tried_files };
+        let lead = Filter::all([]);
+        Self { whole, has_overrides: false, is_chosen: tried == 0, lead, to_try: 0, next_time: tried }
+    }
+
+    /// Takes in this node's uncommitted tags, the first time. That must be before the index is asked for anything.
+    pub async fn take_overrides(&mut self, core: &Metered) -> Result<()> {
+        if self.has_overrides {
+            return Ok(());
+        }
+        let (changes, mut all) = (core.own.tags(core).await?, Vec::new());
+        for (condition, _) in self.whole.conditions() {
+            all.push(overrides(&changes, condition));
+            if changes.len() > TURN {
+                shoal_env::yield_now().await;
+            }
+        }
+        let mut all = all.into_iter();
+        self.whole = self.whole.clone().map(&mut |(it, _)| (it, all.next().expect("there is one for each")));
+        self.has_overrides = true;
+        Ok(())
     }
 
     /// Chooses the lead, the first time. Any choice gives the same answer.
@@ -130,11 +149,10 @@ async fn wide_among<'a>(core: &Metered, ranges: Vec<&'a Condition>) -> Result<Ve
     Ok(try_join_all(weighed).await?.into_iter().flatten().collect())
 }
 
-fn overrides(state: &State, condition: &Condition) -> Vec<(Ino, bool)> {
+fn overrides(changes: &[(Tag, Ino, Change)], condition: &Condition) -> Vec<(Ino, bool)> {
     // The changes to one tag of a file are in order, but those to its different values may not be.
-    let changes = state.items.uncommitted().flat_map(|changes| &changes.tags);
     let mut latest = BTreeMap::new();
-    for (tag, ino, change) in changes.filter(|(tag, ..)| condition.accepts(tag.as_bytes())) {
+    for (tag, ino, change) in changes.iter().filter(|(tag, ..)| condition.accepts(tag.as_bytes())) {
         latest.insert((*ino, tag), *change == Change::Added);
     }
     let mut files = BTreeMap::new();

@@ -1,30 +1,27 @@
 //! Turns the inode numbers that the index gives into hits.
 //!
-//! What this node has changed but not committed is laid over the view that [`paths`](super::paths) reads.
-//! If that view's pages are reused meanwhile, the batch is read again in a newer one.
+//! What this node has changed but not committed is [laid over](super::own) the view that [`paths`](super::paths) reads.
+//! If that view ends meanwhile, or its pages are reused, the hits so far are kept and the rest are read in a newer one.
 
-use std::collections::HashMap;
-
-use foldhash::fast::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_disk::Error::{Lost, Mismatch};
 use shoal_env::Mark;
 use shoal_format::lock::Trail;
 use shoal_format::wire::View;
-use shoal_format::{Filter, Ino, Key, Kind, Malformed};
+use shoal_format::{Filter, Ino, Malformed};
 use tracing::error;
 
 use super::found::Found;
 use super::metered::Metered;
-use super::paths::{Batch, Inodes, Known};
-use crate::items::Value;
+use super::own::{self, Overlay, Standing};
+use super::paths::{Batch, Inodes};
 use crate::state::State;
 use crate::{Caller, Error, Result};
 
 /// More files than this are read as several batches side by side, so that one is worked on while the
 /// others wait for their round trips.
 const BATCH: usize = 2048;
-/// More would hold up this node's commits, with which a long search may share its thread.
+/// More would hold up the other searches on its thread.
 const AT_ONCE: usize = 4;
 /// No more batches are taken once their names take this much.
 const MAX_NAME_BYTES: usize = 12 << 20;
@@ -62,8 +59,19 @@ impl Sifter<'_> {
         inos: &[Ino],
     ) -> Result<(Vec<Found>, usize)> {
         assert!(self.trial.is_none() && inos.len() <= BATCH);
-        if !start.trails.is_empty() {
-            let mut batch = Batch::new(core, self, patch(|ino| start.own.0.get(&ino), inos, self)?);
+        // Taken only now, so that it is no older than any commit of ours that the view has.
+        let inodes = match start.overlay {
+            _ if start.trails.is_empty() => None,
+            Overlay::Needless => Some(Inodes::default()),
+            Overlay::Possible(standing) => {
+                core.with(
+                    |state| if standing.holds(state) { own::inodes(state, inos, self) } else { Ok(None) },
+                )?
+            }
+            Overlay::Impossible => None,
+        };
+        if let Some(inodes) = inodes {
+            let mut batch = Batch::new(core, self, inodes);
             let resolving = async {
                 batch.follow(start.view, inos, start.trails).await?;
                 batch.resolve(inos).await
@@ -79,7 +87,7 @@ impl Sifter<'_> {
         self.sift(core, inos).await
     }
 
-    /// The hits among the first of `inos`, and how many were dealt with: all, unless the tree is very deep.
+    /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn sift(&self, core: &Metered, inos: &[Ino]) -> Result<(Vec<Found>, usize)> {
         if !self.reads_inodes() {
             return Ok((vec![Found::without_paths(inos)], inos.len()));
@@ -93,7 +101,7 @@ impl Sifter<'_> {
                 Ok(Some(batch)) => batch,
                 Ok(None) => break,
                 // The hits before that file are given first.
-                Err(Error::TooDeep(_)) if sifted > 0 => break,
+                Err(Error::TooDeep(_) | Error::Retry) if sifted > 0 => break,
                 Err(error) => return Err(error),
             };
             (sifted, bytes) = (sifted + resolved, bytes + found.size());
@@ -104,98 +112,75 @@ impl Sifter<'_> {
 }
 
 /// The hits that still exist, and that the caller may know of, among the first so many of `inos`.
-async fn resolve(core: &Metered, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
-    let mut patching = true;
-    let mut suspects = Vec::new();
-    for _ in 0..=core.settings.search_restarts {
+async fn resolve(core: &Metered, mut inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
+    let (mut is_committed, mut restarts, mut suspects) = (false, 0, Vec::new());
+    while restarts <= core.settings.search_restarts {
         // Taken before the view, so that whatever has left the open set by then is in the view.
-        let patched = if patching { core.with(|state| uncommitted(state, inos, sifter)) } else { Ok(None) }?;
-        // Attributes that have spilled are not in the patch.
-        let has_spilled = |inodes: &Inodes| {
-            inos.iter().any(|ino| inodes.get(ino).into_iter().flatten().any(Known::has_spilled))
+        let overlay = if is_committed {
+            Some(Default::default())
+        } else {
+            core.with(|state| overlay(state, core, inos, sifter))?
         };
-        let patched = patched.filter(|inodes| sifter.trial.is_none() || !has_spilled(inodes));
-        if patched.is_none() {
-            core.sync().await?;
+        let Some((inodes, standing)) = overlay else {
+            core.own.commit(core).await?;
+            is_committed = true;
+            continue;
+        };
+        let mut batch = Batch::new(core, sifter, inodes);
+        let resolved = batch.resolve(inos).await;
+        if let Some(standing) = standing
+            && (matches!(resolved, Err(Error::Stale)) || !core.with(|state| standing.holds(state)))
+        {
+            core.own.commit(core).await?;
+            is_committed = true;
+            continue;
         }
-        let is_patched = patched.as_ref().is_some_and(|inodes| !inodes.is_empty());
-        let mut batch = Batch::new(core, sifter, patched.unwrap_or_default());
-        match batch.resolve(inos).await {
-            // A directory that our patch leads to is no longer in the view.
-            Err(Error::Stale) if is_patched => patching = false,
+        match resolved {
             Err(Error::Stale) => return Err(Malformed("chain of directories").into()),
-            // A page that was reused is in no later view.
+            // A page that was reused can come back, equal and at the same address, but only by a change to its shard.
             Err(Error::Disk(Mismatch(ptr))) => {
-                if suspects.contains(&ptr) {
+                let shards = batch.failed_shards();
+                let is_unchanged = |earlier: &Vec<_>| shards.iter().all(|shard| earlier.contains(shard));
+                if suspects.iter().any(|(suspect, earlier)| *suspect == ptr && is_unchanged(earlier)) {
                     error!("the page at {ptr:?} is damaged; run `shoal check`");
                     batch.report_damage().await?;
                     return Err(Mismatch(ptr).into());
                 }
-                suspects.push(ptr);
+                suspects.push((ptr, shards));
                 core.refresh().await?;
             }
             Err(Error::Disk(Lost)) if batch.report_damage().await? => {}
-            Err(Error::Retry) => {}
+            // They took longer than a view lasts, or too many runs touch them.
+            Err(Error::Retry) => inos = &inos[..inos.len().div_ceil(2)],
             done => return done,
         }
         core.env.mark(Mark::SearchRestarted);
+        restarts += 1;
     }
     Err(Error::Retry)
 }
 
-/// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.
-///
-/// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
-/// haven't changed.
-fn uncommitted(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<Inodes>> {
-    state.check_alive()?;
-    if state.items.uncommitted().any(|changes| changes.reshapes) {
-        return Ok(None);
-    }
-    patch(|ino| state.items.changed(&Key::inode(ino)), inos, sifter).map(Some)
-}
-
-fn patch<'a>(
-    changed: impl Fn(Ino) -> Option<&'a Option<Value>>,
+/// What to lay over the next view, and what must still hold afterwards. `None` if our changes have to be committed.
+fn overlay(
+    state: &State,
+    core: &Metered,
     inos: &[Ino],
     sifter: &Sifter,
-) -> Result<Inodes> {
-    let mut inodes = Inodes::default();
-    for mut ino in inos.iter().copied() {
-        while !inodes.contains_key(&ino)
-            && let Some(value) = changed(ino)
-        {
-            let inode = Known::decode(value.as_deref(), sifter.caller, sifter.trial.is_some())?;
-            let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
-            inodes.insert(std::mem::replace(&mut ino, parent), inode);
-        }
-    }
-    Ok(inodes)
-}
-
-/// All the inodes that we had changed but not committed, before the leader was asked for matches and a view.
-/// Afterwards would be too late: a commit in between would be neither here nor in the view.
-#[derive(Default)]
-pub struct OwnInodes(HashMap<Ino, Option<Value>, FixedState>);
-
-impl OwnInodes {
-    pub async fn take(core: &Metered) -> Result<Self> {
-        let own = core.with(|state| {
-            let sets = || state.items.uncommitted();
-            let inodes = sets().flat_map(|changes| &changes.items).filter(|(key, _)| key.kind == Kind::Inode);
-            let inodes = inodes.map(|(key, changed)| (key.ino, changed.value.clone()));
-            (!sets().any(|changes| changes.reshapes)).then(|| Vec::from_iter(inodes))
-        });
-        match own {
-            Some(oldest_first) => Ok(Self(oldest_first.into_iter().collect())),
-            None => core.sync().await.map(|()| Self::default()),
-        }
-    }
+) -> Result<Option<(Inodes, Option<Standing>)>> {
+    Ok(match core.own.overlay(state)? {
+        Overlay::Needless => Some(Default::default()),
+        Overlay::Possible(standing) => own::inodes(state, inos, sifter)?.map(|inodes| {
+            let standing = (!inodes.is_empty()).then_some(standing);
+            (inodes, standing)
+        }),
+        Overlay::Impossible => None,
+    })
 }
 
 /// What came with the leader's matches.
 pub struct HeadStart {
-    pub own: OwnInodes,
+    /// As of just before they were asked for.
+    pub overlay: Overlay,
     pub view: View,
     pub trails: Vec<Trail>,
 }

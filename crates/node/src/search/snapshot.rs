@@ -1,5 +1,6 @@
 //! Asks the server where entries are, and tells a block that was reused from one that is damaged.
 
+use shoal_disk::Caching;
 use shoal_disk::Error::Mismatch;
 use shoal_format::wire::{Call, Reply, Sought, Sources};
 use shoal_format::{Ino, Ptr};
@@ -29,8 +30,11 @@ impl Snapshots {
         };
         let parts = sources.iter().flat_map(|sources| sources.bodies.iter().flatten());
         let current: Vec<Ptr> = parts.map(|part| part.root).collect();
-        // If everything that we were reading is still in use, nothing of it can have been reused.
-        if let Some(ptr) = suspect.filter(|_| self.0.iter().all(|root| current.contains(root))) {
+        // If everything that we were reading is in use, nothing of it has been reused. Unless it has been written
+        // again since, equal and at the same address, and then it reads right.
+        if let Some(ptr) = suspect.filter(|_| self.0.iter().all(|root| current.contains(root)))
+            && core.volume.read_block(ptr, Caching::Skip).await.is_err()
+        {
             error!("the index block at {ptr:?} is damaged; asking for the index to be rebuilt");
             core.call(Call::Damaged(ptr)).await?;
             return Err(Mismatch(ptr).into());

@@ -139,7 +139,7 @@ async fn read(volume: &Volume, items: &Items, mut dirs: Vec<Ino>) -> Result<Vec<
     dirs.dedup();
     let keys: Vec<_> = dirs.iter().copied().map(Key::inode).collect();
     // Between two directories lie their entries, which every waiting run may touch.
-    let mut trails = trails(volume, items, &keys, 0)?;
+    let Some(mut trails) = trails(volume, items, &keys, 0) else { return Ok(Vec::new()) };
     shoal_tree::shorten_by_reading(volume, &keys, &mut trails).await;
     let inodes = shoal_tree::follow(volume, &keys, &trails, Detail::Outline).await?;
     Ok(dirs

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_disk::{Result, Volume};
+use shoal_disk::Volume;
 use shoal_env::Mark;
 use shoal_format::filter::Condition;
 use shoal_format::lock::Trail;
@@ -17,8 +17,8 @@ use shoal_format::{Filter, Ino, Key};
 use shoal_tags::{Clause, Matches, Reach};
 use shoal_tree::Layers;
 
-use super::Searches;
 use super::snapshot::Snapshot;
+use super::{MAX_RUNS, Searches};
 use crate::view::Items;
 
 /// Matching that has found something waits no longer than this for more. The node would be slower at the rest.
@@ -81,15 +81,22 @@ pub async fn directories(
 }
 
 /// The shortest trails to sorted inodes that the cache knows. Those that are `near` one another are sought in the runs as one range.
-pub(super) fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u64) -> Result<Vec<Trail>> {
+/// `None` if the trails would be too long, or lead to damage.
+pub(super) fn trails(volume: &Volume, items: &Items, keys: &[Key], near: u64) -> Option<Vec<Trail>> {
     let mut layers = Layers { shards: Vec::new(), runs: Vec::new(), leaves: Vec::new() };
     for cluster in keys.chunk_by(|a, b| b.ino.0 - a.ino.0 <= near) {
         let range = cluster[0].clone()..cluster[cluster.len() - 1].next();
         layers.runs.extend(items.runs(&range));
+        if layers.runs.len() > MAX_RUNS {
+            return None;
+        }
         layers.shards.extend_from_slice(items.main.shards_of(&range));
     }
     layers.shards.dedup_by(|a, b| Arc::ptr_eq(a, b));
-    let mut trails = layers.trails(keys)?;
+    if layers.looks(keys) > MAX_RUNS {
+        return None;
+    }
+    let mut trails = layers.trails(keys).ok()?;
     shoal_tree::shorten(volume, keys, &mut trails);
-    Ok(trails)
+    Some(trails)
 }

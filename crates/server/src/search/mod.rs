@@ -22,10 +22,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_disk::{Access, Result, Volume};
-use shoal_env::{Env, Lane};
-use shoal_format::limits::MAX_QUERY_TAGS;
+use shoal_env::{Env, Lane, Mark};
+use shoal_format::limits::{MAX_MESSAGE, MAX_QUERY_TAGS};
 use shoal_format::wire::{Call, Reply};
-use shoal_format::{CommitNo, Incarnation, Settings, Term};
+use shoal_format::{CommitNo, Incarnation, Settings, Term, codec};
 use tokio::sync::Semaphore;
 
 pub use self::connection::serve;
@@ -42,6 +42,10 @@ use crate::workers::Workers;
 /// So many searches at once may have us read the main tree, whose pages later ones will want too. The others get only
 /// what is cached, and their nodes read the rest. That bounds what searches of a vast, cold volume cost us.
 const READERS: usize = 16;
+/// The most runs that one answer names. Under a backlog each inode may be in thousands.
+const MAX_RUNS: usize = 128 << 10;
+/// A longer answer is refused. One that no message can hold would cut the connection, and be asked for again.
+const MAX_ANSWER: u64 = MAX_MESSAGE as u64 / 2;
 
 pub struct Searches {
     env: Env,
@@ -152,6 +156,10 @@ pub async fn answer(
     };
     if let Some(cost) = reply.cost_mut() {
         *cost = meter.total();
+    }
+    if codec::size(&reply) > MAX_ANSWER {
+        searches.env.mark(Mark::SearchRefused);
+        return Ok(Reply::Busy);
     }
     Ok(reply)
 }

@@ -10,13 +10,15 @@ use shoal_format::wire::{Cost, Reply, Sought, Sources, View};
 use shoal_format::{Ino, KeyRange};
 use shoal_tags::{entries_of, parts_for};
 
-use super::Searches;
 use super::recent::Chunks;
+use super::{MAX_RUNS, Searches};
 use crate::backlog;
 use crate::view::Published;
 
 /// The most entries of one tag that we pick out of the chunks. Beyond it, the node reads them itself.
 const MAX_RECENT: usize = 1 << 18;
+/// The same for all the tags of a query.
+const MAX_RECENT_IN_ALL: usize = 4 * MAX_RECENT;
 /// The most leaves that we name for one range. For more, the inner pages are worth the node's reading.
 const MAX_LEAVES: usize = 16;
 /// The ranges that we locate before other tasks get a turn.
@@ -61,11 +63,11 @@ impl Snapshot {
         volume: &Volume,
         sought: &[Sought],
     ) -> (Vec<Sources>, Ino) {
-        let all = &self.chunks;
+        let (all, most) = (&self.chunks, MAX_RECENT.min(MAX_RECENT_IN_ALL / sought.len().max(1)));
         let with_recent = sought.iter().zip(self.sources).map(|(sought, mut sources)| async move {
             let Sought::Tag(tag) = sought else { return sources };
             let chunks = all.with(volume, tag, &searches.settings).await;
-            match entries_of(volume, &chunks, tag, MAX_RECENT).await {
+            match entries_of(volume, &chunks, tag, most).await {
                 Ok(Some(recent)) => sources.recent = recent,
                 // The node will meet any trouble that we met, and knows what to do about it.
                 Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
@@ -95,13 +97,16 @@ pub async fn take(
     Ok(Reply::Snapshot { sources, end, cost: Cost::default() })
 }
 
-/// The runs and leaves that hold `ranges`, in `view` or else as of now.
+/// The runs and leaves that hold `ranges`, in `view` or else as of now. If they are too many, the node asks for less.
 pub async fn locate(searches: &Searches, volume: &Volume, ranges: &[KeyRange], view: Option<View>) -> Reply {
     let Some(items) = searches.published.read().items_in(view) else { return Reply::Busy };
     let (mut places, mut runs, mut leaves) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (done, keys) in (1..).zip(ranges.iter().filter(|keys| !keys.is_empty())) {
         places.extend(items.main.places_of(keys));
         runs.extend(items.runs(keys));
+        if runs.len() > MAX_RUNS && done > 1 {
+            return Reply::Busy;
+        }
         leaves.extend(items.leaves(volume, keys, MAX_LEAVES));
         if done % TURN == 0 {
             shoal_env::yield_now().await;

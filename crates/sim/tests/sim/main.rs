@@ -20,6 +20,7 @@ mod leases;
 mod listings;
 mod locks;
 mod outages;
+mod own_changes;
 mod owners;
 mod pages;
 mod paths;

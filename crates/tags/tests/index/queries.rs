@@ -145,6 +145,20 @@ fn a_narrow_range_of_numbers_reads_only_its_own_leaves() {
 }
 
 #[test]
+fn the_least_window_does_not_cost_a_pass_for_each_file() {
+    block_on(async {
+        let mut reads = Vec::new();
+        for window_bytes in [16 << 20, 16] {
+            let (subject, _) = with_unique_depths(window_bytes).await;
+            let matches = subject.query(Filter::parse("depth=1000..3999").unwrap(), Ino(0), 0).await;
+            assert!(drain(matches, 1000).await.unwrap().len() > 2990);
+            reads.push(subject.rig.reads());
+        }
+        assert!(reads[1] < 30 * reads[0], "{reads:?}");
+    });
+}
+
+#[test]
 fn a_range_that_outgrows_its_window_is_exact_though_its_blocks_are_reused() {
     block_on(async {
         let (mut subject, depth) = with_unique_depths(8 << 10).await;

@@ -1,0 +1,132 @@
+//! The changes that this node had made, but not committed, when a search began. The search must see them.
+//!
+//! It can lay them over a server's answer, but only if they are newer than that answer. They are for as long as we keep
+//! their locks, which is until they are committed or the lease ends. In any doubt the search has them committed instead,
+//! and from then on lays nothing over anything.
+
+use shoal_format::tag::Change;
+use shoal_format::wire::Matching;
+use shoal_format::{Incarnation, Ino, Key, Tag};
+
+use super::metered::Metered;
+use super::paths::{Inodes, Known};
+use super::sifter::Sifter;
+use crate::Result;
+use crate::state::State;
+
+/// The most of our changes that are copied under the node's mutex. More are committed instead.
+const MAX_TAGS: usize = Matching::MAX_OVERRIDES;
+const MAX_INODES: usize = 4 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Own {
+    /// The count of commits that will hold them all.
+    through: u64,
+}
+
+/// Where this node stood just before it asked for a view.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Standing {
+    who: Incarnation,
+    frozen: u64,
+    done: u64,
+}
+
+impl Standing {
+    /// `None` without a lease. We may then have been fenced, and our last commit been saved and overtaken.
+    pub fn of(state: &State) -> Option<Self> {
+        let (frozen, done) = state.commits.counts();
+        state.has_lease(state.env.now()).then(|| Self { who: state.life().who, frozen, done })
+    }
+
+    /// Asked once the view is there: whether what was uncommitted before is newer than all that the view has of it.
+    pub fn holds(self, state: &State) -> bool {
+        Self::of(state) == Some(self)
+    }
+}
+
+/// What to lay over a view that is yet to be asked for.
+pub enum Overlay {
+    /// The view will have all that the search must see.
+    Needless,
+    /// Of use only if the standing holds once the view is there.
+    Possible(Standing),
+    /// They have to be committed first.
+    Impossible,
+}
+
+impl Own {
+    pub fn as_of(state: &State) -> Self {
+        Self { through: state.commits.counts().0 + u64::from(!state.items.open.is_empty()) }
+    }
+
+    fn is_committed(self, state: &State) -> bool {
+        state.commits.counts().1 >= self.through || state.items.is_all_committed()
+    }
+
+    /// Returns once any later answer from a server holds these changes.
+    pub async fn commit(self, core: &Metered) -> Result<()> {
+        if core.with(|state| state.check_alive().map(|()| self.is_committed(state)))? {
+            return Ok(());
+        }
+        core.sync().await
+    }
+
+    /// Our changes to tags, oldest first. They are true as of now, which is a moment within the search.
+    pub async fn tags(self, core: &Metered) -> Result<Vec<(Tag, Ino, Change)>> {
+        let copied = core.with(|state| {
+            let sets = || state.items.uncommitted().map(|changes| &changes.tags);
+            match sets().map(Vec::len).sum() {
+                0 => Some(Vec::new()),
+                _ if self.is_committed(state) => Some(Vec::new()),
+                1..=MAX_TAGS => Standing::of(state).map(|_| sets().flatten().cloned().collect()),
+                _ => None,
+            }
+        });
+        match copied {
+            Some(changes) => Ok(changes),
+            None => self.commit(core).await.map(|()| Vec::new()),
+        }
+    }
+
+    pub fn overlay(self, state: &State) -> Result<Overlay> {
+        state.check_alive()?;
+        Ok(match Standing::of(state) {
+            _ if self.is_committed(state) => Overlay::Needless,
+            Some(standing) if !reshapes(state) => Overlay::Possible(standing),
+            _ => Overlay::Impossible,
+        })
+    }
+}
+
+fn reshapes(state: &State) -> bool {
+    state.items.uncommitted().any(|changes| changes.reshapes)
+}
+
+/// The uncommitted inodes among `inos` and above them. `None` if our changes go beyond that.
+///
+/// Short of moving a directory, nothing that we do changes the path of a file whose own inode we
+/// haven't changed.
+pub fn inodes(state: &State, inos: &[Ino], sifter: &Sifter) -> Result<Option<Inodes>> {
+    if reshapes(state) {
+        return Ok(None);
+    }
+    let mut inodes = Inodes::default();
+    for mut ino in inos.iter().copied() {
+        while !inodes.contains_key(&ino)
+            && let Some(value) = state.items.changed(&Key::inode(ino))
+        {
+            let inode = Known::decode(value.as_deref(), sifter.caller, sifter.trial.is_some())?;
+            // Attributes that have spilled are not in the inode.
+            let lacks_tags = inode.as_ref().is_some_and(Known::has_spilled)
+                && sifter.trial.is_some()
+                && inos.binary_search(&ino).is_ok();
+            if lacks_tags || inodes.len() == MAX_INODES {
+                return Ok(None);
+            }
+            let parent = inode.as_ref().map_or(ino, |inode| inode.parent);
+            inodes.insert(std::mem::replace(&mut ino, parent), inode);
+        }
+    }
+    Ok(Some(inodes))
+}

@@ -1,0 +1,11 @@
+# W16: a search called a sound page damaged
+
+**How it showed.** With freed space reused at once, a search exited with 1 and logged damage that the checker didn't find.
+
+**Cause.** A pointer that failed in two views was taken for damage. But a merge can write an equal page to the same address, and that can be freed and reused in its turn.
+
+**Fix.** A page is blamed only if its shards had the same versions in both views, so that it was in use all the while. A block of the index is read once more, after the new snapshot, before it is blamed.
+
+**Test.** `searches::a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between` in the simulation.
+
+**Cost.** Real damage in a shard that is merged between every two attempts gives 75, and not 1, until one pair agrees.
