@@ -8,7 +8,7 @@ use crate::descriptors::{Descriptor, are_any, real, with};
 use crate::entry::{Answer, Args, fail};
 use crate::link::{Link, Machine};
 use crate::memory;
-use crate::place::{borrow, identify};
+use crate::place::{borrow, identify, is_writable};
 
 const BILLION: i64 = 1_000_000_000;
 
@@ -50,12 +50,14 @@ impl Descriptor {
 }
 
 pub fn change<'a>(fd: usize, call: impl FnOnce() -> Option<Call<'a>>) -> Answer {
-    with(fd, |link, descriptor| link.change(descriptor.slot, call()?))
+    with(fd, |link, descriptor| {
+        link.change(descriptor.slot, call().filter(|_| is_writable(descriptor.anchor, b""))?)
+    })
 }
 
 pub fn write(fd: usize, data: usize, len: usize, offset: Option<usize>) -> Answer {
     with(fd, |link, descriptor| {
-        if !descriptor.can_write() || len > MAX_WRITE {
+        if !descriptor.can_write() || len > MAX_WRITE || !is_writable(descriptor.anchor, b"") {
             return None;
         }
         let (data, at) =

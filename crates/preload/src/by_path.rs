@@ -1,10 +1,10 @@
 //! The calls by path that are answered here: making a file, and what archivers do to one that they have just made.
 
-use std::os::fd::IntoRawFd;
+use std::ffi::CStr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
 use shoal_ring::Call;
@@ -12,9 +12,10 @@ use shoal_ring::Call;
 use crate::by_descriptor;
 use crate::descriptors::{all_real, are_any, are_within_limits, real};
 use crate::entry::{Answer, fail};
+use crate::fd::Fd;
 use crate::link::{Link, Machine, connect_to};
 use crate::memory::{self, Path};
-use crate::place::Place;
+use crate::place::{Place, borrow, identify};
 use crate::process::{Process, home, is_off};
 
 /// Those that a placeholder can stand for.
@@ -30,29 +31,50 @@ const PLAIN: OFlags = OFlags::RWMODE
 
 /// For a call that we leave to the kernel. It may start from a placeholder, or reach one through `/proc`.
 pub fn pass(from: usize, path: usize) -> Answer {
-    let leads_to_descriptors = |path: &[u8]| {
+    or_pass(from, path, || None)
+}
+
+/// The same, unless the ring has an `answer`.
+pub fn or_pass(from: usize, path: usize, answer: impl FnOnce() -> Answer) -> Answer {
+    let names_descriptors = |path: &[u8]| {
         (path.starts_with(b"/proc/") || path.starts_with(b"/dev/"))
             && path.windows(3).any(|part| part == b"/fd")
     };
-    if are_any() && memory::string(path).is_some_and(leads_to_descriptors) {
+    if are_any() && memory::string(path).is_some_and(names_descriptors) {
         all_real();
     }
+    // Only the kernel knows where links lead. Its look would end a file's lease, so that comes last.
     real(from)
+        .or_else(answer)
+        .or_else(|| (are_any() && may_end_at_placeholder(from as i32, path)?).then(all_real)?)
+}
+
+fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
+    let from = if memory::string(path)?.starts_with(b"/") { libc::AT_FDCWD } else { from };
+    let from = (from >= 0 || from == libc::AT_FDCWD).then(|| borrow(from))?;
+    // SAFETY: it has just been read to its end.
+    let (device, found, _) =
+        identify(from, unsafe { CStr::from_ptr(path as *const _) }, AtFlags::NO_AUTOMOUNT)?;
+    Some([device, found.ino] == home()?.blank.each_ref().map(|word| word.load(Relaxed)))
 }
 
 /// Runs `answer` if the path may be under a lease, and otherwise sees that the kernel can have the call.
-fn leased(from: usize, path: usize, answer: impl FnOnce(&mut Process, usize, &Place) -> Answer) -> Answer {
-    pass(from, path).or_else(|| {
-        let home = home().filter(|home| home.has_leases())?;
-        let place =
-            Place::find(from as i32, memory::string(path)?).filter(|it| home.may_have_ring_to(it.device))?;
+fn leased(
+    (from, path): (usize, usize),
+    changes: bool,
+    answer: impl FnOnce(&mut Process, usize, &Place) -> Answer,
+) -> Answer {
+    or_pass(from, path, || {
+        let home = home().filter(|home| home.has_leases() && !is_off())?;
+        let place = Place::find(from as i32, memory::string(path)?)
+            .filter(|it| home.may_have_ring_to(it.device) && (!changes || it.is_writable()))?;
         home.with(|process| process.link_to(place.device).and_then(|link| answer(process, link, &place)))
     })
 }
 
 /// The same, for a call on a file that is leased. A name that is sure to be missing gives `ENOENT`.
 fn on_file(from: usize, path: usize, answer: impl FnOnce(&mut Link, usize) -> Answer) -> Answer {
-    leased(from, path, |process, link, place| {
+    leased((from, path), false, |process, link, place| {
         let link = process.link(link);
         link.find(place)?.map_or_else(|| Some(fail(Errno::NOENT)), |slot| answer(link, slot))
     })
@@ -63,7 +85,11 @@ fn making(place: &Place, make: impl Fn(&mut Process, usize) -> Answer) -> Answer
     // Many programs make one file, and a ring would only cost them time.
     static HAS_MADE_ONE: AtomicBool = AtomicBool::new(false);
     let attempt = || {
-        home().filter(|home| home.may_have_ring_to(place.device))?.with(|process| {
+        let home = home().filter(|home| home.may_have_ring_to(place.device))?;
+        if !place.is_writable() {
+            return Some(None);
+        }
+        home.with(|process| {
             let link = process.link_to(place.device).filter(|_| !is_off())?;
             let answer = make(process, link);
             if answer.is_none() && are_within_limits() {
@@ -125,7 +151,7 @@ pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
 
 pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
     match plain(flags).filter(|flags| flags.contains(OFlags::CREATE)) {
-        Some(flags) => pass(from, path).or_else(|| create(&place_for_new(from, path)?, flags, mode, None)),
+        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None)),
         None => open_existing(from, path, flags),
     }
 }
@@ -137,14 +163,16 @@ pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> A
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
     match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
-        Some(flags) => leased(from, path, |process, link, place| process.open(link, place, flags, 0, None)),
+        Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |process, link, place| {
+            process.open(link, place, flags, 0, None)
+        }),
         None => pass(from, path),
     }
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.
 pub fn make(from: usize, path: usize, mode: usize) -> Answer {
-    pass(from, path).or_else(|| {
+    or_pass(from, path, || {
         let place = [0, libc::S_IFREG]
             .contains(&(mode as u32 & libc::S_IFMT))
             .then(|| place_for_new(from, path))??;
@@ -162,7 +190,8 @@ pub fn make_temporary(template: usize, flags: usize) -> Answer {
     let path = Path::of(&[stem, &ending])?;
     let fd =
         create(&Place::find(libc::AT_FDCWD, path.get().to_bytes())?, flags, 0o600, None).or_else(|| {
-            Some(openat(CWD, path.get(), flags, Mode::RUSR | Mode::WUSR).ok()?.into_raw_fd() as isize)
+            Some(openat(CWD, path.get(), flags, Mode::RUSR | Mode::WUSR).map(Fd::new).ok()?.into_number()
+                as isize)
         })?;
     // SAFETY: the C library would write there too.
     unsafe { ((template + stem.len()) as *mut [u8; 6]).write(ending) };
@@ -192,7 +221,7 @@ pub fn change<'a>(from: usize, path: usize, flags: usize, call: impl FnOnce() ->
     if !only_follows(flags) {
         return pass(from, path);
     }
-    leased(from, path, |process, link, place| {
+    leased((from, path), true, |process, link, place| {
         let link = process.link(link);
         let slot = link.find(place)??;
         link.change(slot, call()?)
@@ -202,10 +231,10 @@ pub fn change<'a>(from: usize, path: usize, flags: usize, call: impl FnOnce() ->
 pub fn rename((from, old): (usize, usize), (to, new): (usize, usize), flags: usize) -> Answer {
     let is_worthwhile =
         flags as u32 & !libc::RENAME_NOREPLACE == 0 && home().is_some_and(|home| home.has_leases());
-    pass(to, new).or_else(|| {
+    or_pass(to, new, || {
         let target = is_worthwhile.then(|| Place::find(to as i32, memory::string(new)?)).flatten();
         let Some(target) = target else { return pass(from, old) };
-        leased(from, old, |process, link, place| {
+        leased((from, old), true, |process, link, place| {
             let link = process.link(link);
             let slot = link.find(place).filter(|_| place.dir == target.dir)??;
             link.persist(|writer, shared| writer.rename(shared, &Machine, slot, target.get())).map(|()| 0)

@@ -8,23 +8,24 @@
 //! and leads back to it whatever becomes of paths. A call on that number makes the file real, and so finds it free.
 
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, SeekFrom, fcntl_getfl, fcntl_setfl, fstatfs,
-    openat, seek,
+    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, SeekFrom, fcntl_getfl, fstatfs, openat, seek,
 };
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_ring::{Directory, FILES, File, TICKET_PREFIX};
+use shoal_ring::{Directory, FILES};
 
 use crate::entry::{Answer, fail};
+use crate::fd::Fd;
 use crate::link::Link;
-use crate::memory::{self, Path, digits};
+use crate::memory;
 use crate::place::{Place, borrow, identify};
 use crate::process::{DESCRIPTORS, Home, Process, home};
+use crate::reopen::reopen;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor {
@@ -35,7 +36,8 @@ pub struct Descriptor {
     pub flags: OFlags,
     pub offset: u64,
     dir: Directory,
-    anchor: i32,
+    /// The same as `fd` if that has had to stand in for it.
+    pub anchor: i32,
 }
 
 /// Whether the process's limits let it have placeholders. The kernel would check a file's size against one, and
@@ -63,29 +65,31 @@ impl Process {
         onto: Option<i32>,
         open: impl FnOnce(&mut Link) -> Option<usize>,
     ) -> Option<i32> {
-        let anchor = out_of_the_way(place.open_directory(true)?)?;
-        let new = openat(CWD, c"/proc/self", OFlags::PATH | flags & OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let anchor = out_of_the_way(place.open_directory()?)?;
+        let new = openat(CWD, c"/proc/self", OFlags::PATH | flags & OFlags::CLOEXEC, Mode::empty())
+            .map(Fd::new)
+            .ok()?;
+        let (device, blank, _) = identify(new.as_fd(), c"", AtFlags::empty())?;
+        self.home.blank.iter().zip([device, blank.ino]).for_each(|(word, value)| word.store(value, SeqCst));
         // The C library writes to the standard descriptors without passing us.
-        let fd = Some(onto.unwrap_or(new.as_raw_fd())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
-        for number in [fd, anchor.as_raw_fd()] {
+        let fd = Some(onto.unwrap_or(new.number())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
+        for number in [fd, anchor.number()] {
             // The program has closed it unseen, so it is no longer that descriptor's to close.
             if let Some(at) = self.index_of(number) {
-                self.forget(at)
-                    .filter(|old| old.anchor != anchor.as_raw_fd())
-                    .inspect(Descriptor::close_anchor);
+                self.forget(at).filter(|old| old.anchor != anchor.number()).inspect(Descriptor::close_anchor);
             }
         }
         let free = self.descriptors.iter().position(Option::is_none)?;
         if onto.is_some() {
-            replace(fd, &new).ok()?;
+            replace(fd, new.as_fd()).ok()?;
         }
         let slot = open(self.link(link))?;
-        let anchor = anchor.into_raw_fd();
+        let anchor = anchor.into_number();
         self.descriptors[free] =
             Some(Descriptor { fd, link, slot, flags, offset: 0, dir: place.dir, anchor });
         [fd, anchor].iter().for_each(|fd| self.home.is_placeholder[*fd as usize].store(true, SeqCst));
         self.home.placeholders.fetch_add(1, SeqCst);
-        Some(onto.unwrap_or_else(|| new.into_raw_fd()))
+        Some(onto.unwrap_or_else(|| new.into_number()))
     }
 
     fn index_of(&self, fd: i32) -> Option<usize> {
@@ -127,16 +131,31 @@ impl Process {
             let Some(it) = self.descriptors[at].filter(|it| (it.link, it.slot) == (link, slot)) else {
                 continue;
             };
-            if self.placeholder(it.fd).is_some() && is_still_blank(it.fd) {
-                let real = with_a_spare_descriptor(|| reopen(self.link(link), &it))?;
+            if self.placeholder(it.fd).is_some() && it.is_still_ours() {
+                let real = match with_a_spare_descriptor(|| reopen(self.link(link), &it)) {
+                    Err(Errno::MFILE) => self.reopen_in_place_of_anchor(at, it),
+                    real => real,
+                }?;
                 if it.offset > 0 {
                     seek(&real, SeekFrom::Start(it.offset))?;
                 }
-                replace(it.fd, &real)?;
+                replace(it.fd, real.as_fd())?;
             }
             self.remove(at);
         }
         Ok(())
+    }
+
+    /// For a process that has no descriptor left. The placeholder becomes the anchor, which frees a number.
+    fn reopen_in_place_of_anchor(&mut self, at: usize, it: Descriptor) -> Result<Fd, Errno> {
+        if it.anchor == it.fd || !it.is_anchored() {
+            return Err(Errno::MFILE);
+        }
+        replace(it.fd, borrow(it.anchor))?;
+        self.home.is_placeholder[it.anchor as usize].store(false, SeqCst);
+        it.close_anchor();
+        let it = *self.descriptors[at].insert(Descriptor { anchor: it.fd, ..it });
+        reopen(self.link(it.link), &it)
     }
 
     /// One that can't be swapped stays a placeholder.
@@ -147,22 +166,29 @@ impl Process {
 
 impl Descriptor {
     /// The program may have closed the anchor unseen, and have a file of its own at that number.
+    pub fn is_anchored(&self) -> bool {
+        identify(borrow(self.anchor), c"", AtFlags::empty()).is_some_and(|found| found.1 == self.dir)
+    }
+
     fn close_anchor(&self) {
-        if identify(borrow(self.anchor), c"", AtFlags::empty()).is_some_and(|found| found.1 == self.dir) {
+        if self.anchor != self.fd && self.is_anchored() {
             // SAFETY: it is ours, and has been forgotten.
-            drop(unsafe { OwnedFd::from_raw_fd(self.anchor) });
+            unsafe { rustix::io::close(self.anchor) }
         }
+    }
+
+    /// Likewise for the placeholder. Its path may lead elsewhere by now, so we go by the kind of file system.
+    fn is_still_ours(&self) -> bool {
+        if self.anchor == self.fd {
+            return self.is_anchored();
+        }
+        identify(borrow(self.fd), c"", AtFlags::empty()).is_some_and(|found| found.2 == FileType::Directory)
+            && fstatfs(borrow(self.fd)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
     }
 }
 
-/// Likewise for a placeholder. Its path may lead elsewhere by now, so we go by the kind of file system.
-fn is_still_blank(fd: i32) -> bool {
-    identify(borrow(fd), c"", AtFlags::empty()).is_some_and(|found| found.2 == FileType::Directory)
-        && fstatfs(borrow(fd)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
-}
-
 /// Moves a descriptor to one of the last numbers that the process may have, or that we keep track of.
-fn out_of_the_way(fd: OwnedFd) -> Option<OwnedFd> {
+fn out_of_the_way(fd: Fd) -> Option<Fd> {
     const ANCHORS: i32 = 2 * FILES as i32;
     static FIRST: AtomicI32 = AtomicI32::new(DESCRIPTORS as i32 - ANCHORS);
     let moved = fcntl_dupfd_cloexec(&fd, FIRST.load(Relaxed)).ok().or_else(|| {
@@ -170,18 +196,18 @@ fn out_of_the_way(fd: OwnedFd) -> Option<OwnedFd> {
         FIRST.store((limit >= 4 * ANCHORS).then_some(limit - ANCHORS)?, Relaxed);
         fcntl_dupfd_cloexec(&fd, FIRST.load(Relaxed)).ok()
     });
-    moved.filter(|moved| moved.as_raw_fd() < DESCRIPTORS as i32)
+    moved.map(Fd::new).filter(|moved| moved.number() < DESCRIPTORS as i32)
 }
 
 /// Makes `fd` a copy of `by`, and keeps its flag for `exec`.
-fn replace(fd: i32, by: &OwnedFd) -> Result<(), Errno> {
+fn replace(fd: i32, by: BorrowedFd) -> Result<(), Errno> {
     let closes = fcntl_getfd(borrow(fd))?.contains(FdFlags::CLOEXEC);
     // SAFETY: it is open, and isn't closed here.
     let mut place = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(fd) });
     dup3(by, &mut place, if closes { DupFlags::CLOEXEC } else { DupFlags::empty() })
 }
 
-fn with_a_spare_descriptor(mut open: impl FnMut() -> Result<OwnedFd, Errno>) -> Result<OwnedFd, Errno> {
+fn with_a_spare_descriptor(mut open: impl FnMut() -> Result<Fd, Errno>) -> Result<Fd, Errno> {
     open().or_else(|error| {
         let limit = getrlimit(Resource::Nofile);
         if error != Errno::MFILE
@@ -193,37 +219,6 @@ fn with_a_spare_descriptor(mut open: impl FnMut() -> Result<OwnedFd, Errno>) -> 
         let _ = setrlimit(Resource::Nofile, limit);
         opened
     })
-}
-
-/// By its name if that still leads to it, so that `/proc` shows the name. Otherwise by a ticket, in its directory or
-/// else at the top of the mount.
-fn reopen(link: &Link, descriptor: &Descriptor) -> Result<OwnedFd, Errno> {
-    let (dir, File { ino, name, .. }) = (borrow(descriptor.anchor), link.writer.file(descriptor.slot));
-    let is_it = |from, path: &_| {
-        let found = identify(from, path, AtFlags::SYMLINK_NOFOLLOW);
-        found.is_some_and(|(device, found, _)| (device, found.ino) == (link.device, *ino))
-    };
-    let flags = descriptor.flags & (OFlags::RWMODE | OFlags::NOFOLLOW) | OFlags::CLOEXEC | OFlags::NOCTTY;
-    let open = |from, parts: &[&[u8]], how: OFlags| {
-        let path = Path::of(parts).ok_or(Errno::NAMETOOLONG)?;
-        // Opening something else could do harm. If it is swapped in after this look, at least we won't wait for it.
-        if how.is_empty() && !is_it(from, path.get()) {
-            return Err(Errno::STALE);
-        }
-        let real = openat(from, path.get(), flags | how | OFlags::NONBLOCK, Mode::RUSR | Mode::WUSR)?;
-        fcntl_setfl(&real, descriptor.flags & OFlags::NONBLOCK)?;
-        let found = identify(real.as_fd(), c"", AtFlags::empty());
-        found.is_some_and(|it| (it.0, it.1.ino) == (link.device, *ino)).then_some(real).ok_or(Errno::STALE)
-    };
-    let (number, top) = (digits::<16>(*ino, 16), link.mounted_at.get().to_bytes());
-    let is_anchored = identify(dir, c"", AtFlags::empty()).is_some_and(|found| found.1 == descriptor.dir);
-    let by_ticket = |_| open(dir, &[&TICKET_PREFIX, &number, b"/x"], OFlags::CREATE);
-    let near = if is_anchored {
-        open(dir, &[name.get()], OFlags::empty()).or_else(by_ticket)
-    } else {
-        Err(Errno::BADF)
-    };
-    near.or_else(|error| open(CWD, &[top, &TICKET_PREFIX, &number, b"/x"], OFlags::CREATE).map_err(|_| error))
 }
 
 /// For a call on `fd`. If that is a placeholder, and `answer` has none, it is made real first.
@@ -244,6 +239,34 @@ pub fn real(fd: usize) -> Answer {
     with(fd, |_, _| None)
 }
 
+/// For a call that takes a lock or a lease through `fd`. To swap a placeholder is to close a descriptor of its file,
+/// which would end the process's locks on that. So the file's placeholders go first. It gets no more once it is open.
+pub fn before_lock(fd: usize) -> Answer {
+    real(fd).or_else(|| {
+        let home = home().filter(|_| are_any() && fd as i32 >= 0)?;
+        let (device, file, _) =
+            identify(borrow(fd as i32), c"", AtFlags::empty()).filter(|it| home.may_have_ring_to(it.0))?;
+        home.with(|process| {
+            let mut descriptors = process.descriptors.into_iter();
+            let at = descriptors.position(|it| {
+                let Some(Descriptor { link, slot, .. }) = it else { return false };
+                (process.link(link).device, process.link(link).writer.file(slot).ino) == (device, file.ino)
+            })?;
+            process.make_real(at).err().map(|_| fail(Errno::NOLCK))
+        })
+    })
+}
+
+/// For `dup2`, which leaves `to` as it was if it fails.
+pub fn before_dup2(from: usize, to: usize) -> Answer {
+    real(from).or_else(|| {
+        home_of(to)?.with(|process| {
+            let at = process.index_of(to as i32)?;
+            process.make_real(at).inspect_err(|_| process.remove(at)).ok().and(None)
+        })
+    })
+}
+
 pub fn all_real() -> Answer {
     home().filter(|_| are_any())?.with(|process| {
         process.make_all_real();
@@ -254,8 +277,8 @@ pub fn all_real() -> Answer {
 pub fn close(fd: usize) -> Answer {
     home_of(fd)?.with(|process| {
         let at = process.index_of(fd as i32)?;
-        let Descriptor { link, slot, anchor, .. } = process.descriptors[at]?;
-        if anchor == fd as i32 {
+        let Descriptor { fd: placeholder, link, slot, .. } = process.descriptors[at]?;
+        if placeholder != fd as i32 {
             return process.make_real(at).err().map(|_| fail(Errno::BADF));
         }
         // The process may have opened it again through the mount, and have locks that this close must end.

@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::io::Errno;
 
+use crate::{descriptors, process};
+
 /// The first six, as they were in their registers.
 pub type Args = [usize; 6];
 
@@ -33,18 +35,31 @@ impl Hook {
     }
 }
 
+/// The functions that the C library has in two forms, and the version of the newer. Before 2.36 `dlsym` gave the older.
+const NEWER: [(&CStr, &CStr); 5] = [
+    (c"realpath", c"GLIBC_2.3"),
+    (c"posix_spawn", c"GLIBC_2.15"),
+    (c"posix_spawnp", c"GLIBC_2.15"),
+    (c"lio_listio", c"GLIBC_2.4"),
+    (c"lio_listio64", c"GLIBC_2.4"),
+];
+
 /// In the libraries that come after ours. Some functions are there only for old programs, under their versions.
 pub fn find(name: &CStr) -> Option<usize> {
     // SAFETY: the strings end in NUL. `dlerror` takes away the message that a failure has left.
     unsafe {
-        let found = libc::dlsym(libc::RTLD_NEXT, name.as_ptr());
-        if !found.is_null() {
-            return Some(found.addr());
-        }
-        let old = [c"GLIBC_2.2.5", c"GLIBC_2.4"]
-            .map(|it| libc::dlvsym(libc::RTLD_NEXT, name.as_ptr(), it.as_ptr()));
+        let of_version =
+            |version: &CStr| libc::dlvsym(libc::RTLD_NEXT, name.as_ptr(), version.as_ptr()).addr();
+        let found = libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr();
+        let choices = match NEWER.iter().find(|(known, _)| *known == name) {
+            _ if found == 0 => [c"GLIBC_2.2.5", c"GLIBC_2.4"].map(of_version),
+            // If it is any other, it may be that of another preloaded library.
+            Some((_, newer)) if found == of_version(c"GLIBC_2.2.5") => [of_version(newer), found],
+            Some(_) => [found; 2],
+            None => return Some(found),
+        };
         libc::dlerror();
-        old.into_iter().map(|found| found.addr()).find(|found| *found != 0)
+        choices.into_iter().find(|found| *found != 0)
     }
 }
 
@@ -67,7 +82,9 @@ struct Verdict {
 }
 
 extern "C" fn decide(hook: &Hook, args: &Args) -> Verdict {
-    match (hook.before)(args) {
+    // A process that has confined itself may be killed for any call of ours.
+    let stands_aside = process::is_off() && !descriptors::are_any();
+    match if stands_aside { None } else { (hook.before)(args) } {
         Some(answer) => Verdict { answer, next: 0 },
         None => Verdict { answer: 0, next: hook.next() },
     }

@@ -63,13 +63,18 @@ hooks! {
     read __read __read_chk pread pread64 __pread64 __pread_chk __pread64_chk readv preadv preadv64 preadv2 preadv64v2
     writev pwritev pwritev64 pwritev2 pwritev64v2 dprintf vdprintf __dprintf_chk __vdprintf_chk vmsplice
     dup fsync fdatasync syncfs sync_file_range ftruncate ftruncate64 fallocate fallocate64 readahead
-    flock lockf lockf64 fgetxattr fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
+    flock fgetxattr fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
     fchdir getdents64 open_by_handle_at tcgetattr tcsetattr tcgetpgrp
     send sendto recv recvfrom getsockname getpeername getsockopt => |a| real(a[0]);
     posix_fallocate posix_fallocate64 posix_fadvise posix_fadvise64 fdopen fdopendir ttyname ttyname_r
         => |a| real(a[0]).and(None);
-    fcntl fcntl64 __fcntl => |a| if matches!(a[1] as i32, libc::F_GETFD | libc::F_SETFD) { None } else { real(a[0]) };
-    dup2 __dup2 dup3 => |a| real(a[0]).or_else(|| fds::close(a[1]));
+    lockf lockf64 => |a| fds::before_lock(a[0]);
+    fcntl fcntl64 __fcntl => |a| match a[1] as i32 {
+        libc::F_GETFD | libc::F_SETFD => None,
+        libc::F_SETLK | libc::F_SETLKW | libc::F_SETLEASE => fds::before_lock(a[0]),
+        _ => real(a[0]),
+    };
+    dup2 __dup2 dup3 => |a| fds::before_dup2(a[0], a[1]);
     sendfile sendfile64 tee => |a| real(a[0]).or_else(|| real(a[1]));
     splice => |a| real(a[0]).or_else(|| real(a[2]));
     epoll_ctl backtrace_symbols_fd => |a| real(a[2]);
@@ -82,7 +87,7 @@ hooks! {
 
     // What may reach a descriptor by a path.
     access eaccess euidaccess readlink __readlink_chk realpath __realpath_chk canonicalize_file_name truncate truncate64
-    link getxattr lgetxattr removexattr lremovexattr utime utimes lutimes statfs statfs64 statvfs statvfs64
+    pathconf link getxattr lgetxattr removexattr lremovexattr utime utimes lutimes statfs statfs64 statvfs statvfs64
     opendir scandir scandir64 chdir => |a| at::pass(CWD, a[0]).and(None);
     statx faccessat readlinkat __readlinkat_chk futimesat name_to_handle_at mkdirat unlinkat mkfifoat
         => |a| at::pass(a[0], a[1]);
@@ -97,7 +102,7 @@ hooks! {
 
     // What changes how the kernel would judge a call.
     umask => |a| process::set_umask(a[0]);
-    setrlimit setrlimit64 => |_| process::give_up_leases();
+    setrlimit setrlimit64 ulimit vlimit => |_| process::give_up_leases();
     prlimit prlimit64 => |a| if a[2] == 0 { None } else { process::give_up_leases() };
     setuid setgid seteuid setegid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups initgroups
     capset unshare setns chroot => |_| process::turn_off();
@@ -119,6 +124,7 @@ fn raw_call(args: &Args) -> Answer {
     use libc::*;
     match args[0] as i64 {
         SYS_futex | SYS_gettid | SYS_getrandom | SYS_clock_gettime => None,
+        SYS_fcntl => fds::before_lock(args[1]),
         SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
         SYS_prctl => confine(args[1]),
         SYS_setuid

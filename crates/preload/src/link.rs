@@ -2,7 +2,6 @@
 
 use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -11,15 +10,16 @@ use rustix::fs::getxattr;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SocketAddrUnix, SocketFlags,
-    SocketType, connect, recvmsg, socket_with,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, Shutdown, SocketAddrUnix,
+    SocketFlags, SocketType, connect, recvmsg, shutdown, socket_with,
 };
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_ring::{ADDRESS_XATTR, Clock, Refusal, Shared, VERSION, Writer};
 
+use crate::fd::Fd;
 use crate::memory::Path;
-use crate::place::{Place, path_of};
+use crate::place::Place;
 use crate::process::{Home, Process, make_home};
 
 /// A node has its gate shut for a few microseconds, as a rule.
@@ -121,11 +121,11 @@ impl Process {
 #[inline(never)]
 pub fn connect_to(place: &Place) {
     let mut address = [0; 512];
-    let path = place.open_directory(true).and_then(|dir| Some((path_of(dir.as_raw_fd())?, dir)));
-    let len = path.and_then(|(path, _open)| getxattr(path.get(), ADDRESS_XATTR, &mut address).ok());
-    let connected = len.and_then(|len| {
-        let mut parts = address[..len].strip_prefix(&VERSION.to_le_bytes())?.splitn(2, |byte| *byte == 0);
-        let (home, name, mounted_at) = (make_home()?, parts.next()?, parts.next()?);
+    let connected = read_address(place, &mut address).and_then(|address| {
+        let mut parts = address.strip_prefix(&VERSION.to_le_bytes())?.splitn(2, |byte| *byte == 0);
+        let (name, (device, mounted_at)) = (parts.next()?, parts.next()?.split_first_chunk()?);
+        // An overlay, or any other file system that is stacked on a mount, shows that mount's attributes.
+        let home = (u64::from_le_bytes(*device) == place.device).then(make_home)??;
         // The node would take a second ring for a sign that the first is done with.
         if home.is_connecting.swap(true, SeqCst) {
             return Some(());
@@ -139,21 +139,20 @@ pub fn connect_to(place: &Place) {
     }
 }
 
+#[inline(never)]
+fn read_address<'a>(place: &Place, room: &'a mut [u8]) -> Option<&'a [u8]> {
+    let len = getxattr(place.path().as_ref()?.get(), ADDRESS_XATTR, &mut *room).ok()?;
+    Some(&room[..len])
+}
+
 fn add_link(home: &'static Home, device: u64, name: &[u8], mounted_at: &[u8]) -> Option<()> {
     // A child of `vfork` gets none, and mustn't tell its parent that there is none to be had.
     if home.with(|process| Some(process.link_to(device).is_some())) != Some(false) {
         return Some(());
     }
-    let (at, mounted_at) = (home.with(|process| process.free_link())?, Path::of(&[mounted_at, b"/"])?);
-    let (memory, size) = (receive(name)?, size_of::<Shared>());
-    // SAFETY: the node has sealed the file at this size, and any bytes will do. It is never unmapped.
-    let shared = unsafe {
-        let mapped =
-            mmap(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, memory, 0).ok()?;
-        madvise(mapped, size, Advice::LinuxDontFork).ok()?;
-        &*mapped.cast::<Shared>()
-    };
+    let (at, shared) = (home.with(|process| process.free_link())?, receive(name)?);
     home.with(|process| {
+        let mounted_at = Path::of(&[mounted_at, b"/"])?;
         process.links[at] = Some(Link { device, shared, writer: Writer::default(), mounted_at });
         home.devices[at].store(device, SeqCst);
         home.rings[at].store(std::ptr::from_ref(shared).cast_mut(), SeqCst);
@@ -161,8 +160,10 @@ fn add_link(home: &'static Home, device: u64, name: &[u8], mounted_at: &[u8]) ->
     })
 }
 
-fn receive(name: &[u8]) -> Option<OwnedFd> {
-    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
+#[inline(never)]
+fn receive(name: &[u8]) -> Option<&'static Shared> {
+    let socket =
+        socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).map(Fd::new).ok()?;
     for timeout in [Timeout::Send, Timeout::Recv] {
         set_socket_timeout(&socket, timeout, Some(std::time::Duration::from_secs(5))).ok()?;
     }
@@ -175,5 +176,17 @@ fn receive(name: &[u8]) -> Option<OwnedFd> {
     rustix::io::retry_on_intr(&mut receive).ok()?;
     let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return None };
     // In a time namespace of our own we would misread the node's deadline.
-    files.next().filter(|_| (asked..=Machine.uptime()).contains(&u64::from_le_bytes(time)))
+    let memory = files.next().map(Fd::new);
+    let memory = memory.filter(|_| (asked..=Machine.uptime()).contains(&u64::from_le_bytes(time)))?;
+    let (size, access) = (size_of::<Shared>(), ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: the node has sealed the file at this size, and any bytes will do. It is never unmapped.
+    let shared: &Shared = unsafe {
+        let mapped = mmap(null_mut(), size, access, MapFlags::SHARED, memory, 0).ok()?;
+        madvise(mapped, size, Advice::LinuxDontFork).ok()?;
+        &*mapped.cast()
+    };
+    // The node now seals it against all but the mappings that there are, takes it on, and hangs up.
+    shutdown(&socket, Shutdown::Write).ok()?;
+    rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut [0])).ok()?;
+    shared.is_kept().then_some(shared)
 }

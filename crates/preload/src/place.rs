@@ -4,15 +4,17 @@
 //! the permissions along the way are as it would have them, and we keep nothing that could go stale.
 
 use std::ffi::CStr;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, makedev, openat, statx};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, XattrFlags, makedev, openat, setxattr, statx};
+use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::thread::{SecureComputingMode, secure_computing_mode};
 use shoal_ring::{Directory, Name};
 
+use crate::fd::Fd;
 use crate::link::is_stranger;
 use crate::memory::{Path, digits};
 
@@ -41,12 +43,27 @@ pub fn identify(from: BorrowedFd, path: &CStr, how: AtFlags) -> Option<(u64, Dir
     (found.stx_mask & UNIQUE_MOUNT.bits() != 0).then_some((device, inode, FileType::from_raw_mode(kind)))
 }
 
-pub fn path_of(fd: i32) -> Option<Path> {
-    if fd == libc::AT_FDCWD {
-        return Path::of(&[b"/proc/thread-self/cwd"]);
-    }
-    let number = digits::<10>(fd as u64, 10);
-    Path::of(&[b"/proc/thread-self/fd/", &number[number.iter().position(|it| *it != b'0').unwrap_or(9)..]])
+/// A path to what `rest` leads to from `fd`. It takes no permission that `rest` itself doesn't.
+#[inline(always)]
+pub fn path_of(fd: i32, rest: &[u8]) -> Option<Path> {
+    let (number, slash) = (digits::<10>(fd as u64, 10), &b"/"[..rest.len().min(1)]);
+    let number = &number[number.iter().position(|it| *it != b'0').unwrap_or(9)..];
+    let parts: &[&[u8]] = match (fd, rest) {
+        (libc::AT_FDCWD, []) => &[b"/proc/thread-self/cwd"],
+        (libc::AT_FDCWD, _) | (_, [b'/', ..]) => &[rest],
+        _ => &[b"/proc/thread-self/fd/", number, slash, rest],
+    };
+    Path::of(parts)
+}
+
+/// Whether a directory's mount may be written to at this moment. The kernel tells no file system when that ends.
+///
+/// We ask to set an ACL that is too short to be one. The kernel looks at the mount first and at the ACL next, and so
+/// never gets to the directory. `statmount` would tell too, but the filters of services and containers forbid that.
+#[inline(never)]
+pub fn is_writable(from: i32, dir: &[u8]) -> bool {
+    let refusal = |path: &Path| setxattr(path.get(), c"system.posix_acl_access", &[0], XattrFlags::empty());
+    path_of(from, dir).as_ref().map(refusal) == Some(Err(Errno::INVAL))
 }
 
 /// The part before the last name, with its slash, and that name.
@@ -56,6 +73,7 @@ pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
 
 impl<'a> Place<'a> {
     /// `None` if it is known not to be on a mount that gives rings.
+    #[inline(never)]
     pub fn find(from: i32, path: &'a [u8]) -> Option<Self> {
         let (parent, name) = split(path);
         // To follow a dot the kernel would check the directory's mode, which it may not keep during a lease.
@@ -77,25 +95,30 @@ impl<'a> Place<'a> {
         (self.dir, self.name)
     }
 
+    pub fn is_writable(&self) -> bool {
+        is_writable(self.from, self.parent)
+    }
+
+    /// Of the directory.
+    #[inline(always)]
+    pub fn path(&self) -> Option<Path> {
+        path_of(self.from, self.parent)
+    }
+
     /// An `O_PATH` descriptor of the directory, with the lowest free number.
-    pub fn open_directory(&self, close_on_exec: bool) -> Option<OwnedFd> {
+    pub fn open_directory(&self) -> Option<Fd> {
         let (from, parent) = (borrow(self.from), self.parent);
-        let on_exec = if close_on_exec { OFlags::CLOEXEC } else { OFlags::empty() };
-        let open = |path: &CStr| openat(from, path, OFlags::PATH | on_exec, Mode::empty());
+        let open = |path: &CStr| openat(from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         let opened = if !parent.is_empty() {
             open(Path::of(&[parent])?.get())
         } else if is_filtered() {
-            open(path_of(self.from)?.get())
+            open(self.path()?.get())
         } else {
-            open_tree(
-                from,
-                c"",
-                OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::from_bits_retain(on_exec.bits()),
-            )
+            open_tree(from, c"", OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::OPEN_TREE_CLOEXEC)
         };
         let is_same =
-            |dir: &OwnedFd| identify(dir.as_fd(), c"", AtFlags::empty()).is_some_and(|it| it.1 == self.dir);
-        opened.ok().filter(is_same)
+            |dir: &Fd| identify(dir.as_fd(), c"", AtFlags::empty()).is_some_and(|it| it.1 == self.dir);
+        opened.map(Fd::new).ok().filter(is_same)
     }
 }
 

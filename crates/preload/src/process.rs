@@ -19,6 +19,7 @@ use crate::descriptors::Descriptor;
 use crate::entry::Answer;
 use crate::link::Link;
 use crate::memory::signal_mask;
+use crate::stack::Stack;
 
 /// The mounts that one process may have rings to.
 pub const LINKS: usize = 4;
@@ -44,7 +45,11 @@ pub struct Home {
     pub placeholders: AtomicU32,
     /// Anchors are marked too.
     pub is_placeholder: [AtomicBool; DESCRIPTORS],
+    /// The device and the inode of `/proc/self`, where placeholders lead.
+    pub blank: [AtomicU64; 2],
     process: UnsafeCell<MaybeUninit<Process>>,
+    /// For whoever holds the lock.
+    stack: Stack,
 }
 
 pub struct Process {
@@ -105,11 +110,15 @@ impl Home {
                 let _ = futex::wait(&self.lock, futex::Flags::PRIVATE, 2, None);
             }
         }
-        if self.pid.load(Relaxed) == 0 {
-            self.begin(pid());
-        }
-        // SAFETY: we hold the lock, and it has been written.
-        let outcome = work(unsafe { (*self.process.get()).assume_init_mut() });
+        // SAFETY: we hold the lock, and `process` is written before it is used.
+        let outcome = unsafe {
+            self.stack.run(|| {
+                if self.pid.load(Relaxed) == 0 {
+                    self.begin(pid());
+                }
+                work((*self.process.get()).assume_init_mut())
+            })
+        };
         if self.lock.swap(0, Release) == 2 {
             let _ = futex::wake(&self.lock, futex::Flags::PRIVATE, 1);
         }
@@ -117,8 +126,6 @@ impl Home {
         outcome
     }
 
-    /// Kept apart, so that no other call needs the stack for a whole `Process`.
-    #[inline(never)]
     fn begin(&'static self, pid: i32) {
         let process = self.process.get().cast::<Process>();
         // SAFETY: we hold the lock.

@@ -49,7 +49,23 @@ fn write(stream: usize, data: usize, len: usize) -> Answer {
 }
 
 pub fn open(path: usize, mode: usize) -> Answer {
-    by_path::pass(libc::AT_FDCWD as usize, path);
+    by_path::or_pass(libc::AT_FDCWD as usize, path, || open_new(path, mode))
+}
+
+/// The C library would unwind a cancelled thread through our frames.
+fn without_cancellation<T>(work: impl FnOnce() -> T) -> T {
+    const DISABLE: i32 = 1;
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: i32, before: &mut i32) -> i32;
+    }
+    let mut before = 0;
+    pthread_setcancelstate(DISABLE, &mut before);
+    let answer = work();
+    pthread_setcancelstate(before, &mut 0);
+    answer
+}
+
+fn open_new(path: usize, mode: usize) -> Answer {
     // SAFETY: the C library would read it without checking too.
     let letters = unsafe { std::ffi::CStr::from_ptr(mode as *const _) }.to_bytes().strip_prefix(b"w")?;
     let flags =
@@ -68,7 +84,8 @@ pub fn open(path: usize, mode: usize) -> Answer {
     let null_mode = if flags.contains(OFlags::CLOEXEC) { c"we" } else { c"w" };
     let is_ready = home().is_some_and(|home| home.has_leases()) && is_table_hooked();
     // SAFETY: both strings end in NUL.
-    let stream = is_ready.then(|| unsafe { libc::fopen(c"/dev/null".as_ptr(), null_mode.as_ptr()) });
+    let stream = is_ready
+        .then(|| without_cancellation(|| unsafe { libc::fopen(c"/dev/null".as_ptr(), null_mode.as_ptr()) }));
     let stream = stream.filter(|stream| !stream.is_null());
     // With no stream there is nowhere to put a placeholder, and all that comes of this is a wish.
     let onto = stream.map_or(-1, |stream| fd_of(stream.expose_provenance()) as i32);
@@ -76,7 +93,7 @@ pub fn open(path: usize, mode: usize) -> Answer {
         return stream.map(|stream| stream.expose_provenance() as isize);
     }
     // SAFETY: nobody else has seen it.
-    stream.map(|stream| unsafe { libc::fclose(stream) });
+    stream.map(|stream| without_cancellation(|| unsafe { libc::fclose(stream) }));
     None
 }
 

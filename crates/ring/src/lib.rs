@@ -20,7 +20,7 @@ pub use crate::shared::{Gate, LeaseSlot, Name, Shared, Terms, Wish};
 pub use crate::writer::{Clock, Directory, Refusal, Writer};
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.
-pub const VERSION: u64 = 2;
+pub const VERSION: u64 = 3;
 
 /// The room for calls, in words of eight bytes. The node applies all that it holds under its mutex.
 pub const RING_WORDS: usize = 32 << 10;

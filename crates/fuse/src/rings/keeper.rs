@@ -3,66 +3,46 @@
 //! The program keeps no descriptor for its ring, since it could close that without knowing. It learns of our
 //! death from the kernel, which clears a word in the ring as this thread ends.
 
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
-use std::ops::Deref;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use memmap2::MmapRaw;
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{futex, gettid};
-use shoal_env::{Instant, RealHost};
 use shoal_node::{Node, Owner, Ring};
 use shoal_ring::Shared;
 
+use super::memory::Memory;
 use super::remounts::Remounts;
 use crate::owners::Asker;
 
 /// A call that rings no bell waits this long to be applied, unless somebody looks.
 const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
-#[derive(Clone)]
-struct Mapping(Arc<MmapRaw>);
-
-impl Deref for Mapping {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        // SAFETY: the file is sealed at this size, and any bytes will do for atomic integers.
-        unsafe { &*self.0.as_ptr().cast() }
-    }
-}
-
 pub struct Program {
     pub pid: Pid,
     pub user: Owner,
     pub ring: Ring,
-    mapping: Mapping,
+    memory: Memory,
     process: OwnedFd,
     is_dismissed: AtomicBool,
 }
 
 impl Program {
-    /// Also gives the file that holds its ring.
-    pub fn new(node: &Node, pid: Pid, user: Owner) -> io::Result<(Arc<Self>, OwnedFd)> {
-        let process = pidfd_open(pid, PidfdFlags::empty())?;
-        let memory = memfd_create("shoal-ring", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, size_of::<Shared>() as u64)?;
-        fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        let mapping = Mapping(Arc::new(MmapRaw::map_raw(&memory)?));
-        let (ring, is_dismissed) = (node.add_ring(mapping.clone()), AtomicBool::new(false));
-        Ok((Arc::new(Self { pid, user, ring, mapping, process, is_dismissed }), memory))
+    /// Sends the program its ring, and waits until it has mapped that.
+    pub fn new(node: &Node, pid: Pid, user: Owner, stream: &UnixStream) -> io::Result<Arc<Self>> {
+        let (process, memory) = (pidfd_open(pid, PidfdFlags::empty())?, Memory::share(stream)?);
+        let (ring, is_dismissed) = (node.add_ring(memory.clone()), AtomicBool::new(false));
+        Ok(Arc::new(Self { pid, user, ring, memory, process, is_dismissed }))
     }
 
     pub fn shared(&self) -> &Shared {
-        &self.mapping
+        &self.memory
     }
 
     /// Whether a request is from one of its threads.
@@ -83,27 +63,30 @@ impl Program {
         let _ = futex::wake(&self.shared().bell, futex::Flags::empty(), 1);
     }
 
-    /// Sends the program its ring, and serves that until either of us has gone.
-    pub fn keep(&self, stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
+    /// Serves the ring until either of us has gone. Keepers take `turns`, so that one at most queues for the node's mutex.
+    pub fn keep(&self, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
         let (remounts, (stop, serving)) = (Remounts::of(self.pid)?, io::pipe()?);
         std::thread::scope(|scope| {
             let _serving = serving;
             let watcher = std::thread::Builder::new().name("remounts".into());
             watcher.spawn_scoped(scope, || remounts.watch(self, stop))?;
-            self.serve(stream, memory)
+            self.serve(stream, turns)
         })
     }
 
-    fn serve(&self, stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
+    fn serve(&self, stream: UnixStream, turns: &Mutex<()>) -> io::Result<()> {
         let shared = self.shared();
         while_alive(&shared.keeper, || {
-            send(stream, memory)?;
+            // This tells the program that its ring is ready.
+            drop(stream);
             while !self.is_dismissed.load(SeqCst) {
                 let _ = futex::wait(&shared.bell, futex::Flags::empty(), 0, Some(&TICK));
                 if shared.bell.swap(0, SeqCst) == 0 && self.has_exited() {
                     break;
                 }
+                let turn = turns.lock();
                 self.ring.serve();
+                drop(turn);
                 // A program that is being paced looks again by itself.
                 if shared.is_paced.load(SeqCst) == 0 && shared.waiting.swap(0, SeqCst) != 0 {
                     let _ = futex::wake(&shared.waiting, futex::Flags::empty(), 1);
@@ -112,16 +95,6 @@ impl Program {
             Ok(())
         })
     }
-}
-
-/// With the time, so that a program whose clock is set apart from ours can tell.
-fn send(stream: UnixStream, memory: OwnedFd) -> io::Result<()> {
-    let (files, mut space) = ([memory.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&files));
-    let now = ((RealHost::now() - Instant::default()).as_nanos() as u64).to_le_bytes();
-    sendmsg(&stream, &[IoSlice::new(&now)], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)?;
-    Ok(())
 }
 
 /// Keeps this thread's number in `word` until `work` is over or the thread is killed.

@@ -5,6 +5,7 @@
 //! the same process make. What is then done with the ring is the node's business.
 
 mod keeper;
+mod memory;
 mod remounts;
 mod tickets;
 
@@ -13,11 +14,12 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown, sockopt};
+use rustix::process::Pid;
 use shoal_format::Ino;
 use shoal_node::{Applicant, FileType, New, Node, Owner};
 use shoal_ring::{Maker, VERSION, Wish};
@@ -29,7 +31,7 @@ use crate::credentials::Thread;
 use crate::owners::Asker;
 use crate::revoker::Revoker;
 
-/// Each has two threads, and up to 4.4 MiB. A program that gets none uses the mount.
+/// Each has two threads, and 4.4 MiB. A program that gets none uses the mount.
 const MAX_RINGS: usize = 256;
 const MAX_RINGS_OF_USER: usize = 64;
 
@@ -39,22 +41,27 @@ pub struct Rings {
     at: PathBuf,
     listener: Mutex<Option<(Arc<UnixListener>, String)>>,
     programs: Mutex<Vec<Arc<Program>>>,
+    /// The user of each, and of those that are yet to map their rings.
+    seats: Mutex<Vec<u32>>,
+    turns: Mutex<()>,
 }
 
 impl Rings {
     pub fn new(node: Node, revoker: Revoker, at: &Path) -> Arc<Self> {
-        let (listener, programs) = Default::default();
-        Arc::new(Self { node, revoker, at: at.to_owned(), listener, programs })
+        let (listener, programs, seats, turns) = Default::default();
+        Arc::new(Self { node, revoker, at: at.to_owned(), listener, programs, seats, turns })
     }
 
-    /// The version (8 bytes), the socket's abstract name, a NUL, and where we are mounted.
+    /// The version (8 bytes), the socket's abstract name, a NUL, our device (8 bytes), and where we are mounted.
     pub fn address(self: &Arc<Self>) -> io::Result<Vec<u8>> {
+        let (major, minor) = *self.revoker.entrance.device.get().ok_or(io::ErrorKind::NotConnected)?;
+        let (device, at) = (rustix::fs::makedev(major, minor).to_le_bytes(), self.at.as_os_str().as_bytes());
         let mut listener = self.listener.lock();
         let (_, name) = match &mut *listener {
             Some(listening) => listening,
             none => none.insert(self.listen()?),
         };
-        Ok([&VERSION.to_le_bytes(), name.as_bytes(), b"\0", self.at.as_os_str().as_bytes()].concat())
+        Ok([&VERSION.to_le_bytes(), name.as_bytes(), b"\0", &device, at].concat())
     }
 
     fn listen(self: &Arc<Self>) -> io::Result<(Arc<UnixListener>, String)> {
@@ -77,27 +84,39 @@ impl Rings {
     fn admit(self: &Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let peer = sockopt::socket_peercred(&stream)?;
         let user = Owner { uid: peer.uid.as_raw(), gid: peer.gid.as_raw() };
-        let mut programs = self.programs.lock();
         // It has run another program, which knows nothing of the last one's ring.
-        programs.iter().filter(|old| old.pid == peer.pid && old.user == user).for_each(|old| old.dismiss());
-        let theirs = programs.iter().filter(|other| other.user.uid == user.uid).count();
-        if programs.len() >= MAX_RINGS || theirs >= MAX_RINGS_OF_USER {
-            return Err(io::Error::other("there are too many"));
-        }
+        let is_old = |old: &&Arc<Program>| old.pid == peer.pid && old.user == user;
+        self.programs.lock().iter().filter(is_old).for_each(|old| old.dismiss());
         if !Thread(peer.pid.as_raw_nonzero().get() as u32).is_in_our_namespace() {
             return Err(io::Error::other("it has other numbers for users than ours"));
         }
-        let (program, memory) = Program::new(&self.node, peer.pid, user)?;
-        let (rings, kept) = (self.clone(), program.clone());
+        let mut seats = self.seats.lock();
+        if seats.len() >= MAX_RINGS
+            || seats.iter().filter(|uid| **uid == user.uid).count() >= MAX_RINGS_OF_USER
+        {
+            return Err(io::Error::other("there are too many"));
+        }
+        let rings = self.clone();
         std::thread::Builder::new().name("ring".into()).spawn(move || {
-            if let Err(error) = kept.keep(stream, memory) {
+            if let Err(error) = rings.keep(peer.pid, user, stream) {
                 debug!(%error, "a program got no ring");
             }
-            // The last reference goes outside the list's lock, since it takes the node's.
-            rings.programs.lock().retain(|other| !Arc::ptr_eq(other, &kept));
+            let mut seats = rings.seats.lock();
+            let seat = seats.iter().position(|uid| *uid == user.uid).expect("it was given one");
+            seats.swap_remove(seat);
         })?;
-        programs.push(program);
+        seats.push(user.uid);
         Ok(())
+    }
+
+    fn keep(&self, pid: Pid, user: Owner, stream: UnixStream) -> io::Result<()> {
+        let program = Program::new(&self.node, pid, user, &stream)?;
+        self.programs.lock().push(program.clone());
+        let has_stopped = self.listener.lock().is_none();
+        let outcome = if has_stopped { Ok(()) } else { program.keep(stream, &self.turns) };
+        // The last reference goes outside the list's lock, since it takes the node's.
+        self.programs.lock().retain(|other| !Arc::ptr_eq(other, &program));
+        outcome
     }
 
     /// For when the mount has ended.
@@ -119,7 +138,9 @@ impl Rings {
         let found =
             self.programs.lock().iter().filter(|_| new.file_type == FileType::Regular).find_map(wished);
         let Some((program, wish)) = found else { return };
-        let maker = Maker { uid: new.owner.uid, gid: new.owner.gid, is_root: asker.is_root() };
+        // In a user namespace even root can't give a file to just anybody, so it is lent only what any user is.
+        let maker =
+            Maker { uid: new.owner.uid, gid: new.owner.gid, is_root: asker.is_root() && knows_all_users() };
         let groups = if maker.is_root { Some(Vec::new()) } else { Thread(asker.thread).groups() };
         let Some(applicant) = groups.map(|groups| Applicant { maker, groups, umask: new.umask }) else {
             return;
@@ -129,4 +150,14 @@ impl Rings {
             program.ring.confirm(offer);
         }
     }
+}
+
+/// Whether our user namespace has a number for every user and group.
+fn knows_all_users() -> bool {
+    let is_whole = |map| match std::fs::read_to_string(map) {
+        Ok(map) => map.split_whitespace().eq(["0", "0", "4294967295"]),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    };
+    static ANSWER: OnceLock<bool> = OnceLock::new();
+    *ANSWER.get_or_init(|| ["/proc/self/uid_map", "/proc/self/gid_map"].into_iter().all(is_whole))
 }

@@ -2,8 +2,12 @@
 //!
 //! Nothing is set aside but inode numbers. Whoever else spends shuts the rings first, and their credit is
 //! worked out again from what is left. A node that is pacing its writers gives none.
+//!
+//! Credit also bounds how long rings keep the node's mutex. All that it allows may have to be applied at once, so the
+//! rings share one allowance however many they are. And once they have had more than half of the time, they get none.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use shoal_env::Instant;
 use shoal_format::Ino;
@@ -16,8 +20,11 @@ use super::{EVERYWHERE, MOST_LOOKS};
 use crate::state::State;
 use crate::txn::Effect;
 
-/// A ring is drained when half of this is gone, which takes the node's mutex for about a millisecond.
+/// For all rings together, but for the files, which are each one's. A ring is drained when half of its share is gone.
 const MOST: Cost = Cost { files: 4 * INODE_GROUP, bytes: 512 << 10, sectors: 256 };
+
+/// How far the rings may run ahead of their share of the time.
+const BURST: Duration = Duration::from_millis(50);
 
 /// The most that an inode costs, apart from the contents and attributes in it.
 const INODE_COST: u64 = 600;
@@ -44,7 +51,7 @@ impl State {
             return;
         }
         let (now, date) = (self.env.now(), self.env.wall_time().0 as i64);
-        let is_paced = self.admit(now).is_err();
+        let is_paced = self.admit(now).is_err() || self.rings.rested > now + BURST;
         let (bytes, sectors) =
             if is_paced { (0, 0) } else { (self.bytes_for(count), self.sectors_for(count)) };
         let deadline = (self.lease_until - Instant::default()).as_nanos() as u64;
@@ -68,7 +75,7 @@ impl State {
         // No call pays for its directory's inode, nor for the items that its transaction only replaces.
         let leases: u64 = self.rings.all.iter().map(|ring| ring.names.len() as u64).sum();
         let unpaid = leases * inode + 3 * greatest;
-        let most = MOST.bytes.min(self.settings.commit_item_bytes / rings);
+        let most = MOST.bytes.min(self.settings.commit_item_bytes) / rings;
         let mut shares = (0..8).map(|halvings| most >> halvings);
         shares.find(|share| self.has_log_space(share * rings + unpaid, greatest)).unwrap_or(0)
     }
@@ -76,7 +83,7 @@ impl State {
     fn sectors_for(&mut self, rings: u64) -> u64 {
         // Each may be an extent of its own in the commit's message.
         let most = (self.settings.commit_data_bytes / SECTOR).min(self.life().max_commit / 128);
-        let share = MOST.sectors.min(most.min(self.purse.spare_data(Effect::Adds, 0) / SECTOR) / rings);
+        let share = MOST.sectors.min(most).min(self.purse.spare_data(Effect::Adds, 0) / SECTOR) / rings;
         if self.check_data_space(share * rings * SECTOR, Effect::Adds, 0).is_ok() { share } else { 0 }
     }
 

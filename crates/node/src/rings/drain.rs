@@ -46,6 +46,7 @@ impl State {
         let ring = &mut self.rings.all[at];
         let words = gate.words_after(ring.head);
         let Some(core) = self.core.upgrade().filter(|_| words > 0 && self.ending.is_none()) else { return };
+        let began = self.env.now();
         let copy = Record::copy_out(&ring.shared, ring.head, if words <= RING_WORDS { words } else { 1 });
         ring.head = gate.position();
         ring.shared.head.store(ring.head, Release);
@@ -67,6 +68,7 @@ impl State {
             batch.get_or_insert_with(empty).records.push(record);
         };
         batch.into_iter().for_each(|batch| self.apply_batch(&core, at, batch));
+        self.rings.rested = self.rings.rested.max(began) + 2 * (self.env.now() - began);
         if !is_sound && self.ending.is_none() {
             warn!(
                 event = "ring_refused",

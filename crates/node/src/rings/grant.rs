@@ -100,7 +100,9 @@ fn plan(
     let groups = groups.iter().copied().chain([maker.gid]).collect();
     let caller = Caller { uid: maker.uid, groups, reads_everything: false, ..Caller::ROOT };
     let acl = parent.xattr(txn, ACCESS_ACL)?;
-    let may = maker.is_root || caller.may(Caller::WRITE | Caller::SEARCH, &parent, acl.as_deref());
+    // A lease shows names: its bound is one, and its filter tells of the rest. So the maker must be allowed to list them.
+    let may =
+        maker.is_root || caller.may(Caller::READ | Caller::WRITE | Caller::SEARCH, &parent, acl.as_deref());
     if !may || has_stamps || parent.xattr(txn, DEFAULT_ACL)?.is_some() {
         return Ok(None);
     }

@@ -21,7 +21,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_ring::{Cost, FILES, Gate, Shared};
@@ -46,6 +46,8 @@ pub struct Rings {
     /// How many [`Shut`]s there are.
     shut: u32,
     last_id: u64,
+    /// When the node will have been left alone for as long as it has spent on their calls.
+    rested: Instant,
     /// Some lease has had more than [`MOST_LOOKS`].
     is_in_the_way: bool,
 }

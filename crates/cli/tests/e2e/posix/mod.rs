@@ -183,6 +183,8 @@ scenarios! {
         streams_signals_threads_and_bad_pointers: "--nodes 1 --servers 1 --set commit_interval=1h",
         a_call_that_goes_past_the_library_changes_nothing: "--nodes 2 --servers 1",
         a_mount_that_is_made_read_only_ends_its_leases: "--nodes 1 --servers 1 --set commit_interval=1h --set lock_idle_time=1h",
+        a_mount_that_is_made_read_only_takes_no_further_call: "--nodes 1 --servers 1",
+        the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function: "--nodes 1 --servers 1",
         permissions_and_limits_are_the_kernels: "--nodes 2 --servers 1",
         nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease: "--nodes 2 --servers 1 --set commit_interval=1h",
         what_survives_a_crash_is_a_prefix_across_rings: "--nodes 2 --servers 1",

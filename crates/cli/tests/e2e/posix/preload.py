@@ -323,6 +323,50 @@ def a_mount_that_is_made_read_only_ends_its_leases():
     Child(inside).result()
 
 
+def a_mount_that_is_made_read_only_takes_no_further_call():
+    def remount(how):
+        checked(plain.mount(None, M[0].encode(), None, 32 | 4096 | how, None))
+
+    def inside():
+        checked(plain.unshare(0x20000)), checked(plain.mount(None, b"/", None, 1 << 18 | 1 << 14, None))
+        handle = os.open(top, os.O_PATH)
+        calls = [
+            lambda name: os.mknod(f"{name}-new", dir_fd=handle),
+            lambda name: os.open(f"{name}-new", NEW, dir_fd=handle),
+            lambda name: os.open(name, os.O_WRONLY, dir_fd=handle),
+            lambda name: os.chmod(name, 0, dir_fd=handle),
+            lambda name: os.rename(name, f"{name}-new", src_dir_fd=handle, dst_dir_fd=handle),
+        ]
+        for call in calls * 10:
+            fd, path = fast(top)
+            os.close(fd), remount(1)
+            with fails("EROFS"):
+                call(os.path.basename(path))
+            remount(0)
+
+    top = directory("top")
+    Child(inside).result()
+
+
+def the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function():
+    source = os.path.join(os.path.dirname(__file__), "preload_spy.c")
+    subprocess.run(["cc", "-O", "-w", "-rdynamic", "-o", "program", source], check=True)
+    subprocess.run([os.path.abspath("program")], cwd=directory("top"), check=True)
+
+    def forms(file):
+        """The addresses of each function that a library gives out."""
+        found = collections.defaultdict(set)
+        for line in subprocess.check_output(["nm", "-D", "--defined-only", file], text=True).splitlines():
+            found[line.split()[2].split("@")[0]].add(line.split()[0])
+        return found
+
+    # A new hook on a function with two forms must be added to `NEWER`, in `preload/entry.rs`, and here.
+    files = read("/proc/self/maps").decode().split()
+    ours, theirs = (forms(next(it for it in files if it.endswith(name))) for name in ("_preload.so", "/libc.so.6"))
+    known = {"realpath", "posix_spawn", "posix_spawnp", "lio_listio", "lio_listio64"}
+    same({name for name in ours if len(theirs[name]) > 1} - known, set())
+
+
 def streams_signals_threads_and_bad_pointers():
     source = os.path.join(os.path.dirname(__file__), "preload.c")
     subprocess.run(["cc", "-O", "-w", "-pthread", "-o", "program", source], check=True)

@@ -1,0 +1,12 @@
+# H20: under `shoal run` a program crashed on a small stack, or died of its own seccomp filter
+
+**How it showed.** `run-on-a-small-stack`: a thread of 24 KiB, or a handler on 16 KiB, crashed at its second file. `run-confined`: a program that had confined itself was killed in `stat` or `fopen`.
+
+**The causes.** A ring's records, of 17 KiB, were built on the caller's stack and then moved. And each hook asked for itself whether the library had stood aside, some of them only after a system call.
+
+**The fixes.** All that runs under the library's lock now runs on a stack of the library's own (`preload/stack.rs`). Signals are blocked there, so one is enough. Building the records in place would have mended only that one frame.
+The question of standing aside is asked once, before any hook (`preload/entry.rs`).
+
+**Tests.** The trials.
+
+**Cost.** A call still takes a few KiB of the program's stack, for a path. A filter that was set before the program started must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing.
