@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use shoal_format::journal::{Batch, JournalPos};
 use shoal_format::limits::SECTOR;
-use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS, Note, SPARE_DISK};
+use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS, Note, RECEIPT_OFFSETS, SPARE_DISK};
 use shoal_format::superblock::Label;
 
 use crate::{Disk, Error, Progress, Result, Volume};
@@ -22,7 +22,7 @@ use crate::{Disk, Error, Progress, Result, Volume};
 pub struct Notes {
     /// The serials in each open disk's two places, with zero where there is no whole note.
     pub serials: Vec<[u64; 2]>,
-    /// Spares too.
+    /// Spares and receipts too.
     all: Vec<Note>,
 }
 
@@ -57,6 +57,10 @@ impl Notes {
         Ok(notes)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     /// Every batch before this place was flushed.
     pub(crate) fn journal(&self) -> JournalPos {
         self.all.iter().map(|note| note.journal).max().unwrap_or_default()
@@ -87,6 +91,9 @@ pub async fn require(volume: &Volume, claims: impl IntoIterator<Item = (usize, P
 /// The serials in its two places for notes, and all the notes that it has.
 async fn read_disk(disk: &dyn Disk, label: &Label) -> Result<([u64; 2], Vec<Note>)> {
     let mut places = Vec::from(NOTE_OFFSETS.map(|offset| (offset, NOTE_BYTES)));
+    if label.index == 0 {
+        places.extend(RECEIPT_OFFSETS.map(|offset| (offset, SECTOR)));
+    }
     if label.index == SPARE_DISK {
         places.extend([0, 1].map(|which| label.spare(which)).map(|spare| (spare.start.offset(), spare.len)));
     }

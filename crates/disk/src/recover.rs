@@ -128,6 +128,10 @@ async fn recover_up_to(
             relabellings.push((addr, good));
         }
     }
+    // `mkfs` writes notes, and a crash spoils only one. In format 7 it was the first leader that did.
+    if notes.is_empty() && (relabellings.is_empty() || has_been_led(volume).await?) {
+        return Err(damaged("all the notes of where the journal ends are damaged".into()));
+    }
     let mut bad_superblocks = Vec::new();
     let superblock = read_superblock(volume, &mut bad_superblocks, &mut repairs).await?;
     let ring_bytes = volume.label().journal_bytes;
@@ -205,6 +209,12 @@ async fn recover_up_to(
         notes,
         had_head_start,
     }))
+}
+
+/// By anybody but `mkfs`, and a server that is just taking over from that.
+async fn has_been_led(volume: &Volume) -> Result<bool> {
+    let lead = volume.arbiter().lead().await?;
+    Ok(lead.term > Term(1 + u64::from(lead.address.is_some())))
 }
 
 fn damaged(what: String) -> Error {

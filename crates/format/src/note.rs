@@ -1,7 +1,8 @@
 //! Notes: what a disk says of how far the journal, and every disk of its volume, had come.
 //!
 //! Every disk has two places for a note, which are written in turn, so that a crash leaves one whole. The second
-//! disk has two more, for the *spares*: notes that also hold one of the journal's last two batches. With numbers
+//! disk has two more, for the *spares*: notes that also hold one of the journal's last two batches. A volume with one
+//! disk has *receipts* instead: two copies of a note that is written after each batch. With numbers
 //! little-endian, and padded to whole sectors:
 //!
 //! ```text
@@ -23,13 +24,16 @@ pub const NOTE_OFFSETS: [u64; 2] = [512 << 10, 768 << 10];
 const _: () =
     assert!(journal::batch_len(journal::progress_bytes(DiskAddr::MAX_DISKS)) + SECTOR <= NOTE_BYTES);
 
+/// A sector each, on the first disk. Damage that reaches from the journal to both has taken the superblocks too.
+pub const RECEIPT_OFFSETS: [u64; 2] = [96 << 10, 160 << 10];
+
 /// The disk that has the spares. The journal itself is on disk 0.
 pub const SPARE_DISK: usize = 1;
 
 /// All that a note says was durable before it was written. So it is true even if its writer crashed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
-    /// Of a disk's two notes, the one with the lower serial is overwritten next. Zero in a spare.
+    /// Of a disk's two notes, the one with the lower serial is overwritten next. Zero in a spare or a receipt.
     pub serial: u64,
     /// Every batch before this place was flushed.
     pub journal: JournalPos,

@@ -3,8 +3,8 @@
 //! ```text
 //! every disk   0       label            first disk   128 KiB  superblock
 //!              64 KiB  label, again                  192 KiB  superblock, again
-//!              256 KiB signpost, if any              1 MiB    journal, then its mirror
-//!              320 KiB signpost, again
+//!              256 KiB signpost, if any              96, 160 KiB  the receipts
+//!              320 KiB signpost, again               1 MiB    journal, then its mirror
 //!              512 KiB note             second disk  1 MiB    the two spares
 //!              768 KiB another note
 //! ```

@@ -15,7 +15,7 @@ use shoal_format::superblock::{self, LABEL_OFFSETS, Label, Unreadable};
 use shoal_format::{CommitNo, DiskAddr, ExtentSet, Ino, Key, Ledger, Settings, TreeVersion, VolumeId, codec};
 use shoal_tree::Builder;
 
-use crate::journal::checkpoint;
+use crate::journal::{Notes, checkpoint};
 
 /// The root directory is root's.
 pub async fn mkfs(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> Result<VolumeId> {
@@ -55,6 +55,10 @@ pub async fn mkfs_for(
     let first =
         checkpoint::write(&volume, codec::encode(&state).into(), &areas[0], 0, 1, JournalPos(0)).await?;
     checkpoint::install(&volume, &first).await?;
+    // Both places, since a volume with no whole note is refused.
+    let notes = Notes::new(&volume, Vec::new());
+    notes.write(JournalPos(0)).await?;
+    notes.write(JournalPos(0)).await?;
 
     for label in volume.labels() {
         for offset in LABEL_OFFSETS {

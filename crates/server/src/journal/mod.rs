@@ -5,7 +5,7 @@
 //! [`crate::view`] has what is durable.
 //!
 //! Invariants: a record is queued only if the whole state accepts it, so the journal can always be replayed; it
-//! is published only after both copies of its batch, and any spare, are flushed; the ring never
+//! is published only after both copies of its batch, and its spare or its receipt, are flushed; the ring never
 //! runs into the batches that the last checkpoint needs; no batch reaches the horizon that is on the disk.
 
 pub mod checkpoint;

@@ -15,7 +15,7 @@ use shoal_disk::{Progress, Result, Volume};
 use shoal_env::Env;
 use shoal_format::DiskAddr;
 use shoal_format::journal::JournalPos;
-use shoal_format::note::{NOTE_OFFSETS, Note, SPARE_DISK};
+use shoal_format::note::{NOTE_OFFSETS, Note, RECEIPT_OFFSETS, SPARE_DISK};
 
 use crate::view;
 
@@ -96,7 +96,14 @@ impl Notes {
         Some((place.start, spare.into()))
     }
 
-    /// Notes the journal's end as it is now. Without a note, a last batch that is wiped out looks like one that a crash cut short.
+    /// Where the receipt for all batches before `journal` goes, and its bytes. They must be flushed.
+    pub fn receipts(&self, journal: JournalPos) -> [(DiskAddr, Bytes); 2] {
+        let receipt = Note { serial: 0, journal, progress: Vec::new(), batch: Vec::new() };
+        let receipt = Bytes::from(receipt.seal(self.volume.id()));
+        RECEIPT_OFFSETS.map(|offset| (DiskAddr(offset), receipt.clone()))
+    }
+
+    /// Notes the journal's end as it is now, on every disk.
     pub async fn write_now(&self, published: &view::Reader) -> Result<JournalPos> {
         let end = published.read().journal_end;
         self.write(end).await.map(|()| end)

@@ -46,11 +46,21 @@ pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record], &[Ex
         let pieces =
             (0..2).flat_map(|copy| volume.label().place(copy, pos, batch.clone())).collect::<Vec<_>>();
         let mut writes = Writes::new(volume);
-        for (addr, piece) in pieces.into_iter().chain(notes.spare(number, pos, &batch)) {
+        let spare = notes.spare(number, pos, &batch);
+        let needs_receipt = spare.is_none();
+        for (addr, piece) in pieces.into_iter().chain(spare) {
             writes.start(addr, vec![piece]).await?;
         }
         // What the records point to was flushed before they were queued.
         writes.flush().await?;
+        // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
+        if needs_receipt {
+            let mut writes = Writes::new(volume);
+            for (addr, receipt) in notes.receipts(end) {
+                writes.start(addr, vec![receipt]).await?;
+            }
+            writes.flush().await?;
+        }
 
         let runs =
             publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");

@@ -5,7 +5,7 @@ use shoal_disk::recover::recover_to_horizon;
 use shoal_env::Env;
 use shoal_format::journal::{self, JournalPos};
 use shoal_format::limits::SECTOR;
-use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS};
+use shoal_format::note::{NOTE_BYTES, NOTE_OFFSETS, Note, RECEIPT_OFFSETS};
 use shoal_format::record::Record;
 use shoal_format::superblock::Label;
 use shoal_format::{Ino, Term, codec};
@@ -16,7 +16,7 @@ use crate::damage::copy_of;
 use crate::rig::{Harm, Rig, run, settings};
 
 /// As a crash just after a sync leaves it. The last batch is one sector, and holds the commit of `file`.
-async fn crashed(env: &Env) -> (Rig, Label, u64) {
+async fn crashed_after_sync(env: &Env) -> (Rig, Label, u64) {
     let rig = Rig::new(env, settings()).await;
     let (_running, node) = (rig.serve(true, None).await, rig.join().await);
     for name in ["earlier", "file"] {
@@ -25,10 +25,50 @@ async fn crashed(env: &Env) -> (Rig, Label, u64) {
     }
     let rig = copy_of(&rig, settings()).await;
     // In case a heartbeat has passed.
-    NOTE_OFFSETS.into_iter().for_each(|offset| rig.platter.discard(offset, NOTE_BYTES).unwrap());
+    let label = *rig.volume().await.label();
+    let first = Note { serial: 1, journal: JournalPos(0), progress: Vec::new(), batch: Vec::new() };
+    NOTE_OFFSETS.into_iter().for_each(|at| rig.platter.write(at, &first.seal(label.volume)).unwrap());
     rig.platter.flush().unwrap();
-    let (label, end) = (*rig.volume().await.label(), rig.recovered().await.journal_end.0);
+    let end = rig.recovered().await.journal_end.0;
     (rig, label, end)
+}
+
+/// The same, with no receipt: the batch alone must tell rot from a tear.
+async fn crashed(env: &Env) -> (Rig, Label, u64) {
+    let (rig, label, end) = crashed_after_sync(env).await;
+    RECEIPT_OFFSETS.into_iter().for_each(|offset| rig.platter.discard(offset, SECTOR).unwrap());
+    rig.platter.flush().unwrap();
+    (rig, label, end)
+}
+
+async fn assert_is_refused(rig: &Rig, what: &str) {
+    let problems = Vec::from_iter(rig.check().await.problems.iter().map(|problem| problem.kind));
+    assert_eq!(problems, [Damage::Unrecoverable], "{what}");
+    let running = rig.serve(false, None).await;
+    assert!(running.ended.await.unwrap_err().to_string().contains("journal"), "{what}");
+}
+
+#[test]
+fn a_batch_that_was_acknowledged_is_missed_though_no_trace_of_it_is_left() {
+    run(None, async |env| {
+        let (sample, label, end) = crashed_after_sync(env).await;
+        for lost_receipt in RECEIPT_OFFSETS {
+            let rig = copy_of(&sample, settings()).await;
+            let batch = [0, 1].map(|copy| label.journal(copy).0 + end - SECTOR);
+            batch.into_iter().chain([lost_receipt]).for_each(|at| rig.platter.discard(at, SECTOR).unwrap());
+            assert_is_refused(&rig, &format!("with the receipt at {lost_receipt}")).await;
+        }
+    });
+}
+
+#[test]
+fn a_journal_that_is_wiped_along_with_all_that_tells_of_it_is_missed() {
+    run(None, async |env| {
+        let (rig, label, _) = crashed(env).await;
+        NOTE_OFFSETS.into_iter().for_each(|offset| rig.platter.discard(offset, NOTE_BYTES).unwrap());
+        rig.platter.discard(label.journal(0).0, 2 * label.journal_bytes).unwrap();
+        assert_is_refused(&rig, "all is wiped").await;
+    });
 }
 
 #[test]
@@ -67,10 +107,7 @@ fn what_neither_copy_has_is_refused_and_not_dropped() {
             for copy in 0..2 {
                 rig.platter.harm(label.journal(copy as u64) + (end - SECTOR + places[copy]), harms[copy]);
             }
-            let problems = Vec::from_iter(rig.check().await.problems.iter().map(|problem| problem.kind));
-            assert_eq!(problems, [Damage::Unrecoverable], "{places:?}, {harms:?}");
-            let running = rig.serve(false, None).await;
-            assert!(running.ended.await.unwrap_err().to_string().contains("journal"));
+            assert_is_refused(&rig, &format!("{places:?}, {harms:?}")).await;
         }
     });
 }
