@@ -37,6 +37,8 @@ pub struct Hello {
     /// First, and read alone first, so that any two versions can tell that they differ.
     pub version: u32,
     pub volume: VolumeId,
+    /// That of the first disk's store, as last heard. A copy of a volume has the same id, and names the same leader.
+    pub boot_id: u64,
     pub purpose: Purpose,
 }
 
@@ -118,6 +120,7 @@ pub enum Greeting {
     WrongVersion {
         server: u32,
     },
+    /// Or another copy of it.
     WrongVolume,
     /// The incarnation is closed. `counter` is that of its last commit, if the server still knows.
     Fenced {

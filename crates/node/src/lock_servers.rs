@@ -16,10 +16,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_env::{Outbox, Side};
-use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::lock::Release;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Hello, Invitation, LocksHello, Purpose, ToNode, ToServer};
+use shoal_format::wire::{Call, Invitation, LocksHello, Purpose, ToNode, ToServer};
 use shoal_format::{CommitNo, Incarnation, Ino, KeyRange};
 use smallvec::SmallVec;
 use tracing::debug;
@@ -148,7 +147,7 @@ impl State {
         }
         let (attempt, after) = (self.link.next_attempt(), self.link.lock_servers.committed);
         let purpose = Purpose::Locks(LocksHello { who, map: map.id, locks, attempt, after });
-        outbox.send(&Hello { version: PROTOCOL_VERSION, volume: core.volume.id(), purpose });
+        outbox.send(&core.volume.hello(purpose));
         self.link.lock_servers.connections[place] = Some(Connection { outbox, seen: 0, told: after });
         self.link.send_waiting(place);
     }

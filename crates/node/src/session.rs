@@ -13,7 +13,7 @@ use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::key::range;
 use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Greeting, Hello, Invitation, Purpose, ToNode, Welcome};
+use shoal_format::wire::{Greeting, Invitation, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
 use tracing::{debug, info, warn};
 
@@ -63,7 +63,7 @@ pub async fn greet(
         let (mut reader, outbox, writing) = shoal_env::split(stream);
         let mut writing = writing.boxed();
         let Invitation = reader.read().await?;
-        outbox.send(&Hello { version: PROTOCOL_VERSION, volume: volume.id(), purpose: purpose() });
+        outbox.send(&volume.hello(purpose()));
         let greeting = tokio::select! {
             biased;
             greeting = reader.read() => greeting?,
@@ -82,7 +82,7 @@ pub async fn greet(
             "it speaks protocol {server} and we speak {PROTOCOL_VERSION}; run the same release everywhere"
         ))),
         Greeted { greeting: Greeting::WrongVolume, .. } => {
-            Err(no_leader(format!("{address} serves another volume")))
+            Err(no_leader(format!("{address} serves another volume, or another copy of this one")))
         }
         greeted => Ok(greeted),
     }

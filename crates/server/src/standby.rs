@@ -78,7 +78,9 @@ async fn admit(duties: Duties, stream: Stream) -> io::Result<BoxFuture<'static, 
     shoal_env::write_frame(&mut stream, &Invitation).await?;
     let (mut reader, outbox, writing) = shoal_env::split(stream);
     let purpose = match codec::decode(&reader.read_bytes().await?, "hello") {
-        Ok(Hello { version: PROTOCOL_VERSION, volume, purpose }) if volume == duties.volume => Some(purpose),
+        Ok(Hello { version: PROTOCOL_VERSION, volume, purpose, .. }) if volume == duties.volume => {
+            Some(purpose)
+        }
         _ => None,
     };
     match (purpose, duties.searches.get()) {

@@ -14,8 +14,7 @@ use parking_lot::Mutex;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Instant, Lane, Outbox, Side, Signal, Task};
 use shoal_format::Incarnation;
-use shoal_format::limits::PROTOCOL_VERSION;
-use shoal_format::wire::{Call, Greeting, Hello, Invitation, Purpose, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
 use tracing::debug;
 
 use crate::Result;
@@ -143,11 +142,7 @@ async fn connect(core: &Core, address: &str, who: Incarnation, stays_until: Inst
         let (mut reader, outbox, writing) = shoal_env::split(stream);
         let mut writing = Box::pin(writing);
         let Invitation = reader.read().await?;
-        outbox.send(&Hello {
-            version: PROTOCOL_VERSION,
-            volume: core.volume.id(),
-            purpose: Purpose::Search(who),
-        });
+        outbox.send(&core.volume.hello(Purpose::Search(who)));
         let greeting = tokio::select! {
             biased;
             greeting = reader.read() => greeting?,

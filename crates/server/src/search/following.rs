@@ -16,8 +16,7 @@ use shoal_disk::{Access, Meter, Volume};
 use shoal_env::{Env, FrameReader, Outbox, Side, Signal};
 use shoal_format::follow::{CatchUp, Update};
 use shoal_format::journal::JournalPos;
-use shoal_format::limits::PROTOCOL_VERSION;
-use shoal_format::wire::{Cost, Greeting, Hello, Invitation, Purpose};
+use shoal_format::wire::{Cost, Greeting, Invitation, Purpose};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::{debug, info};
 
@@ -138,7 +137,7 @@ impl Follower {
         let following = async {
             let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::Follow { address: self.address.clone() };
-            outbox.send(&Hello { version: PROTOCOL_VERSION, volume: self.observer.id(), purpose });
+            outbox.send(&self.observer.hello(purpose));
             let Greeting::Searching = env.timeout(settings.lease, reader.read()).await?? else {
                 return Err(io::Error::other("it declined"));
             };

@@ -42,8 +42,10 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
     let greeting = if codec::decode_front::<u32>(hello, "hello").map_err(broken)?.0 != PROTOCOL_VERSION {
         Greeting::WrongVersion { server: PROTOCOL_VERSION }
     } else {
-        match codec::decode::<Hello>(hello, "hello").map_err(broken)? {
-            Hello { volume, .. } if volume != parts.volume.id() => Greeting::WrongVolume,
+        let hello: Hello = codec::decode(hello, "hello").map_err(broken)?;
+        let is_ours = has_our_disks(parts, &hello).await;
+        match hello {
+            _ if !is_ours => Greeting::WrongVolume,
             Hello { purpose: Purpose::Status, .. } => {
                 let (traffic, _) =
                     futures::join!(status::traffic(&parts.reporter), parts.heartbeat.confirm());
@@ -93,6 +95,20 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
     };
     outbox.send(&greeting);
     Ok(None)
+}
+
+/// A peer that has only missed a restart of the store asks the disk who leads, and so learns of it, before it tries again.
+async fn has_our_disks(parts: &Parts, hello: &Hello) -> bool {
+    // A searcher has been welcomed here as a node.
+    let is_same_boot = || {
+        hello.boot_id == parts.volume.arbiter().progress().boot_id
+            || matches!(hello.purpose, Purpose::Search(_))
+    };
+    if hello.volume == parts.volume.id() && !is_same_boot() {
+        // It may be we who have missed one.
+        parts.heartbeat.confirm().await;
+    }
+    hello.volume == parts.volume.id() && is_same_boot()
 }
 
 async fn join(parts: &Parts, mut name: String) -> io::Result<Incarnation> {

@@ -8,10 +8,9 @@ use futures::future::try_join_all;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Env, FrameReader, Lane, Outbox, Side};
 use shoal_format::journal::JournalPos;
-use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::spread::{Report, Word};
 use shoal_format::state::State;
-use shoal_format::wire::{Hello, Invitation, Purpose};
+use shoal_format::wire::{Invitation, Purpose};
 use shoal_format::{Settings, Term};
 use tokio::sync::mpsc;
 use tracing::{debug, info};
@@ -57,7 +56,7 @@ impl Offer {
         let conversing = async {
             let Invitation = env.timeout(settings.lease, reader.read()).await??;
             let purpose = Purpose::ServeLocks { address: self.address.clone() };
-            outbox.send(&Hello { version: PROTOCOL_VERSION, volume: self.observer.id(), purpose });
+            outbox.send(&self.observer.hello(purpose));
             // Nothing is sent until we are needed, so a connection that has died would never show it.
             let Word::State(state) = env.timeout(settings.absence_timeout, reader.read()).await?? else {
                 return Err(broken("the state must come first"));

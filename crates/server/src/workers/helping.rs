@@ -11,9 +11,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_disk::{Access, Volume};
 use shoal_env::{Env, FrameReader, Lane, Mark, Outbox, Side};
-use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::settings::Misdeed;
-use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
+use shoal_format::wire::{Greeting, Invitation, Purpose};
 use shoal_format::work::{FromHelper, Job, Product, ToHelper};
 use shoal_format::{Settings, Term};
 use tracing::debug;
@@ -61,7 +60,7 @@ async fn offer(
         let hiring = async {
             let Invitation = reader.read().await?;
             let purpose = Purpose::Help { name: address.into(), threads: threads(settings) };
-            outbox.send(&Hello { version: PROTOCOL_VERSION, volume: observer.id(), purpose });
+            outbox.send(&observer.hello(purpose));
             let Greeting::Hired(who) = reader.read().await? else {
                 return Err(io::Error::other("it declined"));
             };

@@ -4,8 +4,7 @@ use std::io;
 
 use shoal_env::{FrameReader, Stream, write_frame};
 use shoal_format::Incarnation;
-use shoal_format::limits::PROTOCOL_VERSION;
-use shoal_format::wire::{Call, Greeting, Hello, Invitation, Purpose, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Invitation, Purpose, Reply, ToNode, ToServer};
 use tokio::io::{ReadHalf, WriteHalf};
 
 use crate::rig::{Rig, run, settings};
@@ -15,9 +14,9 @@ struct Searcher(FrameReader<ReadHalf<Stream>>, WriteHalf<Stream>);
 impl Searcher {
     async fn connect(rig: &Rig, address: &str, who: Incarnation) -> Self {
         let (reader, mut writer) = tokio::io::split(rig.env.connect(address).await.unwrap());
-        let (mut reader, volume) = (FrameReader::new(reader), rig.volume().await.id());
+        let (mut reader, volume) = (FrameReader::new(reader), rig.volume().await);
         let Invitation = reader.read().await.unwrap();
-        let hello = Hello { version: PROTOCOL_VERSION, volume, purpose: Purpose::Search(who) };
+        let hello = volume.hello(Purpose::Search(who));
         write_frame(&mut writer, &hello).await.unwrap();
         assert!(matches!(reader.read().await, Ok(Greeting::Searching)));
         Self(reader, writer)

@@ -6,7 +6,6 @@ use std::{fs, io};
 use futures::future::join_all;
 use shoal_disk::Access;
 use shoal_env::{Env, FrameReader, Keys, Lane, Mark, Side, write_frame};
-use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::wire::{Greeting, Hello, Invitation, Purpose};
 use shoal_format::{Incarnation, Ino};
 use shoal_node::New;
@@ -37,9 +36,8 @@ fn a_stranger_cant_read_join_fence_or_lead() {
         fs::copy(ours.path().join("ca-cert.pem"), trusting.path().join("ca-cert.pem")).unwrap();
         let strangers =
             [None, Some(Keys::generate(theirs.path()).unwrap()), Some(Keys::load(trusting.path()).unwrap())];
-        let (who, volume, term) =
-            (Incarnation(1), rig.volume().await.id(), node.status().await.unwrap().term);
-        let hello = |purpose| Hello { version: PROTOCOL_VERSION, volume, purpose };
+        let (who, volume, term) = (Incarnation(1), rig.volume().await, node.status().await.unwrap().term);
+        let hello = |purpose| volume.hello(purpose);
         let resume = Purpose::Resume { who, locks: vec![], file_locks: vec![], attempt: 9 };
         let hellos = [Purpose::Status, Purpose::Join { name: "stranger".into() }, resume].map(hello);
         let accesses = [Access::Observer, Access::Node(who), Access::Leader(term)];
@@ -104,4 +102,28 @@ fn keys_that_others_can_read_are_refused() {
     Keys::generate(dir.path()).unwrap();
     fs::set_permissions(dir.path().join("client-key.pem"), fs::Permissions::from_mode(0o644)).unwrap();
     assert!(Keys::load(dir.path()).err().unwrap().to_string().contains("chmod"));
+}
+
+/// The copy's disk names the original's leader. A standby of the copy would be hired, and merge into the wrong disk.
+#[test]
+fn a_leader_has_nothing_to_do_with_those_who_use_a_copy_of_its_disk() {
+    run(None, async |env| {
+        let rig = Rig::new(env, settings()).await;
+        let (running, node) = (rig.serve(false, None).await, rig.join().await);
+        let copy = crate::damage::copy_of(&rig, settings()).await.volume().await;
+        let address = || "127.0.0.1:1".to_owned();
+        for purpose in [
+            Purpose::Status,
+            Purpose::Order(shoal_format::wire::Order::Evict(Incarnation(1))),
+            Purpose::Join { name: "copy".into() },
+            Purpose::Resume { who: Incarnation(1), locks: vec![], file_locks: vec![], attempt: 9 },
+            Purpose::Help { name: address(), threads: 1 },
+            Purpose::Follow { address: address() },
+            Purpose::ServeLocks { address: address() },
+        ] {
+            let greeting = say(env, &running.address, &copy.hello(purpose.clone())).await;
+            assert!(matches!(greeting, Ok(Greeting::WrongVolume)), "{purpose:?}: {greeting:?}");
+        }
+        assert_eq!(node.status().await.unwrap().members.len(), 1);
+    });
 }
