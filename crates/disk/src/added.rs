@@ -18,14 +18,18 @@ impl Named {
         self.0.iter().filter(|(label, _)| label.is_founder()).map(|(_, device)| device)
     }
 
+    pub fn device_for(&self, label: &Label) -> Option<&Arc<dyn Device>> {
+        self.0.iter().find(|(named, _)| named == label).map(|(_, device)| device)
+    }
+
     /// Waits for the disk: where it was named, since its store may have moved, or else where it was added.
     pub async fn open(
         &self,
         Signpost { address, label }: &Signpost,
         access: Access,
     ) -> Result<Arc<dyn Disk>> {
-        let device = match self.0.iter().find(|(named, _)| named == label) {
-            Some((_, device)) => device.clone(),
+        let device = match self.device_for(label) {
+            Some(device) => device.clone(),
             None => self.0[0].1.neighbour(address).ok_or_else(|| Error::Unreachable {
                 disk: address.clone(),
                 why: "it was added to the volume, and must be named too".into(),

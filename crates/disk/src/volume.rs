@@ -184,6 +184,11 @@ impl Volume {
         self.origin()?.0.open(signpost, access).await
     }
 
+    /// The device that was named for this disk, if one was.
+    pub fn named(&self, label: &Label) -> Option<&Arc<dyn Device>> {
+        self.0.origin.as_ref()?.0.device_for(label)
+    }
+
     /// Whether I/O at `addr` is sent as soon as it is polled.
     pub fn is_open_at(&self, addr: DiskAddr) -> bool {
         self.members().nth(addr.disk()).is_some()

@@ -50,3 +50,40 @@ fn an_old_store_is_refused_and_the_true_one_works_again() {
         &[(0, false), (1, false), (0, true), (1, true)],
     );
 }
+
+#[test]
+fn a_copy_is_led_only_on_its_own_added_disk_and_another_name_is_no_move() {
+    let scratch = Scratch::new();
+    let flags = |stores: &str| format!("--no-tls --store {stores}");
+    let serve =
+        |stores: &str| scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {}", flags(stores)));
+    let write_through = |stores: &str| {
+        let mut node = scratch.daemon("node", &format!("mount mnt {}", flags(stores)));
+        // More than the first disk holds.
+        scratch.ok("rm -f mnt/file; head -c 90M /dev/urandom > mnt/file; sync mnt/file");
+        assert!(node.stop());
+    };
+    let [(_first, first), (_added, added)] =
+        [("first", "64MiB"), ("added", "512MiB")].map(|(dir, size)| scratch.store(dir, size, "--no-tls"));
+    scratch.ok(&format!("mkdir mnt; shoal mkfs {}", flags(&first)));
+    let mut server = serve(&first);
+    scratch.ok(&format!("shoal add-disk {} {added}", flags(&first)));
+    assert!(server.stop());
+    scratch.ok("cp -a --sparse=always first first-copy; cp -a --sparse=always added added-copy");
+    let before = scratch.ok("cksum added/*");
+
+    let [(_first_copy, copy), (_added_copy, added_copy)] =
+        ["first-copy", "added-copy"].map(|dir| scratch.store(dir, "64MiB", "--no-tls"));
+    let refused = scratch.run(&format!("shoal server --listen 127.0.0.1:0 {}", flags(&copy)));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("or is a copy"), "{refused:?}");
+    // Neither the mount nor the next server names the added disk.
+    for stores in [format!("{copy},{added_copy}"), copy.clone()] {
+        let mut server = serve(&stores);
+        write_through(&copy);
+        assert!(server.stop());
+    }
+    assert_eq!(scratch.ok("cksum added/*"), before);
+
+    let _server = serve(&first.replace("127.0.0.1", "localhost"));
+    write_through(&first);
+}

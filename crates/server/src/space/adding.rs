@@ -21,7 +21,7 @@ use shoal_format::{DiskAddr, Incarnation, Settings, Term};
 use tokio::sync::oneshot;
 use tracing::info;
 
-use super::Allocator;
+use super::{Allocator, home};
 use crate::election::Heartbeat;
 use crate::journal::{Journal, Notes};
 use crate::mkfs::check_size;
@@ -70,13 +70,20 @@ impl Offers {
 /// For a new leader, whose `volume` has just the founders, all flushed. Its predecessor can write one
 /// more signpost until it is fenced on the last disk, so each is read only after that.
 pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Result<()> {
-    while let Some(signpost) = volume.signpost().await? {
+    if volume.signpost().await?.is_none() {
+        return Ok(());
+    }
+    let has_moved = home::has_moved(volume, address).await?;
+    while let Some(mut signpost) = volume.signpost().await? {
+        if has_moved {
+            signpost = home::redirect(volume, signpost).await?;
+        }
         if !volume.open_added(&signpost, Access::Observer).await?.take_lead(term, address, None).await? {
             return Err(Error::Fenced);
         }
         volume.reach(signpost.label.index).await?.flush().await?;
     }
-    Ok(())
+    home::settle(volume, address).await
 }
 
 pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
@@ -91,6 +98,7 @@ pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
             env.timeout(2 * settings.lease, claim(&adder, &address, serial)).await.map_err(silent).flatten();
         match &claimed {
             Ok(Some(label)) => {
+                home::settle(volume, &adder.address).await?;
                 let signpost = superblock::seal(&Signpost { address: address.clone(), label: *label });
                 let addrs = SIGNPOST_OFFSETS.map(|offset| DiskAddr::new(label.index - 1, offset));
                 try_join_all(addrs.map(|addr| volume.write(addr, signpost.clone().into()))).await?;

@@ -7,6 +7,7 @@ mod adding;
 mod fragments;
 mod free_tree;
 mod grants;
+mod home;
 mod packed;
 mod pool;
 mod rebuild;
