@@ -2,14 +2,21 @@
 //! and SIGUSR2 its compaction.
 
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
+use futures::future::{Either, select};
 use nix::sys::signal::{SigSet, Signal};
-use shoal_env::Threads;
-use shoal_server::Work;
+use shoal_cluster::{Seen, default_state_dir, refuse_rollback};
+use shoal_disk::recover::refuse_old_disks;
+use shoal_disk::{Access, Device, Volume};
+use shoal_env::{Env, Lane, Threads};
+use shoal_server::{Witness, Work};
 
 use crate::daemon::{self, Daemon, listen, reach_stores};
 use crate::reach::Reach;
@@ -26,6 +33,10 @@ pub struct Server {
     /// Wait for stores that are unreachable at the start
     #[arg(long)]
     wait: bool,
+    /// Where it notes how far the disks have come, to refuse them if they are rolled back. Keep it apart from the
+    /// stores [default: /var/lib/shoal-server, or ~/.local/state/shoal-server for a user]
+    #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
+    state_dir: Option<PathBuf>,
     #[command(flatten)]
     daemon: daemon::Flags,
     #[command(flatten)]
@@ -60,7 +71,7 @@ impl Server {
             }
             daemon.set_ready();
 
-            let server = shoal_server::Server::new(&env, devices, config.settings);
+            let server = shoal_server::Server::new(&env, devices.clone(), config.settings);
             let metered = server.clone();
             let _metrics =
                 self.daemon.serve_metrics(&env, "server", move |page| metrics::server(page, &metered));
@@ -78,7 +89,18 @@ impl Server {
                     Some(listener) => listener,
                     None => listen(&env, &bound).await?,
                 };
-                Ok(server.run(listener, address.clone(), stop.clone()).await?)
+                let recalling = Box::pin(recall(&env, &devices, self.state_dir.clone()));
+                let Either::Left((seen, _)) = select(recalling, stop.clone()).await else { return Ok(()) };
+                let seen = seen?;
+                let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen.keep_up()));
+                let witness =
+                    seen.clone().map(|seen| Arc::new(move || seen.clone().note().boxed()) as Witness);
+                let ran =
+                    server.clone().witnessed_by(witness).run(listener, address.clone(), stop.clone()).await;
+                if let Some(seen) = seen {
+                    let _ = env.timeout(Duration::from_secs(1), seen.save()).await;
+                }
+                Ok(ran?)
             });
             let reporting = async {
                 let mut term = None;
@@ -93,6 +115,16 @@ impl Server {
             }
         })
     }
+}
+
+/// Refuses disks that have less than a server on this machine has seen of them.
+async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) -> Result<Option<Arc<Seen>>> {
+    let volume = Volume::open(devices, Access::Observer, 0).await?;
+    // First, so that nothing is remembered of a disk that the others give away.
+    refuse_old_disks(&volume).await?;
+    let dir = dir.or_else(default_state_dir).context("this user has no home directory; give --state-dir")?;
+    refuse_rollback(&dir, &**volume.arbiter(), volume.arbiter().name()).await?;
+    Seen::open(env, &dir, volume.arbiter()).map_err(|error| anyhow!("{error:#}; give another --state-dir"))
 }
 
 /// Puts a real address in place of a wildcard, if a route to a store shows one.

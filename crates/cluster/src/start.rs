@@ -125,7 +125,7 @@ impl Cluster {
                 command.args(size.map(|size| format!("--size={size}")));
                 command.args(self.manifest.options.power_loss.then_some("--power-loss"))
             }
-            Role::Server => command.args(["server", "--wait"]),
+            Role::Server => command.args(["server", "--wait", "--state-dir"]).arg(self.dir.join("seen")),
             Role::Node => {
                 let at = self.mount(name.index);
                 // A recursive one would look at what is there.

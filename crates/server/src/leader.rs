@@ -20,7 +20,7 @@ use crate::compact::{self, Compactor};
 use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
-use crate::journal::{self, Journal, Notes};
+use crate::journal::{self, Journal, Notes, Witness};
 use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
@@ -249,7 +249,12 @@ impl Leader {
     }
 
     /// Serves until `stop`, or until this server may lead no longer. Nothing of it runs afterwards.
-    pub async fn lead(self, listener: &mut dyn Listener, stop: impl Future<Output = ()>) -> Result<Ending> {
+    pub async fn lead(
+        self,
+        listener: &mut dyn Listener,
+        witness: Option<Witness>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Ending> {
         let Self { parts, writer, superblock, rewrite_checkpoint, beating } = self;
         let Parts {
             env,
@@ -296,7 +301,7 @@ impl Leader {
         };
         let mut duties = vec![
             beating,
-            env.start(Lane::Prompt, journal::write_batches(writer, on_published)),
+            env.start(Lane::Prompt, journal::write_batches(writer, witness, on_published)),
             env.start(
                 Lane::Prompt,
                 notes.clone().keep_up(env.clone(), settings.heartbeat, published.clone()),

@@ -50,6 +50,7 @@ use shoal_format::status::Status;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
+pub use crate::journal::Witness;
 use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
 use crate::pace::Holds;
@@ -68,12 +69,19 @@ pub struct Server {
     /// The term in which it leads, if it does.
     leading: Arc<(Mutex<Option<Term>>, Signal)>,
     reporter: Arc<Mutex<Weak<Reporter>>>,
+    witness: Option<Witness>,
 }
 
 impl Server {
     pub fn new(env: &Env, devices: Vec<Arc<dyn Device>>, settings: Settings) -> Self {
         let (held, leading, reporter) = Default::default();
-        Self { env: env.clone(), devices, settings, held, leading, reporter }
+        Self { env: env.clone(), devices, settings, held, leading, reporter, witness: None }
+    }
+
+    /// Has `witness` hear of each batch of the journal before any node does.
+    #[must_use]
+    pub fn witnessed_by(self, witness: Option<Witness>) -> Self {
+        Self { witness, ..self }
     }
 
     /// If it believes that it leads. It asks no disk, and so has no traffic to tell of.
@@ -162,7 +170,7 @@ impl Server {
             let ending = match leader {
                 Ok(leader) => {
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
-                    leader.lead(&mut *listener, &mut stop).await
+                    leader.lead(&mut *listener, self.witness.clone(), &mut stop).await
                 }
                 Err(error) => Err(error),
             };

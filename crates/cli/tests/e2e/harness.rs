@@ -88,6 +88,7 @@ impl Scratch {
             .args(["-k", "10", &TIME_LIMIT.as_secs().to_string(), "bash", "-euo", "pipefail", "-c"])
             .arg(script);
         command.current_dir(&self.dir).env("PATH", path).env("RUST_BACKTRACE", "1").env_remove("SHOAL_LOG");
+        command.env("SHOAL_STATE_DIR", self.path("server-state"));
         command.stdin(Stdio::null());
         command
     }

@@ -24,7 +24,7 @@ use shoal_format::record::{Record, Refusal};
 use shoal_format::state::State;
 
 pub use self::notes::Notes;
-pub use self::write::{Writer, write_batches};
+pub use self::write::{Witness, Writer, write_batches};
 
 pub struct Journal {
     queue: Mutex<Queue>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use shoal_disk::{Result, Volume, Writes};
 use shoal_env::{Env, Mark};
 use shoal_format::ExtentSet;
@@ -25,8 +25,15 @@ pub struct Writer {
     pub publisher: Publisher,
 }
 
+/// Is called when a batch is flushed, before that is acknowledged.
+pub type Witness = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
 /// Calls `on_published` with each batch and the runs that it frees, before anybody who waits for it goes on.
-pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record], &[ExtentSet])) -> Result<()> {
+pub async fn write_batches(
+    writer: Writer,
+    witness: Option<Witness>,
+    on_published: impl Fn(&[Record], &[ExtentSet]),
+) -> Result<()> {
     let Writer { env, term, ref volume, journal, notes, mut publisher } = writer;
     // Our predecessor's may have been torn, or be in one copy only.
     let mut horizon = JournalPos(0);
@@ -54,13 +61,9 @@ pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record], &[Ex
         // What the records point to was flushed before they were queued.
         writes.flush().await?;
         // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
-        if needs_receipt {
-            let mut writes = Writes::new(volume);
-            for (addr, receipt) in notes.receipts(end) {
-                writes.start(addr, vec![receipt]).await?;
-            }
-            writes.flush().await?;
-        }
+        let receipt = needs_receipt.then(|| write_receipt(volume, &notes, end));
+        let witnessing = witness.as_ref().map(|witness| witness());
+        futures::join!(OptionFuture::from(receipt), OptionFuture::from(witnessing)).0.transpose()?;
 
         let runs =
             publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");
@@ -78,6 +81,14 @@ pub async fn write_batches(writer: Writer, on_published: impl Fn(&[Record], &[Ex
         env.mark(Mark::JournalBatch);
     }
     unreachable!("no leader writes so many batches")
+}
+
+async fn write_receipt(volume: &Volume, notes: &Notes, end: JournalPos) -> Result<()> {
+    let mut writes = Writes::new(volume);
+    for (addr, receipt) in notes.receipts(end) {
+        writes.start(addr, vec![receipt]).await?;
+    }
+    writes.flush().await
 }
 
 /// To well beyond `end`: a thousand batches, as a rule, pay for one more flush.
