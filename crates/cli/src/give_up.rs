@@ -57,8 +57,7 @@ impl GiveUp {
         if !self.yes && !is_confirmed()? {
             bail!("nothing was given up; answer `yes`, or give --yes");
         }
-        let order = Order::GiveUp(damage.iter().map(|damage| damage.block).collect());
-        block_on(shoal_node::order(&env, &devices, order, PATIENCE))?;
+        block_on(shoal_node::order(&env, &devices, Order::GiveUp(damage), PATIENCE))?;
         print("Given up. `shoal check` names what is lost; restore it under new names.\n")
     }
 }

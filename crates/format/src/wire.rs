@@ -21,7 +21,7 @@ use crate::record::{Commit, Refusal};
 use crate::reservation::Progress;
 use crate::shard::{self, Shard, TreeUpdate};
 use crate::spread::LockMap;
-use crate::status::Status;
+use crate::status::{DamageStatus, Status};
 use crate::tag::Change;
 use crate::{
     CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, TreeVersion, VolumeId,
@@ -101,8 +101,8 @@ pub enum Order {
         serial: u64,
     },
     Evict(Incarnation),
-    /// The keys of these damaged blocks are lost for good.
-    GiveUp(Vec<Ptr>),
+    /// The keys of these damaged blocks are lost for good. It is refused if they hold up any inode that isn't listed.
+    GiveUp(Vec<DamageStatus>),
 }
 
 /// Why an order isn't carried out.

@@ -9,6 +9,7 @@ use shoal_disk::Result;
 use shoal_env::{Env, Mark};
 use shoal_format::shard::{Damage, MainTree, Shard};
 use shoal_format::status::DamageStatus;
+use shoal_format::wire::Objection;
 use shoal_format::{Ino, Key, KeyRange, Ptr};
 use tracing::{error, warn};
 
@@ -24,7 +25,7 @@ pub struct Requests {
     pub retry: Vec<Ptr>,
     /// Keys at which readers have met a bad page.
     pub examine: Vec<Key>,
-    pub give_up: Vec<Ptr>,
+    pub give_up: Vec<DamageStatus>,
 }
 
 fn all_damage(shards: &[Arc<Shard>]) -> impl Iterator<Item = &Damage> {
@@ -80,20 +81,41 @@ impl Merger {
     }
 
     /// An operator's order. Returns once it is durable. A block that has come back meanwhile is left alone.
-    pub async fn give_up(&self, blocks: &[Ptr]) {
+    pub async fn give_up(&self, listed: &[DamageStatus]) -> Result<(), Objection> {
         loop {
             let main = self.main_tree();
-            let standing =
-                all_damage(&main.shards).filter(|it| !it.is_given_up && blocks.contains(&it.block));
-            let standing: Vec<Ptr> = standing.map(|damage| damage.block).collect();
-            if standing.is_empty() {
-                return;
+            if standing(&main.shards, listed).next().is_none() {
+                return Ok(());
             }
-            self.requests.lock().give_up.extend(standing);
+            if !is_as_listed(&main.shards, listed) {
+                let why = "the damage has been found to hold up inodes that weren't listed, and those aren't given up; \
+                           run the command again";
+                return Err(Objection { why: why.into(), may_pass: false });
+            }
+            self.requests.lock().give_up = listed.to_vec();
             self.requested.raise();
             self.tools.env.sleep(self.tools.settings.heartbeat).await;
         }
     }
+}
+
+fn standing<'a>(shards: &'a [Arc<Shard>], listed: &'a [DamageStatus]) -> impl Iterator<Item = &'a Damage> {
+    all_damage(shards)
+        .filter(|damage| !damage.is_given_up && listed.iter().any(|it| it.block == damage.block))
+}
+
+/// Whether giving these blocks up in `shards` would take only inodes that are listed.
+pub fn is_as_listed(shards: &[Arc<Shard>], listed: &[DamageStatus]) -> bool {
+    standing(shards, listed).all(|damage| {
+        let ranges = listed.iter().filter(|it| it.block == damage.block).flat_map(|it| &it.inodes);
+        let mut inodes = damage.keys.iter().map(inodes_of);
+        inodes.all(|(first, last)| ranges.clone().any(|(from, to)| *from <= first && last <= *to))
+    })
+}
+
+/// The first and the last.
+fn inodes_of(KeyRange { start, end }: &KeyRange) -> (Ino, Ino) {
+    (start.ino, if *end == Key::inode(end.ino) { Ino(end.ino.0 - 1) } else { end.ino })
 }
 
 /// Logs and counts what a merge has found, or mended.
@@ -126,13 +148,12 @@ pub fn report(main: &MainTree) -> Vec<DamageStatus> {
             all.push(DamageStatus { block, place, inodes: Vec::new(), is_given_up });
             all.len() - 1
         });
-        for KeyRange { start, end } in keys {
-            let last = if end == Key::inode(end.ino) { Ino(end.ino.0 - 1) } else { end.ino };
+        for (start, last) in keys.iter().map(inodes_of) {
             match all[at].inodes.last_mut() {
-                Some((first, before)) if (*first..=before.next()).contains(&start.ino) => {
+                Some((first, before)) if (*first..=before.next()).contains(&start) => {
                     *before = last.max(*before)
                 }
-                _ => all[at].inodes.push((start.ino, last)),
+                _ => all[at].inodes.push((start, last)),
             }
         }
     }

@@ -175,7 +175,11 @@ impl Scheduler {
 
     /// An order that finds its shard busy is dropped, and given again.
     fn obey_orders(&mut self) {
-        let blocks = std::mem::take(&mut self.merger.requests.lock().give_up);
+        let listed = std::mem::take(&mut self.merger.requests.lock().give_up);
+        if !super::damage::is_as_listed(&self.backlog.main.shards, &listed) {
+            return;
+        }
+        let blocks = Vec::from_iter(listed.iter().map(|damage| damage.block));
         for (place, old) in self.backlog.main.shards.clone().iter().enumerate().filter(|_| !blocks.is_empty())
         {
             let mut shard = Shard::clone(old);

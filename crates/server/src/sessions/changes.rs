@@ -14,10 +14,7 @@ use super::Parts;
 pub async fn obey(parts: &Parts, order: Order) -> Result<(), Objection> {
     match order {
         Order::Evict(who) => evict(parts, who).await,
-        Order::GiveUp(blocks) => {
-            parts.merger.give_up(&blocks).await;
-            Ok(())
-        }
+        Order::GiveUp(listed) => parts.merger.give_up(&listed).await,
         Order::AddDisk { address, serial } => parts.disk_adder.offers.make(address, serial).await,
     }
 }

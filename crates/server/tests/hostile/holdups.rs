@@ -263,7 +263,14 @@ fn giving_up_frees_the_kept_runs_for_good_and_nothing_else() {
 
         let (running, node) = (rig.serve(false, None).await, rig.join().await);
         let patience = std::time::Duration::from_secs(100);
-        shoal_node::order(&rig.env, &rig.devices(), Order::GiveUp(vec![block]), patience).await.unwrap();
+        let listed = node.status().await.unwrap().damage;
+        // As if one more inode had been found since the list was made.
+        let mut fewer = listed.clone();
+        fewer[0].inodes[0].0.0 += 1;
+        let refusal = shoal_node::order(&rig.env, &rig.devices(), Order::GiveUp(fewer), patience).await;
+        assert!(refusal.unwrap_err().to_string().contains("weren't listed"));
+        assert!(!node.status().await.unwrap().damage[0].is_given_up);
+        shoal_node::order(&rig.env, &rig.devices(), Order::GiveUp(listed), patience).await.unwrap();
         until_damage_is(&rig, &node, |listed| listed == [(block, true)]).await;
         // The leaf lacks the run's changes now, so it must not be served again.
         flip(&rig, block);
