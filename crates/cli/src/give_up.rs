@@ -51,6 +51,20 @@ impl GiveUp {
             )?;
         }
         print(&list)?;
+        let looking = shoal_cluster::Bar::spinner("Looking for the files that they lead to");
+        let cut_off = block_on(shoal_node::cut_off(&devices));
+        drop(looking);
+        match cut_off {
+            Ok(inodes) if inodes.is_empty() => {}
+            Ok(inodes) => {
+                let count: u64 = inodes.iter().map(|(first, last)| last.0 - first.0 + 1).sum();
+                let inodes = words::inodes(&inodes, usize::MAX);
+                print(&format!("So would {count} more that no path would then lead to: {inodes}\n"))?
+            }
+            Err(error) => print(&format!(
+                "So would all that is beneath those directories, which can't be listed: {error}\n"
+            ))?,
+        }
         if self.dry_run {
             return Ok(());
         }

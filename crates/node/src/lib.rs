@@ -9,6 +9,7 @@
 
 mod changes;
 mod commit;
+mod cut_off;
 mod error;
 mod file_locks;
 mod fill;
@@ -41,6 +42,7 @@ use shoal_env::{Env, Instant, Lane, Task};
 use shoal_format::wire::Call;
 use shoal_format::{Ino, Settings};
 
+pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
     Actor, Attr, Caller, Covered, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,

@@ -4,10 +4,11 @@
 //! in memory, and the caller sees to it that no block is reused meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use shoal_disk::{Caching, Error, Result, Volume};
 use shoal_format::catalog::Catalog;
-use shoal_format::shard::Place;
+use shoal_format::shard::{Place, Shard};
 use shoal_format::{ExtentSet, Key, Ptr};
 
 use crate::load::{Scrutiny, load};
@@ -28,17 +29,39 @@ pub struct Scan {
 
 impl Scan {
     pub async fn new(volume: &Volume, catalog: &Catalog) -> Result<Self> {
-        let main = &catalog.main;
-        let damage = || main.shards.iter().flat_map(|shard| &shard.damage);
-        if damage().any(|it| !it.is_given_up) || main.shards.iter().any(|shard| !shard.behind.is_empty()) {
+        let is_waiting =
+            |shard: &Arc<Shard>| shard.damage.iter().any(|it| !it.is_given_up) || !shard.behind.is_empty();
+        if catalog.main.shards.iter().any(is_waiting) {
             return Err(Error::Lost);
         }
+        Self::begin(volume, catalog, &catalog.main.shards, &[]).await
+    }
+
+    /// From the shard that has `from`, passing over all the damage that is known. What it gives of earlier keys, and
+    /// of those that can't be read, means nothing.
+    pub async fn around_damage(volume: &Volume, catalog: &Catalog, from: &Key) -> Result<Self> {
+        let shards = &catalog.main.shards;
+        let known = Vec::from_iter(shards.iter().flat_map(|shard| &shard.damage).map(|damage| damage.block));
+        Self::begin(volume, catalog, &shards[shards.partition_point(|it| it.keys.end <= *from)..], &known)
+            .await
+    }
+
+    async fn begin(
+        volume: &Volume,
+        catalog: &Catalog,
+        shards: &[Arc<Shard>],
+        excused: &[Ptr],
+    ) -> Result<Self> {
+        let main = &catalog.main;
+        let damage = || main.shards.iter().flat_map(|shard| &shard.damage);
         let (mut changes, mut pages, all) = (BTreeMap::new(), ExtentSet::default(), Bounds::default());
-        let middles = main.shards.iter().filter_map(|shard| Some((None, shard.middle?.root)));
+        let middles = shards.iter().filter_map(|shard| Some((None, shard.middle?.root)));
         let runs = catalog.runs.iter().map(|(number, run)| (Some(*number), run.root));
         for (commit, root) in middles.chain(runs).collect::<Vec<_>>() {
             let loaded = load(volume, root, all.clone(), &all, Scrutiny::Checksum).await?;
-            loaded.damaged.iter().try_for_each(|(ptr, _)| Err(Error::Mismatch(*ptr)))?;
+            if let Some((ptr, _)) = loaded.damaged.iter().find(|(ptr, _)| !excused.contains(ptr)) {
+                return Err(Error::Mismatch(*ptr));
+            }
             pages.extend(loaded.pages.into_iter().filter(|_| commit.is_none()).map(Ptr::extent));
             for leaf in loaded.leaves {
                 let mut reader = leaf.read()?;
@@ -51,7 +74,7 @@ impl Scan {
             }
         }
         let lost = damage().filter(|damage| damage.place == Place::Tree).map(|damage| damage.block).collect();
-        let pending = main.shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
+        let pending = shards.iter().rev().filter_map(|shard| Some((shard.root?, None))).collect();
         Ok(Self { volume: volume.clone(), changes, pending, lost, pages })
     }
 

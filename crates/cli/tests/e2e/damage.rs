@@ -101,3 +101,42 @@ fn giving_up_takes_a_yes_and_frees_the_runs_that_were_kept() {
     assert_eq!(catalog(&cluster).all_runs().count(), 0);
     assert!(String::from_utf8_lossy(&cluster.run("shoal check --dir D").stdout).contains("were lost to"));
 }
+
+#[test]
+fn giving_up_lists_exactly_the_files_that_are_left_with_no_path() {
+    let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB");
+    // The directory's leaf is far from the root's, and from those of the files beneath it, which are older and newer.
+    cluster.ok(r#"cd D/mnt/0; fill() { mkdir $1; for i in $(seq 500); do echo $RANDOM$RANDOM$RANDOM$i > $1/$i; done; }
+        fill older; fill first; mkdir lost; setfattr -n user.mark -v QZXJKVWPFHGYBM lost; fill second
+        fill lost/newer; mv older lost/newer; ln lost/newer/250 spared; ln first/1 lost/newer/spared
+        find . -type f -printf '%i %P\n' > ../../../files; sync ."#);
+    eventually(|| (cluster.status()["backlog"]["runs"] == 0).then_some(()));
+    let flip = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/trials/programs/flip.py");
+    cluster.ok(&format!(
+        "shoal down --dir D; {flip} D/store/0/chunk-0000 QZXJKVWPFHGYBM places; {UP} --nodes 1"
+    ));
+    cluster.ok("! ls D/mnt/0/lost");
+    eventually(|| (damage(&cluster).len() == 1).then_some(()));
+
+    let list = cluster.ok("shoal give-up --dir D --yes");
+    let ranges = |line: &str| -> Vec<(u64, u64)> {
+        let parse = |range: &str| {
+            let (first, last) = range.split_once(" to ").unwrap_or((range, range));
+            (first.parse().unwrap(), last.parse().unwrap())
+        };
+        line.split_once(": inodes ").map_or(Vec::new(), |(_, ranges)| ranges.split(", ").map(parse).collect())
+    };
+    let is_in =
+        |ranges: &[(u64, u64)], ino: &u64| ranges.iter().any(|(first, last)| (first..=last).contains(&ino));
+    let all = Vec::from_iter(list.lines().flat_map(ranges));
+    let cut_off = Vec::from_iter(list.lines().filter(|line| line.contains("no path")).flat_map(ranges));
+    let mut has_path = std::collections::BTreeMap::<u64, bool>::new();
+    for (ino, path) in cluster.ok("cat files").lines().map(|line| line.split_once(' ').unwrap()) {
+        *has_path.entry(ino.parse().unwrap()).or_default() |=
+            cluster.path(format!("D/mnt/0/{path}")).exists();
+    }
+    for (ino, has_path) in &has_path {
+        assert!(if *has_path { !is_in(&cut_off, ino) } else { is_in(&all, ino) }, "inode {ino}: {list}");
+    }
+    assert!(has_path.keys().filter(|ino| is_in(&cut_off, ino)).count() >= 999, "{list}");
+}
