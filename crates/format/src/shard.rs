@@ -13,7 +13,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::key::range;
+use crate::record::{Refusal, require};
 use crate::{CommitNo, Ino, Key, KeyRange, Ledger, Malformed, Ptr, TreeVersion};
+
+/// Far more than one merge goes through, and little enough to be added up over all the shards.
+const MOST_BYTES: u64 = 1 << 50;
 
 /// Cheap to clone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,6 +228,17 @@ impl Shard {
         self.damage.iter_mut().for_each(|damage| damage.keys.retain_mut(clip));
         self.damage.retain(|damage| !damage.keys.is_empty());
         Self { keys, ..self }
+    }
+
+    /// Leaders reckon with these numbers, and one that is in the journal would make each of them panic in turn.
+    pub(crate) fn check_shape(&self, next_ino: Ino) -> Result<(), Refusal> {
+        require!(
+            self.end.max(self.keys.start.ino) <= next_ino.next(),
+            "a shard has inodes that nobody was given"
+        );
+        let middle = self.middle.map_or(0, |middle| middle.bytes.max(middle.leaves));
+        require!(self.work.max(middle) < MOST_BYTES, "a shard is larger than any merge");
+        Ok(())
     }
 
     fn is_sound(&self) -> bool {

@@ -21,6 +21,9 @@ impl State {
 
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
     pub fn apply(&mut self, record: &Record) -> Result<ExtentSet, Refusal> {
+        if let Record::Merged { merge, .. } = record {
+            merge.shards.iter().try_for_each(|shard| shard.check_shape(self.accounts.next_ino))?;
+        }
         let mut effect = self.catalog.judge(record)?;
         let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
         self.accounts.all_in_use(&runs)?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use shoal_disk::{Caching, Volume};
 use shoal_format::Ptr;
+use shoal_format::key::range;
 use shoal_format::shard::{self, Shard};
 use shoal_format::work::{CompactJob, Job, MergeJob, Merged, Product, Sliced};
 
@@ -34,6 +35,15 @@ async fn vet_merge(volume: &Volume, job: &MergeJob, merged: &Merged) -> Verdict 
     let is_as_asked = shard::span(shards) == shard::span(&job.shards)
         && shards.iter().all(|shard| shard.through == through && shard.is_healthy());
     require(is_as_asked, "its merge isn't the one that was asked for")?;
+
+    // Readers don't look beyond a shard's end.
+    let touches = job.runs.iter().flat_map(|run| &*run.touches).map(|it| (&it.keys, it.keys.end.ino));
+    let ends = touches.chain(job.shards.iter().map(|old| (&old.keys, old.end)));
+    let holds_all = |new: &Arc<Shard>| {
+        ends.clone()
+            .all(|(keys, end)| !range::overlap(keys, &new.keys) || new.end >= end.min(new.keys.end.ino))
+    };
+    require(shards.iter().all(holds_all), "its merge ends a shard before its last inode")?;
 
     let roots = |shards: &[Arc<Shard>]| -> Vec<Ptr> {
         shards.iter().flat_map(|shard| shard.root.into_iter().chain(shard.middle.map(|it| it.root))).collect()

@@ -27,6 +27,27 @@ fn a_free_sector(state: &State, but_not: &ExtentSet) -> ExtentSet {
     pool.take_front(SECTOR).into_iter().collect()
 }
 
+/// `cut_last` rounds the last shard's `end` up. With this one it panics, in the leader and in each that follows.
+#[test]
+fn a_merge_whose_last_shard_ends_beyond_all_inodes_is_refused() {
+    run(None, async |env| {
+        let mut tried = 0;
+        for (state, record) in samples(env).await.1 {
+            let Record::Merged { mut merge, space } = record else { continue };
+            let last = Arc::make_mut(merge.shards.last_mut().unwrap());
+            if last.keys.end == state.catalog.main.shards.last().unwrap().keys.end {
+                last.end = Ino(u64::MAX);
+                assert!(
+                    state.clone().apply(&Record::Merged { merge, space }).is_err(),
+                    "the journal takes it"
+                );
+                tried += 1;
+            }
+        }
+        assert!(tried > 0);
+    });
+}
+
 #[test]
 fn a_bad_merge_is_refused() {
     run(None, async |env| {
