@@ -84,7 +84,11 @@ pub async fn check_with(
             Volume::open(&reads::dealt_out(env, devices), Access::Observer, limits.cache_bytes).await?;
         Ok(match recover(&volume).await {
             Err(error @ (Error::Volume(_) | Error::Malformed(_))) => Err(error),
-            recovered => Ok((recovered?, volume)),
+            recovered => {
+                // A store that has recorded its own rollback can be read offline, but will serve nobody.
+                let (recovered, failure) = (recovered?, volume.disks().find_map(|disk| disk.failure()));
+                failure.map_or(Ok((recovered, volume)), Err)
+            }
         })
     };
     let (recovered, volume) = match opened.await {

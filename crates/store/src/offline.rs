@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result};
 use shoal_env::Env;
+use shoal_format::reservation::Unwelcome;
 use shoal_format::{Incarnation, Term};
 
 use crate::state::State;
@@ -66,6 +67,11 @@ impl Device for Offline {
 impl Disk for Offline {
     fn name(&self) -> &str {
         &self.name
+    }
+
+    fn failure(&self) -> Option<Error> {
+        let why = || format!("{}, or accept the rollback, and lose them", Unwelcome::RolledBack);
+        self.state.rolled_back.then(|| self.failed(why()))
     }
 
     fn progress(&self) -> Progress {
