@@ -144,6 +144,8 @@ pub struct Welcome {
     pub term: Term,
     /// How long after sending a heartbeat that is answered the node may trust its locks.
     pub lease: Duration,
+    /// The leader takes a node for silent if its heartbeats come further apart than this.
+    pub heartbeat: Duration,
     /// The longest [`Commit`] that the journal takes, encoded.
     pub max_commit: u64,
     pub news: News,

@@ -201,7 +201,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
 
 /// False if we were fenced before we could even open the disks.
 async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool> {
-    let Welcome { who, slot, term, lease, max_commit, news, lock_map } = welcome;
+    let Welcome { who, slot, term, lease, heartbeat, max_commit, news, lock_map } = welcome;
     // A broken server's lease would overflow the times that are worked out from it. To trust one for less is always safe.
     let lease = lease.min(std::time::Duration::from_hours(24 * 365));
     let volume = match core.with(|state| state.life.as_ref().map(|life| life.volume.clone())) {
@@ -214,7 +214,7 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
     info!(event = "connected", incarnation = who.0, term = term.0, "connected to the leader");
     core.with(|state| {
         core.env.witness(shoal_env::Milestone::Became(who));
-        state.life = Some(Life { who, slot, volume, lease, max_commit });
+        state.life = Some(Life { who, slot, volume, lease, heartbeat, max_commit });
         state.link.connect(outbox, lock_map, core.env.now());
         state.hear(news);
         drop(state.heartbeat());

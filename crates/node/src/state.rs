@@ -60,6 +60,7 @@ pub struct Life {
     /// For writing.
     pub volume: Volume,
     pub lease: Duration,
+    pub heartbeat: Duration,
     pub max_commit: u64,
 }
 
@@ -202,9 +203,11 @@ impl State {
         self.life.as_ref().map_or(self.settings.lease, |life| life.lease)
     }
 
-    /// The time between heartbeats. A lease must outlast several, whatever our own setting is.
+    /// The time between heartbeats. A lease must outlast several, and the leader must not take us for silent, whatever
+    /// our own setting is.
     pub fn heartbeat_interval(&self) -> Duration {
-        self.settings.heartbeat.min(self.lease() / 8).max(Duration::from_millis(1))
+        let expected = self.life.as_ref().map_or(Duration::MAX, |life| life.heartbeat);
+        self.settings.heartbeat.min(expected).min(self.lease() / 8).max(Duration::from_millis(1))
     }
 
     /// For code that has seen a lease, or is handling a message.

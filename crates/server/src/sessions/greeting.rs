@@ -174,6 +174,7 @@ async fn welcome(
             slot,
             term,
             lease,
+            heartbeat: parts.settings.heartbeat,
             max_commit,
             news,
             lock_map: lock_map.clone(),
