@@ -10,14 +10,16 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer};
 use rcgen::{KeyPair, KeyUsagePurpose};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -81,13 +83,13 @@ impl Keys {
         let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(PlausibleTime))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate("client-cert.pem")?], key("client-key.pem")?)?;
         client.resumption = Resumption::disabled();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(PlausibleTime))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate("server-cert.pem")?], key("server-key.pem")?)?;
@@ -113,11 +115,25 @@ impl Keys {
     }
 }
 
+/// Keeps a wrong clock from locking anybody out. Our certificates are good from 1975 to 4096, and a machine with a
+/// flat battery starts in 1970.
+#[derive(Debug)]
+struct PlausibleTime;
+
+impl TimeProvider for PlausibleTime {
+    /// The machine's own time, if that is plausible, for the sake of certificates that somebody else has made.
+    fn current_time(&self) -> Option<UnixTime> {
+        const YEAR_2026: Duration = Duration::from_secs(1_767_225_600);
+        const YEAR_4000: Duration = Duration::from_secs(64_060_588_800);
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Some(UnixTime::since_unix_epoch(now.clamp(YEAR_2026, YEAR_4000)))
+    }
+}
+
 /// The files' names and contents. The authority's comes last: it marks the set as whole.
 fn issue() -> Result<Vec<(String, String)>, rcgen::Error> {
     // As strong as the cipher. The library's default curve takes several times as long at each handshake.
     let new_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
-    // The default validity, 1975 to 4096, means that no wrong clock can lock a cluster out.
     let named = |common_name: &str| {
         let mut params = CertificateParams::new([NAME.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, common_name);
