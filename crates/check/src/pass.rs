@@ -88,7 +88,7 @@ impl Subject {
 
     /// Each with its rough size, and the largest first so that none is left running alone at the end.
     fn jobs(&self) -> Vec<(Job, u32)> {
-        let State { accounts, catalog } = &self.state;
+        let State { accounts, catalog, .. } = &self.state;
         let count = (accounts.next_ino.0 / INODES_PER_JOB).clamp(ITEM_JOBS.0, ITEM_JOBS.1);
         let border = |at| if at == count { items::END } else { Ino(accounts.next_ino.0 / count * at) };
         let size = |count: u64| count.clamp(1, u32::MAX.into()) as u32;

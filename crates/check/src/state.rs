@@ -11,7 +11,7 @@ use crate::space::Owner;
 use crate::tally::Totals;
 
 pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
-    let Recovered { superblock, state: State { accounts, catalog }, bad_copies, .. } = recovered;
+    let Recovered { superblock, state: State { accounts, catalog, .. }, bad_copies, .. } = recovered;
     for copy in bad_copies {
         found!(problems, BadCopy, "{copy} is damaged; its twin is good");
     }

@@ -120,6 +120,7 @@ impl Mount {
                 }
             };
             if let Err(error) = left {
+                let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
                 return Err(Exit::with(code, format!("{at} is dead: {error}")));
             }

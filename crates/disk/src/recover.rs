@@ -281,7 +281,7 @@ async fn read_checkpoint(
     let index = note(read_twins(volume, superblock.checkpoint).await?);
     let index: Vec<[Ptr; 2]> = codec::decode(&index, "checkpoint index")?;
     let blocks = try_join_all(index.into_iter().map(|twins| read_twins(volume, twins))).await?;
-    Ok(codec::decode(&blocks.into_iter().map(note).collect::<Vec<_>>().concat(), "checkpoint")?)
+    Ok(State::from_checkpoint(&blocks.into_iter().map(note).collect::<Vec<_>>().concat())?)
 }
 
 /// A block that is kept twice, and the copy that is bad, if one is.

@@ -130,7 +130,7 @@ impl Accounts {
 
     pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
         match record {
-            Record::Joined { name } => self.join(name, false),
+            Record::Joined { name } | Record::NodeJoined { name, .. } => self.join(name, false),
             Record::HelperJoined { name } => self.join(name, true),
             Record::SpaceReturned { by, space } => {
                 self.take_from_grant(*by, space)?;

@@ -110,6 +110,11 @@ pub enum Record {
         by: Incarnation,
         space: ExtentSet,
     },
+    /// Like `Joined`, which format 7 had in its place. `token` is the same in all of a node's attempts to join.
+    NodeJoined {
+        name: String,
+        token: u64,
+    },
 }
 
 impl Record {

@@ -1,22 +1,31 @@
 //! The volume's state: the last checkpoint, with the journal's records since applied in order.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::ExtentSet;
 use crate::accounts::Accounts;
 use crate::catalog::Catalog;
-use crate::record::{Record, Refusal};
+use crate::record::{Record, Refusal, require};
+use crate::{ExtentSet, Incarnation, Malformed, codec};
 
 /// All that the server knows. A checkpoint is this, encoded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
     pub accounts: Accounts,
     pub catalog: Catalog,
+    /// By their tokens, the nodes that are members or were evicted. A node may not have heard its number.
+    pub joins: BTreeMap<u64, Incarnation>,
 }
 
 impl State {
     pub fn new(extent: ExtentSet) -> Self {
-        Self { accounts: Accounts::new(extent), catalog: Catalog::default() }
+        Self { accounts: Accounts::new(extent), catalog: Catalog::default(), joins: BTreeMap::new() }
+    }
+
+    pub fn from_checkpoint(bytes: &[u8]) -> Result<Self, Malformed> {
+        // One of format 7 ends before `joins`.
+        codec::decode(bytes, "checkpoint").or_else(|_| codec::decode(&[bytes, &[0]].concat(), "checkpoint"))
     }
 
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
@@ -24,12 +33,27 @@ impl State {
         if let Record::Merged { merge, .. } = record {
             merge.shards.iter().try_for_each(|shard| shard.check_shape(self.accounts.next_ino))?;
         }
+        if let Record::NodeJoined { token, .. } = record {
+            require!(!self.joins.contains_key(token), "that node has joined already");
+        }
         let mut effect = self.catalog.judge(record)?;
         let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
         self.accounts.all_in_use(&runs)?;
         self.accounts.apply(record)?;
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
+        let Accounts { members, evicted, next_incarnation, .. } = &self.accounts;
+        match record {
+            Record::NodeJoined { token, .. } => {
+                _ = self.joins.insert(*token, Incarnation(next_incarnation.0 - 1))
+            }
+            Record::Reclaimed { who, .. } | Record::Swept { who }
+                if !members.contains_key(who) && !evicted.contains(who) =>
+            {
+                self.joins.retain(|_, joined| joined != who)
+            }
+            _ => {}
+        }
         Ok(runs)
     }
 }

@@ -44,9 +44,12 @@ pub struct Hello {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Become a new incarnation.
+    /// Become a new incarnation, or the one that an earlier attempt with this `token` was given.
     Join {
         name: String,
+        token: u64,
+        /// As for [`Purpose::Resume`].
+        attempt: u64,
     },
     /// Carry on, holding these locks and no others.
     Resume {

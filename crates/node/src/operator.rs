@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_disk::recover::recover_to_horizon;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::Env;
 use shoal_format::Settings;
@@ -17,6 +18,30 @@ impl Node {
     /// Returns once that has begun. [`Node::status`] shows how it goes on.
     pub async fn compact_index(&self) -> Result<()> {
         self.core.call(Call::CompactIndex).await.map(drop)
+    }
+
+    /// For a node that has failed, perhaps before any leader could tell it why. It asks the disks, which a node that
+    /// is fenced can still read.
+    pub async fn was_evicted(&self) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(10);
+        let Core { env, volume, .. } = &*self.core;
+        let who =
+            match self.core.with(|state| (state.check_alive(), state.life.as_ref().map(|life| life.who))) {
+                (Err(Error::Evicted), _) => return true,
+                (Err(Error::Lost | Error::PagesStuck), Some(who)) => who,
+                _ => return false,
+            };
+        let asking = async {
+            // A leader that is at work can change what is being read.
+            loop {
+                match recover_to_horizon(volume).await {
+                    Ok(recovered) => return recovered.state.accounts.evicted.contains(&who),
+                    Err(shoal_disk::Error::Failed { .. }) => return false,
+                    Err(_) => env.sleep(PATIENCE / 100).await,
+                }
+            }
+        };
+        env.timeout(PATIENCE, asking).await.unwrap_or(false)
     }
 
     /// The leader's account of the cluster. Waits out a failover, but not an outage.

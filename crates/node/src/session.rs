@@ -107,9 +107,9 @@ async fn is_replaced(env: &Env, volume: &Volume, term: Term, interval: Duration)
 
 pub async fn stay_connected(core: Arc<Core>) {
     let trying = async {
-        let mut unsettled = None;
+        let (mut unsettled, mut token) = (None, core.env.random());
         loop {
-            let ended = connect(&core, &mut unsettled).await;
+            let ended = connect(&core, &mut unsettled, &mut token).await;
             core.with(|state| {
                 state.link.disconnect();
                 state.locks.forget_recalls();
@@ -134,11 +134,12 @@ pub async fn stay_connected(core: Arc<Core>) {
 /// One connection, from its hello to its end.
 ///
 /// `unsettled` is an incarnation that we were given, but couldn't open the disks as. We ask after it
-/// before we ask for another, or we would never hear that it has been evicted.
-async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()> {
+/// before we ask for another, or we would never hear that it has been evicted. For the same reason we
+/// join with the same `token` until we have an answer.
+async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u64) -> Result<()> {
     let Core { env, volume, .. } = core;
     core.wait(|state| (!state.doubts_disks).then_some(())).await?;
-    let given = *unsettled;
+    let (given, joining_as) = (*unsettled, *token);
     let purpose = || {
         core.with(|state| match state.life.as_ref().map(|life| life.who).or(given) {
             Some(who) => Purpose::Resume {
@@ -147,21 +148,28 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>) -> Result<()>
                 file_locks: state.declare_file_locks(),
                 attempt: state.link.next_attempt(),
             },
-            None => Purpose::Join { name: core.name.clone() },
+            None => Purpose::Join {
+                name: core.name.clone(),
+                token: joining_as,
+                attempt: state.link.next_attempt(),
+            },
         })
     };
-    // Joining writes to the journal, and giving up on it would leave a member behind.
+    // Joining writes to the journal.
     let patience =
         core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
     let Greeted { greeting, address, mut reader, outbox, writing } =
         greet(env, volume, patience, purpose).await?;
+    *token = token.wrapping_add(1);
     let welcome = match greeting {
         Greeting::Welcome(welcome)
             if welcome.news.main.0.is_sound() && welcome.lock_map.iter().all(LockMap::is_sound) =>
         {
             welcome
         }
-        Greeting::Fenced { .. } if unsettled.take().is_some() => return Ok(()),
+        Greeting::Fenced { .. } if unsettled.take().is_some() || core.with(|state| state.life.is_none()) => {
+            return Ok(());
+        }
         Greeting::Fenced { counter } => return fenced(core, counter),
         Greeting::Evicted => return Err(Error::Evicted),
         _ => return Err(Error::unexpected()),

@@ -122,7 +122,7 @@ impl Backlog {
     /// What a node is told with each lease and each commit.
     pub fn news(&self) -> News {
         let published = self.published.read();
-        let State { accounts, catalog } = &published.state;
+        let State { accounts, catalog, .. } = &published.state;
         let reserve = self.allocator.reserve();
         News {
             main: TreeUpdate(catalog.main.clone()),

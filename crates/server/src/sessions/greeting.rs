@@ -72,12 +72,15 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
             Hello { purpose: Purpose::Resume { who, .. }, .. } if parts.members.has_evicted(who) => {
                 Greeting::Evicted
             }
-            Hello { purpose: Purpose::Join { name }, .. } => {
-                let who = join(parts, name).await?;
-                if !parts.members.has_evicted(who) {
-                    return welcome(parts, who, Declared::default(), 0, outbox).await;
+            Hello { purpose: Purpose::Join { name, token, attempt }, .. } => {
+                let who = join(parts, name, token).await?;
+                if parts.members.has_evicted(who) {
+                    Greeting::Evicted
+                } else if parts.published.read().state.accounts.open(who).is_err() {
+                    Greeting::Fenced { counter: None }
+                } else {
+                    return welcome(parts, who, Declared::default(), attempt, outbox).await;
                 }
-                Greeting::Evicted
             }
             Hello { purpose: Purpose::Resume { who, locks, file_locks, attempt }, .. } => {
                 let standing =
@@ -111,13 +114,14 @@ async fn has_our_disks(parts: &Parts, hello: &Hello) -> bool {
     hello.volume == parts.volume.id() && is_same_boot()
 }
 
-async fn join(parts: &Parts, mut name: String) -> io::Result<Incarnation> {
+async fn join(parts: &Parts, mut name: String, token: u64) -> io::Result<Incarnation> {
     name.truncate(name.floor_char_boundary(64));
-    let joined =
-        parts.journal.enqueue(Record::Joined { name: name.clone() }, |accounts| accounts.next_incarnation);
-    let (next, ticket) = joined.await.map_err(broken)?;
-    let who = Incarnation(next.0 - 1);
-    parts.journal.durable(ticket).await;
+    if parts.journal.append(Record::NodeJoined { name: name.clone(), token }).await.is_err() {
+        // An earlier attempt's record, which may still be in the queue.
+        parts.journal.durable(parts.journal.ahead(|_| ()).1).await;
+    }
+    let who = parts.published.read().state.joins.get(&token).copied();
+    let who = who.ok_or_else(|| broken("the node was fenced as it joined"))?;
     let admitted = [who];
     future::try_join_all(parts.volume.disks().map(|disk| disk.admit(&admitted))).await.map_err(broken)?;
     info!(event = "node_joined", node = name, incarnation = who.0, "a node has joined");

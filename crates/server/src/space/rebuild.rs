@@ -51,7 +51,11 @@ pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>) -> Result<()> {
 }
 
 /// All that isn't the free tree's to hold, what lies outside the volume too, packed about `most` at a time.
-async fn claims(volume: &Volume, State { accounts, catalog }: &State, most: usize) -> Result<Vec<Packed>> {
+async fn claims(
+    volume: &Volume,
+    State { accounts, catalog, .. }: &State,
+    most: usize,
+) -> Result<Vec<Packed>> {
     let mut claimed = ExtentSet::from_iter([Extent { start: DiskAddr(0), len: 1 << 63 }]);
     claimed.remove_all(&accounts.extent);
     let booked =

@@ -105,7 +105,7 @@ pub fn apply(state: &mut State, record: &Record) -> bool {
 }
 
 /// No space is at hand twice, or outside the volume.
-pub fn assert_books_add_up(State { accounts, catalog }: &State) {
+pub fn assert_books_add_up(State { accounts, catalog, .. }: &State) {
     let mut rest = accounts.extent.clone();
     let grants = accounts.members.values().map(|member| &member.grant);
     for space in
