@@ -101,6 +101,12 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// For the leader, before it acknowledges what it has flushed: fails if the disk has been rolled back under it, and
+    /// makes sure that a later rollback is noticed. A store can be rolled back only by a restart, which clients see.
+    async fn anchor(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
     async fn has_reached(&self, progress: Progress) -> Result<bool>;
 

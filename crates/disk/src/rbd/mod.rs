@@ -37,8 +37,7 @@ use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic};
 
 /// Long enough for Ceph to get over the death of an OSD.
 const OPEN_TIME: Duration = Duration::from_secs(15);
-/// How often a leader raises the stamp. On a volume with one image, a rollback to a moment this near
-/// to a crash goes unnoticed.
+/// How often a leader at rest raises the stamp, and how often anybody who watches the lead looks at it.
 const STAMP_TIME: Duration = Duration::from_millis(250);
 /// librbd sends a request for each object in a discard, all at once.
 const DISCARD_BYTES: u64 = 256 << 20;
@@ -108,13 +107,13 @@ impl RbdDevice {
                 }
                 record.list(&image.pool().client.address()?, access)?;
             }
-            let (end, changes, landed, stamping) = Default::default();
+            let (end, changes, landed, stamping, verifying) = Default::default();
             let bounds = Bounds {
                 disk: name,
                 size: image.size.saturating_sub(HEADER_BYTES) / SECTOR * SECTOR,
                 access,
             };
-            Ok(Shared { env, bounds, record, image, end, changes, landed, stamping })
+            Ok(Shared { env, bounds, record, image, end, changes, landed, stamping, verifying })
         });
         Ok(Arc::new(RbdDisk(Arc::new(opening.await?))))
     }
@@ -166,7 +165,8 @@ pub fn accept_rollback(env: &Env, address: &str) -> Result<()> {
     let accept = || {
         let record = Record::new(env, Image::open(&Address::parse(address)?, false)?);
         stamp::read(&record.image)?;
-        record.start_anew(|| stamp::read(&record.image))
+        let writable = Image::open(&Address::parse(address)?, true)?;
+        record.start_anew(|| stamp::branch_off(&writable, env.random() | 1))
     };
     accept().map_err(|error| convert(env, address, &error))
 }
@@ -182,6 +182,7 @@ struct Shared {
     changes: Mutex<Changes>,
     landed: Signal,
     stamping: AtomicBool,
+    verifying: AtomicBool,
 }
 
 /// Writes and discards, numbered as they start.
@@ -318,6 +319,11 @@ impl Disk for RbdDisk {
         self.ask(move |record| stamp::raise_in_image(record, &image)).await.map(drop)
     }
 
+    async fn anchor(&self) -> Result<()> {
+        let (term, image) = (self.0.term()?, self.0.image.clone());
+        self.ask(move |record| stamp::raise_and_note(record, &image, term)).await
+    }
+
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
     }
@@ -328,6 +334,17 @@ impl Disk for RbdDisk {
     }
 
     async fn lead(&self) -> Result<Lead> {
+        // Whoever waits for a leader must find out if none can come. If this fails, so does the next call.
+        if !self.0.verifying.swap(true, SeqCst) {
+            let disk = Self(self.0.clone());
+            self.0.env.detach(Lane::Prompt, async move {
+                let _ = disk.ask(stamp::verify).await;
+                let (env, shared) = (disk.0.env.clone(), Arc::downgrade(&disk.0));
+                drop(disk);
+                env.sleep(STAMP_TIME).await;
+                shared.upgrade().inspect(|shared| shared.verifying.store(false, SeqCst));
+            });
+        }
         self.ask(|record| Ok(record.read()?.0)).await
     }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `lead/term`, `lead/beat`, `lead/address` | The [`Lead`]. The beat is random, and changes whenever the others do. |
 //! | `lead/history` | Drawn with the first term, and again when a rollback is accepted. |
-//! | `lead/stamp` | A count that the image has reached: see `stamp`. |
+//! | `lead/stamp`, `lead/branch` | A count that the image has reached, and on which branch: see `stamp`. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
 //! | `client/ADDRESS` | The [`Access`] for which that client has the image open. |
@@ -16,10 +16,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -28,6 +29,7 @@ use shoal_format::{Incarnation, Term, codec};
 
 use super::image::Image;
 use super::rados::Change;
+use super::stamp::Stamp;
 use super::{blocklist, fenced};
 use crate::{Access, Lead};
 
@@ -36,6 +38,7 @@ const BEAT: &str = "lead/beat";
 const ADDRESS: &str = "lead/address";
 const HISTORY: &str = "lead/history";
 const STAMP: &str = "lead/stamp";
+const BRANCH: &str = "lead/branch";
 const FENCED: &str = "fenced";
 const NODE: &str = "node/";
 const CLIENT: &str = "client/";
@@ -53,6 +56,9 @@ pub struct Record {
     history: OnceLock<u64>,
     /// The highest stamp that this process has found in the image.
     pub furthest: AtomicU64,
+    /// As last read. It changes only along with the history.
+    pub branch: AtomicU64,
+    pub noting: Mutex<()>,
 }
 
 type Keys = BTreeMap<String, Vec<u8>>;
@@ -82,6 +88,8 @@ impl Record {
             object,
             history: OnceLock::new(),
             furthest: 0.into(),
+            branch: 0.into(),
+            noting: Mutex::default(),
         }
     }
 
@@ -98,7 +106,7 @@ impl Record {
     }
 
     /// The lead, and the stamp.
-    pub fn read(&self) -> io::Result<(Lead, u64)> {
+    pub fn read(&self) -> io::Result<(Lead, Stamp)> {
         let known = self.history.get();
         let keys = self.keys("lead/")?;
         match value(&keys, HISTORY)? {
@@ -110,7 +118,9 @@ impl Record {
         }
         let lead =
             Lead { term: value(&keys, TERM)?, beat: value(&keys, BEAT)?, address: value(&keys, ADDRESS)? };
-        Ok((lead, value(&keys, STAMP)?))
+        let stamp = Stamp { count: value(&keys, STAMP)?, branch: value(&keys, BRANCH)? };
+        self.branch.store(stamp.branch, SeqCst);
+        Ok((lead, stamp))
     }
 
     /// Lists a client, if it may have that access.
@@ -226,7 +236,7 @@ impl Record {
     }
 
     /// Shuts everybody out, and forgets the incarnations, whose numbers the volume will give out again.
-    pub fn start_anew(&self, stamp: impl FnOnce() -> io::Result<u64>) -> io::Result<()> {
+    pub fn start_anew(&self, stamp: impl FnOnce() -> io::Result<Stamp>) -> io::Result<()> {
         // Until the last step the image counts as rolled back, so that nobody comes in meanwhile.
         let term = self.read()?.0.term.next();
         let lead = [pair(TERM, term), self.beat(), pair(ADDRESS, None::<&str>), pair(STAMP, ROLLED_BACK)];
@@ -234,6 +244,7 @@ impl Record {
         let nodes = self.keys(NODE)?.into_keys().chain([FENCED.into()]);
         self.change_as_leader(term, nodes.map(|key| (key, Vec::new())).collect())?;
         self.shut_out(|_| true)?;
-        self.change_as_leader(term, vec![pair(HISTORY, self.env.random() | 1), pair(STAMP, stamp()?)])
+        let (history, Stamp { count, branch }) = (self.env.random() | 1, stamp()?);
+        self.change_as_leader(term, vec![pair(HISTORY, history), pair(STAMP, count), pair(BRANCH, branch)])
     }
 }

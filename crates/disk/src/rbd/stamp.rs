@@ -2,8 +2,11 @@
 //!
 //! Ceph never serves an old replica, but `rbd snap rollback` turns the whole image back, and tells nobody.
 //! It leaves the record alone, though. So the image starts with a count, `shoal-rbd 1 COUNT` and a newline,
-//! which the leader raises a few times a second, and only then notes in the record. An image that has less
+//! which the leader raises before it acknowledges anything, and only then notes in the record. An image that has less
 //! than its record was once further on. Nobody raises such a count, so it is refused for good.
+//!
+//! After a rollback that was accepted, the snapshots that it left behind have higher counts. So accepting draws a
+//! *branch*, which follows the count on that line and is in the record too. An image of another branch is refused.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,12 +20,21 @@ use super::record::Record;
 pub const HEADER_BYTES: u64 = 4 << 20;
 const SIGNATURE: &str = "shoal-rbd 1 ";
 
-fn encode(count: u64) -> [u8; 512] {
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    pub count: u64,
+    /// Zero until a rollback is accepted.
+    pub branch: u64,
+}
+
+fn encode(Stamp { count, branch }: Stamp) -> [u8; 512] {
+    let line = match (count, branch) {
+        (0, 0) => String::new(),
+        (_, 0) => format!("{SIGNATURE}{count}\n"),
+        _ => format!("{SIGNATURE}{count} {branch}\n"),
+    };
     let mut sector = [0; 512];
-    if count > 0 {
-        let line = format!("{SIGNATURE}{count}\n");
-        sector[..line.len()].copy_from_slice(line.as_bytes());
-    }
+    sector[..line.len()].copy_from_slice(line.as_bytes());
     sector
 }
 
@@ -30,11 +42,23 @@ fn foreign() -> io::Error {
     io::Error::other("the image holds something that this Shoal didn't write; use a new one")
 }
 
-pub fn read(image: &Image) -> io::Result<u64> {
+pub fn read(image: &Image) -> io::Result<Stamp> {
     let sector = image.read(0, 512)?;
     let line = String::from_utf8_lossy(&sector);
-    let count = line.strip_prefix(SIGNATURE).and_then(|rest| rest.split('\n').next()?.parse().ok());
-    Some(count.unwrap_or(0)).filter(|count| sector == encode(*count)).ok_or_else(foreign)
+    let mut words = line.strip_prefix(SIGNATURE).unwrap_or_default().split([' ', '\n']);
+    let [count, branch] = [(); 2].map(|()| words.next().and_then(|word| word.parse().ok()).unwrap_or(0));
+    Some(Stamp { count, branch }).filter(|stamp| sector == encode(*stamp)).ok_or_else(foreign)
+}
+
+/// Moves the image to this branch, as it is. Nobody else may be able to write it.
+pub fn branch_off(image: &Image, branch: u64) -> io::Result<Stamp> {
+    loop {
+        let old = read(image)?;
+        let new = Stamp { branch, ..old };
+        if image.replace(0, &encode(old), &encode(new))? {
+            return Ok(new);
+        }
+    }
 }
 
 /// The image's count, if it is the image that the record speaks of.
@@ -43,8 +67,12 @@ pub fn verify(record: &Record) -> io::Result<u64> {
         let remedy = "if that was meant, say so with `shoal store --accept-rollback --disk rbd:POOL/IMAGE`";
         Err(io::Error::other(format!("{why}; {remedy}")))
     };
-    let (seen, (lead, noted)) = (record.furthest.load(SeqCst), record.read()?);
-    match read(&record.image)? {
+    let (seen, (lead, Stamp { count: noted, branch })) = (record.furthest.load(SeqCst), record.read()?);
+    let found = read(&record.image)?;
+    match found.count {
+        _ if found.branch != branch && lead.term > Term(0) => {
+            refuse("the image was rolled back to a snapshot that an earlier rollback had left behind")
+        }
         count if count < noted.max(seen) => {
             // The record may have gone back too, and then only we know.
             if count >= noted {
@@ -67,14 +95,20 @@ pub fn verify(record: &Record) -> io::Result<u64> {
 
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {
     verify(record)?;
+    raise_and_note(record, image, term)
+}
+
+pub fn raise_and_note(record: &Record, image: &Image, term: Term) -> io::Result<()> {
+    // Or a lower count could be noted after a higher.
+    let _alone = record.noting.lock();
     record.note_stamp(term, raise_in_image(record, image)?)
 }
 
 /// Gives the new count. It takes one write as a rule, which compares, or a rollback that came just now would
 /// be covered up.
 pub fn raise_in_image(record: &Record, image: &Image) -> io::Result<u64> {
-    let mut count = record.furthest.load(SeqCst);
-    while !image.replace(0, &encode(count), &encode(count + 1))? {
+    let (mut count, branch) = (record.furthest.load(SeqCst), record.branch.load(SeqCst));
+    while !image.replace(0, &encode(Stamp { count, branch }), &encode(Stamp { count: count + 1, branch }))? {
         count = verify(record)?;
     }
     record.furthest.fetch_max(count + 1, SeqCst);

@@ -63,7 +63,10 @@ pub async fn write_batches(
         // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
         let receipt = needs_receipt.then(|| write_receipt(volume, &notes, end));
         let witnessing = witness.as_ref().map(|witness| witness());
-        futures::join!(OptionFuture::from(receipt), OptionFuture::from(witnessing)).0.transpose()?;
+        let anchoring = try_join_all(volume.disks().map(|disk| disk.anchor()));
+        let (receipt, _, anchored) =
+            futures::join!(OptionFuture::from(receipt), OptionFuture::from(witnessing), anchoring);
+        receipt.transpose().and(anchored)?;
 
         let runs =
             publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");

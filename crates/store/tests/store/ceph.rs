@@ -172,3 +172,28 @@ fn an_image_that_cannot_be_shared_is_refused() {
         });
     }
 }
+
+#[test]
+fn a_snapshot_that_an_accepted_rollback_left_behind_is_refused_though_its_count_is_higher() {
+    let name = image("rbd");
+    run(None, async |env| {
+        let device = || shoal_disk::device(env, &format!("rbd:{name}"));
+        let leader = lead(&*device(), 1).await;
+        for snapshot in ["early", "abandoned"] {
+            for _ in 0..10 {
+                leader.anchor().await.unwrap();
+            }
+            shell(&format!("rbd snap create {name}@{snapshot}"));
+        }
+        shell(&format!("rbd snap rollback {name}@early"));
+        assert!(leader.anchor().await.unwrap_err().to_string().contains("rolled back"));
+        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+
+        let (leader, watcher) = (lead(&*device(), 9).await, device().open(Access::Observer).await.unwrap());
+        leader.anchor().await.unwrap();
+        shell(&format!("rbd snap rollback {name}@abandoned"));
+        assert!(leader.anchor().await.unwrap_err().to_string().contains("rolled back"));
+        assert!(refusal(&*device()).await.contains("rolled back"));
+        until(env, async || watcher.lead().await.is_err()).await;
+    });
+}
