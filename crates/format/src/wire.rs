@@ -203,6 +203,12 @@ pub enum ToServer {
     Ping,
     /// To the leader: the node has lost the lock server at this place in the map.
     LockServerLost(usize),
+    /// To the leader, which keeps a node's open files for a while if it must fence it. The first on a connection `is_all`.
+    OpenFiles {
+        is_all: bool,
+        /// Whether each is now open.
+        changes: Vec<(Ino, bool)>,
+    },
 }
 
 /// A path, from the directory `from`.

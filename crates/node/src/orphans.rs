@@ -7,8 +7,8 @@
 //! Each node that has a file open holds its `Open` key shared, and doesn't give it up until the last
 //! close. Taking that key exclusively is thus how we wait for a file to be closed everywhere.
 //!
-//! A fence ends that hold as a crash would, so a file with no name may be freed while it is open here.
-//! Then every call on it fails, and so must a sync of it.
+//! After a fence the leader keeps that hold only until we count as absent, so a file with no name may be freed while
+//! it is open here. Then every call on it fails, and so must a sync of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -12,6 +12,7 @@ mod lock_servers;
 mod notices;
 mod outages;
 mod roster;
+mod stand_ins;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub use self::notices::Posted;
 use self::outages::Outages;
 pub use self::roster::Roster;
 use self::roster::Seat;
+use self::stand_ins::StandIns;
 use crate::events::{Accused, Events};
 use crate::journal::Journal;
 use crate::locks::{Awaited, Locks};
@@ -53,6 +55,7 @@ pub struct Members {
     pub roster: Mutex<Roster>,
     pub notices: Notices,
     pub lock_servers: LockServers,
+    stand_ins: StandIns,
     /// A member has been closed.
     closed: Signal,
 }
@@ -75,7 +78,7 @@ impl Members {
         took_lead: Instant,
     ) -> Self {
         let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
-        let (notices, lock_servers, closed) = Default::default();
+        let (notices, lock_servers, stand_ins, closed) = Default::default();
         let members = Self {
             env,
             settings,
@@ -87,6 +90,7 @@ impl Members {
             roster,
             notices,
             lock_servers,
+            stand_ins,
             closed,
         };
         members.announce_closed();
@@ -162,6 +166,7 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
+        members.dismiss_stand_ins(now);
         members.locks.tick(silent).await;
         let awaited = members.locks.awaited();
         let verdict = members.with_roster(|roster| {
@@ -246,6 +251,8 @@ fn judge(
             continue;
         };
         seat.closing = true;
+        let left = settings.absence_timeout.checked_sub(silence(seat)).filter(|_| !members.has_evicted(*who));
+        seat.may_return_until = left.map(|left| now + left.min(Duration::from_hours(24 * 365)));
         silent.push(members.accuse(*who, why, now - seat.last_heard));
     }
     Verdict::Close(silent, in_touch)
@@ -283,6 +290,9 @@ pub async fn reclaim(members: Arc<Members>) -> Result<()> {
         let pieces = members.closed.until(unfinished).await;
         let closed: Vec<Incarnation> = pieces.iter().map(|(who, _)| *who).collect();
         try_join_all(members.volume.disks().map(|disk| disk.fence(&closed))).await?;
+        for who in &closed {
+            members.stand_in_for(*who).await;
+        }
         let holders = members.with_roster(|roster| roster.remove(&closed));
         members.locks.depart(&holders);
         members.with_roster(|roster| members.end_recovery_if_due(roster));

@@ -210,3 +210,46 @@ fn a_node_that_is_fenced_with_only_chores_uncommitted_joins_again() {
         });
     }
 }
+
+/// Files with no name: one that never had any, and those unlinked by the sleeper, by another before the pause, and during it.
+#[test]
+fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
+    for comes_back in [true, false] {
+        let mut shape = small();
+        shape.settings.commit_interval = SECOND;
+        play(0..5, shape, async |cluster, [sleeper, other]| {
+            let unlink = |name: &str| Op::Unlink((Ino::ROOT, name.into()));
+            let Ok(Answer::Facts(unnamed)) = sleeper.call(Op::CreateUnnamed { dir: Ino::ROOT }).await else {
+                panic!()
+            };
+            let mut files = vec![unnamed.ino];
+            for name in ["ours", "before", "during"] {
+                files.push(tagged_file(&sleeper, name).await);
+                sleeper.call(Op::Open(files[files.len() - 1])).await.unwrap();
+            }
+            for ino in &files {
+                sleeper.write(*ino, 0, version(1)).await.unwrap();
+            }
+            sleeper.call(unlink("ours")).await.unwrap();
+            other.call(unlink("before")).await.unwrap();
+            sleeper.sync().await.unwrap();
+
+            sleeper.process.strike(Blow::Pause(LONG));
+            other.call(unlink("during")).await.unwrap();
+            cluster.world.sleep(10 * SECOND).await;
+            assert_eq!(cluster.world.count(Mark::NodeFenced), 1);
+            if comes_back {
+                sleeper.process.relieve();
+                // Beyond `absence_timeout`, after which only its own hold keeps them.
+                cluster.world.sleep(40 * SECOND).await;
+                assert_eq!(sleeper.process.count(Mark::Rejoined), 1);
+                for ino in files {
+                    assert_eq!(read(&sleeper, ino).await, Ok(Answer::Bytes(version(1))));
+                }
+            } else {
+                cluster.world.sleep(25 * SECOND).await;
+                assert_eq!(cluster.status().await.unwrap().inodes, 1);
+            }
+        });
+    }
+}

@@ -236,7 +236,7 @@ scenarios! {
         a_node_that_is_slow_to_leave_spares_the_next_mount: "--nodes 2 --servers 1 --set lease=60s",
         a_page_that_waits_for_the_store_keeps_no_other_cached: "--nodes 2 --servers 1 --set lock_idle_time=1h",
         nor_do_more_pages_than_the_kernel_would_ask_for_at_once: "--nodes 2 --servers 1 --set lock_idle_time=1h",
-        a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does: "--nodes 2",
+        a_file_that_was_freed_behind_a_fence_fails_every_call_and_no_other_does: "--nodes 2 --set absence_timeout=5s",
         a_node_that_lost_changes_fails_every_form_of_sync: "--nodes 2 --set commit_interval=1h --set lock_idle_time=1h",
     }
 }
