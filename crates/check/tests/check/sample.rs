@@ -10,6 +10,7 @@ use shoal_env::{Env, RealHost, Threads};
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::limits::SECTOR;
+use shoal_format::note::{NOTE_OFFSETS, Note};
 use shoal_format::record::Record;
 use shoal_format::state::State;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label};
@@ -87,6 +88,8 @@ fn blank() -> Forge {
     for (index, offset) in (0..2).flat_map(|index| LABEL_OFFSETS.map(|offset| (index, offset))) {
         forge.put(DiskAddr::new(index, offset), superblock::seal(&label(index)));
     }
+    let note = Note { serial: 1, journal: forge.journal_end, progress: Vec::new(), batch: Vec::new() };
+    forge.put(DiskAddr(NOTE_OFFSETS[0]), note.seal(forge.volume.id()));
     forge
 }
 
