@@ -142,13 +142,19 @@ fn a_standby_that_follows_a_deposed_leader_is_not_believed() {
             writer.sync().await.unwrap();
             drained(cluster).await;
             go_to_standby(cluster, &reader).await;
+            // Until both standbys follow, the reader may be sent on from one to the other.
+            for _ in 0..3 {
+                cluster.world.sleep(SECOND).await;
+                assert_eq!(found().await, 1);
+            }
+            let (old, servers) = (cluster.leader().await.machine, [0, 1, 2].map(Machine::Server));
+            let answers = |server: Machine| cluster.process(server).count(Mark::SearchAnsweredByStandby);
+            let before = servers.map(answers);
             assert_eq!(found().await, 1);
+            let (follower, _) =
+                servers.into_iter().zip(before).find(|(it, before)| answers(*it) > *before).unwrap();
 
             // The old leader, its follower and the reader can't see that the third server has taken over.
-            let (old, servers) = (cluster.leader().await.machine, [0, 1, 2].map(Machine::Server));
-            let has_answered =
-                |server: &Machine| cluster.process(*server).count(Mark::SearchAnsweredByStandby) > 0;
-            let follower = servers.into_iter().find(has_answered).unwrap();
             writer.tag(file, "a", "y").await.unwrap();
             sever(cluster, old, [writer.process.machine]);
             [old, follower, reader.process.machine]
