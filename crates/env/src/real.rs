@@ -110,7 +110,13 @@ impl RealHost {
                 Some(place) if place < transfer => ("transfer", priorities[1]),
                 Some(_) => ("search", priorities[0].midpoint(priorities[1])),
             };
-            Background::new(Builder::new_multi_thread().enable_all(), name, 1, priority, place)
+            let mut builder = Builder::new_multi_thread();
+            if transfer == 0 {
+                // A mount's blocking calls wait in the kernel for one another, so none may have to wait for a thread.
+                // A store's or a server's wait only for disks, and keep the usual bound.
+                builder.max_blocking_threads(1 << 22);
+            }
+            Background::new(builder.enable_all(), name, 1, priority, place)
         };
         let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;

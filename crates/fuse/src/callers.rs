@@ -2,6 +2,7 @@
 //!
 //! All of this blocks.
 
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -30,13 +31,21 @@ fn call_of(thread: u32) -> Option<String> {
     None
 }
 
-/// The number and last argument of the call that a thread is in.
-fn own_call_of(thread: u32) -> Option<(i64, u64)> {
+/// The number and arguments of the call that a thread is in.
+pub fn own_call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let call = call_of(thread)?;
-    let [number, _, _, _, _, _, last, stack, _] = Vec::from_iter(call.split(' '))[..] else { return None };
+    let (number, rest) = call.split_once(' ')?;
+    let words = rest.split_whitespace().map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    let [arguments @ .., stack, _] = <[u64; 8]>::try_from(words.collect::<Option<Vec<_>>>()?).ok()?;
     // A worker of `io_uring` has no stack of its own, and shows the call during which it was started.
-    let last = u64::from_str_radix(last.strip_prefix("0x")?, 16).ok().filter(|_| stack != "0x0")?;
-    Some((number.parse().ok()?, last))
+    Some(if stack == 0 { (libc::SYS_io_uring_enter, [0; 6]) } else { (number.parse().ok()?, arguments) })
+}
+
+/// So many words of a thread's memory.
+pub fn words(thread: u32, address: u64, count: usize) -> Option<Vec<u64>> {
+    let mut bytes = vec![0; count * size_of::<u64>()];
+    std::fs::File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
+    Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
 }
 
 /// Whether a write appends, given whether its file is open for appending. The request lacks `RWF_APPEND` and
@@ -44,7 +53,7 @@ fn own_call_of(thread: u32) -> Option<(i64, u64)> {
 pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
     use libc::{RWF_APPEND, RWF_NOAPPEND};
     match own_call_of(thread)? {
-        (libc::SYS_pwritev2, flags) if flags as i32 & (RWF_APPEND | RWF_NOAPPEND) != 0 => {
+        (libc::SYS_pwritev2, [.., flags]) if flags as i32 & (RWF_APPEND | RWF_NOAPPEND) != 0 => {
             Some(flags as i32 & RWF_APPEND != 0)
         }
         (
@@ -123,9 +132,17 @@ fn place_of_path(call: i64) -> Option<(usize, Aim)> {
 pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool {
     let mut first = None;
     while is_awaited() {
-        let status = read(thread, "status").unwrap_or_default();
-        if !status.contains("\nState:\tR") {
-            return !status.contains("\nState:\tD");
+        match read(thread, "status") {
+            Ok(status) if !status.contains("\nState:\tR") => return !status.contains("\nState:\tD"),
+            Ok(_) => {}
+            Err(_) if !exists(thread) => break,
+            // `hidepid` hides it for good, so only time can tell.
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {}
+            // We are short of descriptors or memory, which says nothing of the thread.
+            Err(_) => {
+                std::thread::sleep(10 * NAP);
+                continue;
+            }
         }
         let (run, now) = (time_run(thread), RealHost::now());
         let has_had_time = match *first.get_or_insert((run, now)) {
@@ -141,13 +158,21 @@ pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool
 }
 
 fn time_run(thread: u32) -> Option<Duration> {
-    Some(Duration::from_nanos(read(thread, "schedstat")?.split(' ').next()?.parse().ok()?))
+    Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
 }
 
 pub fn is_runnable(thread: u32) -> bool {
-    read(thread, "status").is_some_and(|status| status.contains("\nState:\tR"))
+    read(thread, "status").is_ok_and(|status| status.contains("\nState:\tR"))
 }
 
-fn read(thread: u32, file: &str) -> Option<String> {
-    std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}")).ok()
+/// This takes no descriptor and no right.
+pub fn exists(thread: u32) -> bool {
+    // SAFETY: it takes only a number.
+    thread != 0 && unsafe { libc::syscall(libc::SYS_sched_getscheduler, thread) } >= 0
+}
+
+/// A thread's name or a path in there needn't be UTF-8.
+pub fn read(thread: u32, file: &str) -> io::Result<String> {
+    let bytes = std::fs::read(format!("/proc/{thread}/task/{thread}/{file}"))?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }

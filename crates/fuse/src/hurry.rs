@@ -26,7 +26,7 @@ pub fn hurry(setters: &[Setter], patience: Duration) {
 }
 
 /// Returns once these threads have taken in what they have been sent, or after `patience`.
-fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
+pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
     let until = RealHost::now() + patience;
     std::thread::scope(|scope| {
         for thread in BTreeSet::from_iter(threads).into_iter().filter(|thread| callers::is_runnable(*thread))

@@ -19,8 +19,8 @@ const CHECK: Duration = Duration::from_millis(1);
 /// Where the kernel doesn't say what a thread waits for, it must be found asleep this often in a row.
 const BLIND_CHECKS: u32 = 250;
 
-/// With this many calls unfinished, each further one gets a thread of its own: what they wait for may need the pool.
-const MOST_IN_POOL: usize = 16;
+/// Each so many unfinished calls add that time again.
+const CROWD: usize = 16;
 
 static UNFINISHED: AtomicUsize = AtomicUsize::new(0);
 
@@ -35,13 +35,9 @@ pub async fn raise(env: &Env, device: Arc<File>, ino: Ino, size: u64) -> bool {
         let _ = finish.send(has_file);
     };
     let unfinished = UNFINISHED.fetch_add(1, Ordering::Relaxed);
-    if unfinished < MOST_IN_POOL {
-        env.spawn_blocking(Box::new(call));
-    } else {
-        std::thread::spawn(call);
-    }
+    env.spawn_blocking(Box::new(call));
     // The more are left asleep, the slower the appender goes, and so the fewer it adds.
-    let pause = CHECK * (1 + unfinished / MOST_IN_POOL) as u32;
+    let pause = CHECK * (1 + unfinished / CROWD) as u32;
     let mut times_asleep = 0;
     loop {
         if let Ok(has_file) = env.timeout(pause, &mut finished).await {

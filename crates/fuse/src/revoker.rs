@@ -14,16 +14,20 @@ use fuser::{INodeNo, Notifier, Session};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shoal_env::Env;
 use shoal_format::Ino;
+use shoal_format::limits::MAX_FILE_SIZE;
 use shoal_node::{Cached, OuterCache, Revocation};
 
 use crate::entrance::Entrance;
 use crate::kept_sizes::KeptSizes;
 use crate::open_files::OpenFiles;
+use crate::page_readers::PageReaders;
 use crate::requests::Requests;
 use crate::seekers::Seekers;
 use crate::setters::Setters;
+use crate::staggered::Staggered;
 use crate::{outside, raising};
 
 /// As an offset to drop pages from.
@@ -37,6 +41,9 @@ pub struct Revoker {
     pub open_files: Arc<OpenFiles>,
     pub seekers: Arc<Seekers>,
     pub setters: Arc<Setters>,
+    pub page_readers: Arc<PageReaders>,
+    drops: Arc<Staggered>,
+    looks: Arc<Staggered>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queue: Arc<Mutex<Option<mpsc::Sender<Revocation>>>>,
@@ -53,6 +60,9 @@ impl Revoker {
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())?),
             entrance,
             open_files,
+            page_readers: Arc::default(),
+            drops: Arc::default(),
+            looks: Arc::default(),
             connection: Arc::default(),
             notifier: Arc::default(),
             queue: Arc::default(),
@@ -100,10 +110,15 @@ impl Revoker {
         self.notifier.lock().as_ref().map(|notifier| notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0));
     }
 
-    /// Drops the pages from the one that holds `from`.
-    pub async fn drop_tail(&self, ino: Ino, from: u64) {
-        let Some(notifier) = self.notifier.lock().clone() else { return };
-        let _ = self.env.blocking(move || notifier.inval_inode(INodeNo(ino.0), from as i64, 0)).await;
+    /// A call that drops the pages which hold these bytes, and says whether it has. It blocks.
+    fn dropping(&self, ino: Ino, parts: Vec<Range<u64>>) -> impl FnOnce() -> bool + use<> {
+        let (env, readers, notifier) =
+            (self.env.clone(), self.page_readers.clone(), self.notifier.lock().clone());
+        let drop_part = move |bytes: &Range<u64>| {
+            let (from, len) = (bytes.start as i64, (bytes.end - bytes.start) as i64);
+            notifier.as_ref().is_some_and(|notifier| notifier.inval_inode(INodeNo(ino.0), from, len).is_ok())
+        };
+        move || readers.while_dropping(&env, ino, || parts.iter().all(drop_part))
     }
 
     /// Has the kernel take a file to be so long at least. False if it doesn't have the file.
@@ -122,12 +137,14 @@ impl Revoker {
                 }
             }
             Cached::Pages { ino, except } => {
-                let notifier = notifier.clone();
-                self.env.spawn_blocking(Box::new(move || {
-                    if drop_pages(&notifier, ino, &except).is_ok() {
-                        revocation.done();
-                    }
-                }));
+                let except = RangeSet::from_iter(except.into_iter().filter(|bytes| !bytes.is_empty()));
+                let dropping = self.dropping(ino, except.gaps(&(0..MAX_FILE_SIZE)).collect());
+                // Only a file's latest revocation counts.
+                drop(self.drops.run(
+                    &self.env,
+                    ino,
+                    Box::new(|| dropping().then(|| revocation.done()).is_some()),
+                ));
             }
         }
     }
@@ -161,7 +178,15 @@ impl OuterCache for Revoker {
 
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool> {
         let (env, entrance) = (self.env.clone(), self.entrance.clone());
-        async move { env.blocking(move || outside::look_at(&entrance, &inos)).await }.boxed()
+        let (looks, only) = (self.looks.clone(), inos.first().copied().filter(|_| inos.len() == 1));
+        let look = move || outside::look_at(&entrance, &inos);
+        let looking = async move {
+            match only {
+                Some(ino) => looks.run(&env, ino, Box::new(look)).await == Ok(true),
+                None => env.blocking(look).await,
+            }
+        };
+        looking.boxed()
     }
 
     fn can_refresh(&self) -> bool {
@@ -192,21 +217,10 @@ impl OuterCache for Revoker {
         self.open_files.has_readers(ino)
     }
 
-    fn drop_tail(&self, ino: Ino, from: u64) -> BoxFuture<'static, ()> {
-        let revoker = self.clone();
-        async move { revoker.drop_tail(ino, from).await }.boxed()
+    fn drop_pages(&self, ino: Ino, parts: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
+        let (env, dropping) = (self.env.clone(), self.dropping(ino, parts));
+        async move { _ = env.blocking(dropping).await }.boxed()
     }
-}
-
-fn drop_pages(notifier: &Notifier, ino: Ino, except: &[Range<u64>]) -> io::Result<()> {
-    let mut from = 0;
-    for kept in except {
-        if from < kept.start {
-            notifier.inval_inode(INodeNo(ino.0), from as i64, (kept.start - from) as i64)?;
-        }
-        from = from.max(kept.end);
-    }
-    notifier.inval_inode(INodeNo(ino.0), from as i64, 0)
 }
 
 /// `Notifier::inval_inode`, except that it needs no session, and fails if the kernel doesn't have the inode.

@@ -80,6 +80,8 @@ pub enum Error {
     PagesStuck,
     #[error("a store to a mapped file couldn't be written back, and is lost: {0}")]
     StoreLost(Box<Error>),
+    #[error("a page of the caller's buffer can't be had")]
+    BadBuffer,
     #[error("an operator has evicted this node, and what wasn't synced is lost")]
     Evicted,
     #[error("this node has left the cluster")]
@@ -121,6 +123,7 @@ impl Error {
             Error::Denied => libc::EACCES,
             Error::Unsupported => libc::EOPNOTSUPP,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
+            Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,

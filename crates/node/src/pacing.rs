@@ -56,8 +56,11 @@ impl State {
     }
 
     /// A lock must be able to go whatever the backlog, so the write-backs that its recall waits for go too.
+    /// So do all other files' meanwhile: the kernel has one queue for them, and sends only so many at a time.
     pub fn skips_backlog(&self, pages_of: Option<Ino>) -> bool {
-        pages_of.is_some_and(|ino| self.promises.is_draining(ino)) && !self.is_open_set_over(2)
+        pages_of.is_some_and(|ino| self.promises.may_be_dirty(ino))
+            && self.promises.are_draining()
+            && !self.is_open_set_over(2)
     }
 
     pub fn is_commit_due_by_size(&self) -> bool {

@@ -1,14 +1,23 @@
 //! A file's contents. Only mappings go through the kernel's cache of pages.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, WriteFlags};
 use futures::future::{Either, select};
 use shoal_format::Ino;
-use shoal_node::Result;
+use shoal_node::{Error, Result};
 
 use super::Mounted;
+use crate::copiers::Copying;
 use crate::owners::Asker;
+use crate::pinned;
+use crate::requests::largest_read;
 use crate::warden::Lease;
+
+/// How soon a read that may be in a drop's way finds that out.
+const GIVING_WAY: Duration = Duration::from_millis(2);
 
 impl Mounted {
     pub async fn read(
@@ -21,8 +30,15 @@ impl Mounted {
     ) -> Result<Vec<Bytes>> {
         if !for_pages {
             self.node.note_caller(ino, asker.thread);
-            return self.node.read_parts(ino, offset, len, false).await;
+            let parts = self.node.read_parts(ino, offset, len, false).await?;
+            if self.node.has_writable_pages(None) && !parts.is_empty() {
+                let read = pinned::Read { thread: asker.thread, ino, offset, parts: parts.clone() };
+                let device = self.device().unwrap_or_default();
+                self.node.env().blocking(move || read.store_into_mappings(device)).await?;
+            }
+            return Ok(parts);
         }
+        self.revoker.page_readers.note(ino, asker.thread);
         let bytes = offset..offset + len as u64;
         let read = || async {
             if let Some(held) = self.held.last() {
@@ -30,7 +46,23 @@ impl Mounted {
             }
             self.read_pages(ino, offset, len).await
         };
-        Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read)).await
+        let reading = Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read));
+        if len < largest_read() {
+            return reading.await;
+        }
+        select(reading, Box::pin(self.give_way(ino))).await.factor_first().0
+    }
+
+    /// For a read of pages that fills a whole request. It is the kernel's reading ahead, which may have locked further
+    /// pages. No drop can go round those, since we haven't heard of them. If this fails, they are asked for as they are needed.
+    async fn give_way<T>(&self, ino: Ino) -> Result<T> {
+        let going = async {
+            while !self.node.are_pages_going(ino) {
+                self.node.env().sleep(GIVING_WAY).await;
+            }
+        };
+        select(pin!(going), pin!(Lease::closing(&self.node))).await;
+        Err(Error::Retry)
     }
 
     /// `flags` are those that the file is open with.
@@ -86,15 +118,19 @@ impl Mounted {
         to: (Ino, u64),
         len: u64,
         by: FileHandle,
-    ) -> Result<u64> {
+    ) -> Result<(u64, Copying)> {
+        let copying = self.copiers.begin(to.0, asker.thread);
+        // We couldn't wait for a thread that we can't see.
+        let may_be_mapped = asker.thread == 0 || self.node.is_writable(to.0);
+        let page = if may_be_mapped { rustix::param::page_size() as u64 } else { 1 };
         asker.drop_privileges(&self.node, to.0).await?;
-        let copied = self.node.copy(from.0, from.1, to.0, to.1, len).await?;
+        let copied = self.node.copy_pages(from, to, len, page).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
         if copied > 0 {
             self.kept_sizes.raise(to.0, to.1 + copied);
         }
-        Ok(copied)
+        Ok((copied, copying))
     }
 
     pub async fn allocate(

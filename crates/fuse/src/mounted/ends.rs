@@ -218,7 +218,7 @@ impl Mounted {
         }
         // The kernel drops it too, but only after it has raised the size.
         if is_tail_kept {
-            Box::pin(self.revoker.drop_tail(ino, landed)).await;
+            Box::pin(node.drop_tail(ino, landed)).await;
         }
         // An appender's kernel is set right only if nodes aren't taking turns, to spare it our asking.
         if landed > offset && (!is_elsewhere || node.follows(ino)) {

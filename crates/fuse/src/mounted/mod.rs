@@ -21,6 +21,7 @@ use shoal_node::{Actor, Node};
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::control::Seats;
+use crate::copiers::Copiers;
 use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
@@ -56,6 +57,7 @@ pub struct Mounted {
     pub retries: Retries,
     pub locks: Arc<Locks>,
     pub seats: Seats,
+    copiers: Copiers,
     measuring: futures::lock::Mutex<()>,
     last_handle: AtomicU64,
 }
@@ -91,6 +93,7 @@ impl Mounted {
             retries,
             locks,
             seats,
+            copiers: Copiers::default(),
             measuring,
             last_handle,
         }

@@ -122,6 +122,7 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
+        self.copiers.forget(&gone);
         self.revoker.setters.forget(&gone);
         self.revoker.seekers.forget(&gone);
         self.warden.forget(gone.into_iter());

@@ -19,6 +19,8 @@ const SYNCS: u64 = 1 << 63;
 const APPENDS: u64 = 1 << 62;
 const READS: u64 = 1 << 61;
 const WRITES: u64 = 1 << 60;
+/// In a handle: its `open` left the file's pages alone. They are up to date, and a direct read may have them pinned.
+pub(super) const KEEPS_PAGES: u64 = 1 << 56;
 
 fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
@@ -75,7 +77,12 @@ impl Mounted {
     pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
         self.check_room(Some(ino), flags)?;
         self.node.open(ino).await?;
-        let (handle, needs_recount) = self.new_handle(ino, flags);
+        let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
+        let (FileHandle(handle), needs_recount) = self.new_handle(ino, flags);
+        let handle = FileHandle(handle | keeps);
+        if has(handle, READS) && has(handle, WRITES) {
+            self.copiers.wait_for(self.node.env(), ino).await;
+        }
         self.node.follow(ino).await;
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
             Box::pin(self.recount(ino, attr.size, true)).await;
@@ -97,6 +104,9 @@ impl Mounted {
         self.use_handle(ino, handle);
         if reads {
             self.revoker.open_files.remove_reader(ino);
+            if !self.revoker.open_files.has_readers(ino) {
+                self.revoker.page_readers.forget(ino);
+            }
         }
         self.node.close(ino);
     }

@@ -78,7 +78,9 @@ impl Mounted {
 }
 
 pub fn send_open(reply: ReplyOpen, handle: FileHandle) {
-    reply.opened(handle, UNCACHED);
+    let mut how = UNCACHED;
+    how.set(FopenFlags::FOPEN_KEEP_CACHE, handle.0 & super::opens::KEEPS_PAGES != 0);
+    reply.opened(handle, how);
 }
 
 pub fn send_parts(reply: ReplyData, parts: &[Bytes]) {

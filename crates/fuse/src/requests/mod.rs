@@ -13,7 +13,7 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use shoal_env::Lane;
 
-pub use self::terms::{Terms, negotiate};
+pub use self::terms::{Terms, largest_read, negotiate};
 use crate::mounted::Mounted;
 
 #[derive(Clone)]

@@ -284,7 +284,8 @@ impl Filesystem for Requests {
     ) {
         let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
         let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
-        change!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await, |copied| reply.copied(copied));
+        change!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await,
+            |(copied, _copying)| reply.copied(copied));
     }
 
     fn fallocate(

@@ -1,6 +1,7 @@
 //! What we agree with the kernel as a mount begins.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{InitFlags, KernelConfig};
@@ -13,8 +14,20 @@ const MAX_IO: u32 = 1 << 20;
 /// The protocol of Linux 6.18, the first to pass `syncfs` on to a mount on a block device.
 const BLOCK_DEVICES_SYNC: fuser::Version = fuser::Version(7, 45);
 
+/// The most bytes of pages in one request. The kernel fixes that as the mount begins.
+pub fn largest_read() -> usize {
+    static LARGEST: OnceLock<usize> = OnceLock::new();
+    *LARGEST.get_or_init(|| {
+        let limit = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").unwrap_or_default();
+        // A read of one page must never pass for reading ahead.
+        let pages = limit.trim().parse().unwrap_or(256).max(2);
+        (pages * rustix::param::page_size()).min(MAX_IO as usize)
+    })
+}
+
 /// What we ask of the kernel, which decides what it will ask of us.
 pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
+    largest_read();
     let wanted = InitFlags::FUSE_DONT_MASK
         | InitFlags::FUSE_POSIX_ACL
         | InitFlags::FUSE_POSIX_LOCKS

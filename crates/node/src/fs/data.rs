@@ -157,7 +157,7 @@ impl Node {
             txn.state.promises.outdate(&Key::first(ino, Kind::Span));
             // The kernel may be wrong about where an append lands, and so keep the page.
             if place != Place::End {
-                txn.state.overtaken.written(ino, offset..offset + data.len() as u64);
+                txn.overtakes = Some((ino, offset..offset + data.len() as u64));
             }
             Ok(Some(Written { offset, is_tail_kept }))
         });
@@ -220,10 +220,31 @@ impl Node {
 
     /// Copies up to `len` bytes, and gives how many. Like `write`, it may do fewer than it could.
     pub async fn copy(&self, from: Ino, from_offset: u64, to: Ino, to_offset: u64, len: u64) -> Result<u64> {
+        self.copy_pages((from, from_offset), (to, to_offset), len, 1).await
+    }
+
+    /// The same, but only into pages of this size that will hold no other bytes of the file. `Unsupported` if the first would.
+    pub async fn copy_pages(
+        &self,
+        (from, from_offset): (Ino, u64),
+        (to, to_offset): (Ino, u64),
+        len: u64,
+        page: u64,
+    ) -> Result<u64> {
         let mut copied = 0;
         while copied < len.min(COPY_STEP) {
-            let data =
+            let mut data =
                 self.read(from, from_offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
+            let (start, end) = (to_offset + copied, to_offset + copied + data.len() as u64);
+            if !data.is_empty() && !to_offset.is_multiple_of(page) {
+                return Err(Error::Unsupported);
+            }
+            if !data.is_empty() && !end.is_multiple_of(page) && end < self.stat(to).await?.size {
+                data.truncate((end / page * page).saturating_sub(start) as usize);
+                if data.is_empty() && copied == 0 {
+                    return Err(Error::Unsupported);
+                }
+            }
             let count = data.len() as u64;
             if count == 0 {
                 break;
@@ -241,7 +262,14 @@ impl Node {
     pub async fn punch_hole(&self, ino: Ino, offset: u64, len: u64) -> Result<()> {
         let (mut next, end) = (Some(offset), end_of(offset, len)?);
         while let Some(from) = next {
-            next = self.change_data(ino, Effect::Deletes, |txn, file| file.punch(txn, from..end)).await?;
+            let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
+                let next = file.punch(txn, from..end)?;
+                txn.overtakes = Some((ino, from..next.unwrap_or(end)));
+                Ok(next)
+            });
+            next = punching.await?;
+            // The kernel would only zero a part of a page, and a later store there would count as overtaken.
+            Box::pin(self.core.drop_pages(ino, from..next.unwrap_or(end))).await;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Bytes that a `write` has changed behind a mapped page.
+//! Bytes that a `write`, a copy or a punch has changed behind a mapped page.
 //!
 //! A `write` passes by the kernel's cache, which drops the pages concerned before and after. But in
 //! between, another thread may fault one in and store to some other byte of it. The kernel then writes

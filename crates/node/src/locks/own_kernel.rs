@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::FutureExt;
 use shoal_env::Lane;
 use shoal_format::key::range;
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
 use crate::Node;
@@ -62,8 +62,7 @@ impl State {
         inos.filter(|ino| self.is_behind_here(*ino))
     }
 
-    /// Takes the next step, unless it is under way. Dropping a tail can wait for a recall, but that
-    /// has all the pages dropped, and then goes on from the second step.
+    /// Takes the next step, unless it is under way. Neither step waits for a read of pages that is waiting itself.
     pub(super) fn tell_own_kernel(&mut self, ino: Ino) {
         let has_pages = self.promises.covers(&Key::first(ino, Kind::Span));
         let (Some(behind), Some(cache)) = (self.own_kernel.0.get_mut(&ino), self.promises.cache()) else {
@@ -75,7 +74,8 @@ impl State {
             Some(_) if behind.is_dropping => return,
             Some(from) => {
                 behind.is_dropping = true;
-                cache.drop_tail(ino, from)
+                let core = self.core.upgrade().expect("its state is in use");
+                async move { core.drop_pages(ino, from..MAX_FILE_SIZE).await }.boxed()
             }
             None => {
                 behind.is_raising = true;

@@ -23,6 +23,7 @@ impl<'a> Txn<'a> {
             op,
             effect: Effect::Adds,
             filled: None,
+            overtakes: None,
             used,
             writes,
             tags,
@@ -62,6 +63,9 @@ impl<'a> Txn<'a> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
             self.apply(effect)?;
+        }
+        if let Some((ino, bytes)) = self.overtakes.take() {
+            self.state.overtaken.written(ino, bytes);
         }
         if let Some((ino, from, to)) = self.resized {
             self.state.resized(ino, from, to);

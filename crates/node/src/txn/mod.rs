@@ -48,6 +48,8 @@ pub struct Txn<'a> {
     effect: Effect,
     /// For a write-back, the numbers of its sectors. It may use what was set aside for those.
     pub filled: Option<(Ino, Range<u64>)>,
+    /// Bytes that it changes behind the kernel's pages (`fs/overtaken.rs`).
+    pub overtakes: Option<(Ino, Range<u64>)>,
     used: Pins,
     writes: SmallVec<[(Key, Option<Value>); 4]>,
     tags: SmallVec<[(Tag, Ino, Change); 4]>,

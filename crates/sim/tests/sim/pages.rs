@@ -48,11 +48,43 @@ impl Kernel {
 }
 
 #[test]
-fn a_node_whose_kernel_keeps_its_pages_ends_before_their_lock_goes() {
+fn a_node_whose_kernel_keeps_its_pages_keeps_their_lock_and_its_mount() {
     play(0..3, small(), async |cluster, [mapper, writer]| {
-        let (_kernel, ino) = Kernel::with_page(&mapper).await;
-        cluster.promptly("the write", writer.write(ino, 0, "new".into())).await.unwrap();
-        assert_eq!(mapper.node.failed().now_or_never(), Some(Error::PagesStuck));
+        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        let mut writing = pin!(writer.write(ino, 0, "new".into()));
+        assert!(clock.timeout(20 * mapper.node.lease().1, &mut writing).await.is_err());
+        kernel.drop_pages();
+        cluster.promptly("the write", writing).await.unwrap();
+        assert_eq!(mapper.node.failed().now_or_never(), None);
+    });
+}
+
+/// In the kernel's queue it may be ahead of the one that the recall waits for.
+#[test]
+fn another_files_write_back_passes_the_backlog_while_a_recall_waits() {
+    let mut shape = small();
+    shape.settings.backlog_runs = 4;
+    play(0..3, shape, async |cluster, [mapper, reader]| {
+        let other = tagged_file(&mapper, "other").await;
+        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        mapper.node.add_writable(other);
+        mapper.node.read_parts(other, 0, 4096, true).await.unwrap();
+        cluster.hold(Work::Merging, true);
+        while cluster.status().await.unwrap().backlog.pressure < 1.0 {
+            tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
+            reader.sync().await.unwrap();
+        }
+        cluster.world.sleep(SECOND).await;
+        let accepted = mapper.node.accept_write_back(other).unwrap();
+        let mut writing = pin!(mapper.node.write_back(accepted, 0, "other".into()));
+        assert!(clock.timeout(5 * SECOND, &mut writing).await.is_err());
+
+        let mut reading = pin!(reader.node.read(ino, 0, 6));
+        assert!(clock.timeout(SECOND, &mut reading).await.is_err());
+        cluster.promptly("the write-back", writing).await.unwrap();
+        kernel.drop_pages();
+        cluster.promptly("the read", reading).await.unwrap();
+        cluster.hold(Work::Merging, false);
     });
 }
 

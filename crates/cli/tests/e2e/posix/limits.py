@@ -108,8 +108,8 @@ def read_into_mapping():
     with suspended(PID_B):
         reading = started(os.preadv, source, [view], 0)
         time.sleep(0.2)
-        # Anything that drops the file's pages will do.
-        opened(A)
+        # The kernel drops the file's pages for this, and tells no daemon.
+        mmap.mmap(file, 4096)
     reading.join(), view.flush()
     return view[:1] != b"x"
 

@@ -5,9 +5,12 @@ import mmap
 import os
 import signal
 import sqlite3
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import *
+from pages import paused
 
 A, B = M[:2]
 PAGE = mmap.PAGESIZE
@@ -132,3 +135,47 @@ def many_stores_outlast_six_seconds_with_no_leader():
             os.kill(server, signal.SIGCONT)
     view.flush()
     same(read(f"{B}/file")[::PAGE].count(8), pages)
+
+
+def a_store_to_bytes_that_were_punched_is_kept():
+    write(f"{M[0]}/file", b"o" * 8192)
+    view = mmap.mmap(file := os.open(f"{M[0]}/file", os.O_RDWR), 0)
+    view[0] = ord("a")
+    fallocate(file, PUNCH_HOLE | KEEP_SIZE, 100, 3)
+    view[101] = ord("b")
+    view.flush()
+    same(read(f"{M[1]}/file")[:104], b"a" + b"o" * 99 + b"\0b\0o")
+
+
+def a_read_into_a_mapping_outlasts_an_open():
+    """The read is from another mount, so the mapping's node knows nothing of it."""
+    write(f"{M[0]}/file", bytes(4096)), write(f"{M[1]}/source", b"x" * 4096)
+    view, node = mmap.mmap(os.open(f"{M[0]}/file", os.O_RDWR), 0), pid_of("node-1")
+    os.fsync(source := os.open(f"{M[1]}/source", os.O_RDONLY)), view[0]
+    # Or the `open` could need a lock that the paused node has.
+    reopen = f"/proc/self/fd/{os.open(f'{M[0]}/file', os.O_PATH)}"
+    with ThreadPoolExecutor(1) as pool, paused(node):
+        thread, reading = pool.submit(threading.get_native_id).result(), pool.submit(os.preadv, source, [view], 0)
+        eventually(lambda: b"fuse_direct_io" in read(f"/proc/self/task/{thread}/stack"))
+        os.open(reopen, os.O_RDONLY)
+    same((reading.result(), view.flush(), read(f"{M[0]}/file")), (4096, None, b"x" * 4096))
+
+
+def reads_into_a_mapping_outlast_another_nodes_reads():
+    def keep_reading():
+        theirs = os.open(f"{M[1]}/file", os.O_RDONLY)
+        while True:
+            os.pread(theirs, 1, 0), time.sleep(0.005)
+
+    size, piece = 6 * MiB, 1536 << 10
+    write(f"{M[0]}/file", bytes(size)), write(f"{M[0]}/source", data := os.urandom(size))
+    reader, source = Child(keep_reading), os.open(f"{M[0]}/source", os.O_RDONLY)
+    try:
+        view = memoryview(mmap.mmap(file := os.open(f"{M[0]}/file", os.O_RDWR), 0))
+        for at in range(0, size, piece):
+            same(os.readv(source, [view[at : at + 5000], view[at + 5000 : at + piece]]), piece)
+        os.fsync(file)
+    finally:
+        reader.kill()
+    found = read(f"{M[1]}/file")
+    same([at for at in range(0, size, 4096) if found[at : at + 4096] != data[at : at + 4096]], [])

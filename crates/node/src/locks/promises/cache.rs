@@ -35,8 +35,8 @@ pub trait OuterCache: Send {
         false
     }
 
-    /// Resolves once the pages from the one that holds this offset have gone.
-    fn drop_tail(&self, _: Ino, _: u64) -> BoxFuture<'static, ()> {
+    /// Resolves once the pages that hold these bytes have gone.
+    fn drop_pages(&self, _: Ino, _: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
 

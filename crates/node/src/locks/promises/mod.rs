@@ -7,6 +7,7 @@ mod cache;
 mod handed;
 mod load;
 mod pages;
+mod parts;
 mod revoking;
 
 use std::collections::{BTreeMap, VecDeque};

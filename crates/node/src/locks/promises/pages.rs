@@ -12,7 +12,7 @@
 //! - What a recall waits for never waits for that recall. So write-backs pass it, and so do truncations,
 //!   during which the kernel writes nothing back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,7 @@ use crate::{Error, Node, Result};
 /// How long a program gets to use the page that it waited for. Without this, nodes that want the same
 /// file could take it from one another for ever, and none would get its store in.
 const TURN: Duration = Duration::from_millis(2);
-/// For how many leases the kernel may be dropping a file's pages without asking anything of us.
+/// For how many leases a node that is fenced or leaving waits for its pages to go.
 const PATIENCE: u32 = 4;
 
 /// Something that bears on when a file's pages can go.
@@ -38,6 +38,8 @@ pub enum PageUse {
     Reading(Range<u64>),
     WritingBack,
     Truncating,
+    /// Some of them are being dropped (`parts`).
+    Dropping,
     /// A fault, or a write that must be made again, has just got the exclusive lock, and recalls leave it a [`TURN`].
     Turn,
 }
@@ -46,9 +48,13 @@ pub enum PageUse {
 pub struct Pages {
     /// How many of each file's handles could map it for writing.
     writable: BTreeMap<Ino, u32>,
+    /// Those of them of which pages have been read.
+    mapped: BTreeSet<Ino>,
+    /// Includes each file whose pages may be dirty and are being revoked.
+    pub(super) draining: BTreeSet<Ino>,
     uses: BTreeMap<Ino, Vec<PageUse>>,
-    /// For each file whose pages are being dropped, the heartbeats since that last waited for us.
-    silences: BTreeMap<Ino, u32>,
+    /// The heartbeats for which a node that is fenced or leaving has waited for pages to go.
+    beats_stuck: u32,
     is_fenced: bool,
     /// The node is about to leave, and gives no more pages that could be stored to.
     pub are_closed: bool,
@@ -81,9 +87,10 @@ impl Promises {
         self.made.get(&key_of(ino)).is_some_and(|promise| promise.outdated != Outdated::No)
     }
 
-    /// Whether somebody is waiting for pages that may be dirty to go.
-    pub fn is_draining(&self, ino: Ino) -> bool {
-        self.may_be_dirty(ino) && self.made[&key_of(ino)].revoking.is_some()
+    /// Whether somebody is waiting for any file's pages to go, that may be dirty.
+    pub fn are_draining(&self) -> bool {
+        let is_draining = |ino: &Ino| self.may_be_dirty(*ino) && self.made[&key_of(*ino)].revoking.is_some();
+        self.pages.draining.iter().any(is_draining)
     }
 
     /// Whether a page of this file must be read under the exclusive lock. The kernel drops the pages that
@@ -143,9 +150,8 @@ impl State {
     pub fn use_pages(&mut self, ino: Ino, how: PageUse) -> BusyPages {
         let Promises { pages, made, .. } = &mut self.promises;
         pages.uses.entry(ino).or_default().push(how.clone());
-        if !matches!(how, PageUse::Reading(_)) {
-            pages.silences.remove(&ino);
-        } else if made.get_mut(&key_of(ino)).is_some_and(|it| !it.is_dropped && it.revoking.take().is_some())
+        if matches!(how, PageUse::Reading(_))
+            && made.get_mut(&key_of(ino)).is_some_and(|it| !it.is_dropped && it.revoking.take().is_some())
         {
             // The revocation that is under way may be stuck behind these, so another is started.
             self.answer_recalls();
@@ -160,7 +166,9 @@ impl State {
         let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
         let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new() });
         self.promises.load.add(ino, bytes, before.is_none());
-        self.promises.pages.silences.remove(&ino);
+        if self.promises.pages.writable.contains_key(&ino) {
+            self.promises.pages.mapped.insert(ino);
+        }
         if !is_exclusive {
             return None;
         }
@@ -196,20 +204,16 @@ impl State {
         Ok(is_done)
     }
 
-    /// For each heartbeat. A lock can't go while its pages stay, so if the kernel keeps them the node ends.
-    /// Its warden then ends the mount, which frees them, and the lock goes when the lease does.
+    /// For each heartbeat. A lock can't go while its pages stay. While the lock is ours we wait, since ending would lose
+    /// everybody's unsynced work. A node that is fenced or leaving has none to lose, and its warden's abort frees the pages.
     pub fn end_if_pages_are_stuck(&mut self) {
-        let has_lease = self.has_lease(self.env.now());
         let Promises { pages, made, .. } = &mut self.promises;
-        let will_answer = !pages.is_fenced && !self.leaving;
-        let waits_for_us =
-            |ino| !has_lease || pages.has(ino, &PageUse::WritingBack) || pages.has(ino, &PageUse::Truncating);
-        let going = made.iter().filter(|(key, promise)| key.kind == Kind::Span && promise.revoking.is_some());
-        let silent = going.map(|(key, _)| key.ino).filter(|ino| !(will_answer && waits_for_us(*ino)));
-        pages.silences =
-            silent.map(|ino| (ino, pages.silences.get(&ino).map_or(1, |beats| beats + 1))).collect();
-        let longest = pages.silences.values().max().copied().unwrap_or(0);
-        if self.heartbeat_interval() * longest > self.lease() * PATIENCE {
+        let is_going = |promise: &Promise| promise.revoking.is_some();
+        pages.draining.retain(|ino| made.get(&key_of(*ino)).is_some_and(is_going));
+        let is_stuck = (pages.is_fenced || self.leaving)
+            && made.iter().any(|(key, promise)| key.kind == Kind::Span && is_going(promise));
+        pages.beats_stuck = if is_stuck { pages.beats_stuck + 1 } else { 0 };
+        if self.heartbeat_interval() * self.promises.pages.beats_stuck > self.lease() * PATIENCE {
             self.end(Ending::Failed(Error::PagesStuck));
         }
     }
@@ -248,8 +252,23 @@ impl Node {
     pub fn remove_writable(&self, ino: Ino) {
         self.core.with(|state| match state.promises.pages.writable.get_mut(&ino) {
             Some(count @ 2..) => *count -= 1,
-            _ => drop(state.promises.pages.writable.remove(&ino)),
+            _ => {
+                state.promises.pages.writable.remove(&ino);
+                state.promises.pages.mapped.remove(&ino);
+            }
         });
+    }
+
+    /// Whether a handle is open through which the file could be mapped for writing.
+    pub fn is_writable(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.pages.writable.contains_key(&ino))
+    }
+
+    /// Whether the kernel has been given pages for such a handle: of this file, or else of any.
+    pub fn has_writable_pages(&self, ino: Option<Ino>) -> bool {
+        self.core.with(|State { promises, .. }| {
+            ino.map_or(!promises.pages.mapped.is_empty(), |ino| promises.pages.mapped.contains(&ino))
+        })
     }
 
     /// For a wait that comes before these pages are read. Revocations go round them meanwhile.

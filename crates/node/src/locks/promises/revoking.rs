@@ -88,6 +88,7 @@ impl State {
                 });
                 if are_pages && promise.outdated != Outdated::No {
                     // Write-backs that the backlog holds up may go now.
+                    promises.pages.draining.insert(key.ino);
                     self.signals.progress.raise();
                 }
             }

@@ -1,0 +1,62 @@
+//! Drops some of a file's pages, which a change of our own has put out of date.
+//!
+//! Like a revocation, this goes round the pages whose read is waiting, since that may be waiting for us. They are read
+//! again afterwards. Another read can begin to wait at any time, so a drop that is slow is followed by another.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rangemap::RangeSet;
+use shoal_format::Ino;
+use shoal_format::limits::MAX_FILE_SIZE;
+
+use super::PageUse;
+use super::pages::key_of;
+use crate::Node;
+use crate::state::{Core, State};
+
+/// How soon a drop that hasn't ended is first looked at, and how seldom in the end.
+const FIRST_NAP: Duration = Duration::from_millis(1);
+const LONGEST_NAP: Duration = Duration::from_millis(50);
+
+impl Core {
+    /// Returns once the kernel has no page of these bytes from before this call.
+    pub async fn drop_pages(&self, ino: Ino, bytes: Range<u64>) {
+        if bytes.is_empty() || !self.with(|state| state.promises.covers(&key_of(ino))) {
+            return;
+        }
+        let _pages = self.use_pages(ino, PageUse::Dropping);
+        let (mut drops, mut last_parts, mut nap) = (FuturesUnordered::new(), None, FIRST_NAP);
+        loop {
+            let drop_again = |state: &mut State| {
+                let waiting =
+                    state.promises.pages.being_read(ino).into_iter().filter(|read| !read.is_empty());
+                let parts = Vec::from_iter(RangeSet::from_iter(waiting).gaps(&bytes));
+                let is_new = last_parts.replace(parts.clone()).is_none_or(|last| last != parts);
+                state.promises.cache().filter(|_| is_new).map(|cache| cache.drop_pages(ino, parts))
+            };
+            drops.extend(self.with(drop_again));
+            if self.env.timeout(nap, drops.next()).await.is_ok() {
+                return;
+            }
+            nap = LONGEST_NAP.min(nap * 2);
+        }
+    }
+}
+
+impl Node {
+    /// Returns once the kernel has no page from the one that holds `from`, that it had before this call.
+    pub async fn drop_tail(&self, ino: Ino, from: u64) {
+        self.core.drop_pages(ino, from..MAX_FILE_SIZE).await;
+    }
+
+    /// Whether something is waiting for pages of this file to go.
+    pub fn are_pages_going(&self, ino: Ino) -> bool {
+        self.core.with(|State { promises, .. }| {
+            promises.pages.has(ino, &PageUse::Dropping)
+                || promises.made.get(&key_of(ino)).is_some_and(|promise| promise.revoking.is_some())
+        })
+    }
+}
