@@ -290,6 +290,8 @@ pub enum Notice {
     ///
     /// They answer without taking the lock, which the sender keeps until then. It may come late, or twice.
     Size(u64),
+    /// The file has been made shorter. For the same nodes, which take the lock to have their kernels look.
+    Shorter,
 }
 
 /// Some of the 64 files whose numbers differ from a given file's only in their last six bits.

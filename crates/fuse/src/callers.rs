@@ -65,6 +65,24 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
     }
 }
 
+/// Whether a write is seen to be asynchronous, and may have `RWF_NOAPPEND`. We can rule that out for AIO, but not for `io_uring`.
+pub fn may_forgo_appending(thread: u32) -> bool {
+    /// The kernel's default bound on what all programs have submitted.
+    const MOST_SUBMITTED: u64 = 1 << 16;
+    // The second word of an `iocb` has its flags and a key, in an order that keeps the flags in the upper half.
+    let is_plain =
+        |iocb: &u64| words(thread, *iocb, 2).is_some_and(|it| (it[1] >> 32) as i32 & libc::RWF_NOAPPEND == 0);
+    match own_call_of(thread) {
+        Some((libc::SYS_io_submit, [_, count, list, ..])) => {
+            let are_all_plain =
+                || Some(words(thread, list, count.min(MOST_SUBMITTED) as usize)?.iter().all(is_plain));
+            crate::outside::call(are_all_plain).flatten() != Some(true)
+        }
+        Some((call, _)) => call == libc::SYS_io_uring_enter,
+        None => false,
+    }
+}
+
 /// Whether a truncation is known to be a program's, and not the kernel's own.
 pub fn truncates(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))

@@ -103,6 +103,15 @@ impl KeptSizes {
         size == ENDLESS || self.0.lock().get(&ino).is_none_or(has)
     }
 
+    /// The least and the greatest, but for what the warden may have done.
+    pub fn bounds(&self, ino: Ino) -> Option<(u64, u64)> {
+        let files = self.0.lock();
+        let file = files.get(&ino)?;
+        let listed = file.sizes.0.iter().chain(file.former.iter().flat_map(|former| &former.0)).copied();
+        let single = file.coming.iter().chain(file.created.iter().map(|(_, size)| size));
+        listed.chain(single.map(|size| (*size, *size))).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
     /// The kernel is about to be sent this size, and may or may not take it in.
     pub fn offer(&self, ino: Ino, size: u64) {
         self.0.lock().entry(ino).or_default().sizes.add((size, size));
@@ -122,15 +131,19 @@ impl KeptSizes {
         self.0.lock().entry(ino).or_default().created.push((handle, size));
     }
 
-    /// For the answer to a `SETATTR`.
+    /// For the answer to a `SETATTR`, which has waited until those to `CREATE` were in.
     pub fn set(&self, ino: Ino, size: u64) {
-        self.change(ino, |file| (file.sizes, file.last_end) = (Sizes(smallvec![(size, size)]), 0));
+        self.change(ino, |file| {
+            (file.sizes, file.last_end) = (Sizes(smallvec![(size, size)]), 0);
+            file.created.clear();
+        });
     }
 
-    /// For the answer to a call that succeeded, and that the kernel takes to have written up to `end`.
+    /// For the answer to a call that succeeded, and that the kernel takes to have written up to `end`. It has waited likewise.
     pub fn raise(&self, ino: Ino, end: u64) {
         self.change(ino, |file| {
             file.last_end = end;
+            file.created.iter_mut().for_each(|(_, size)| *size = end.max(*size));
             std::mem::take(&mut file.sizes).raised_to(end).for_each(|sizes| file.sizes.add(sizes))
         });
     }

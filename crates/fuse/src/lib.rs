@@ -24,6 +24,7 @@ mod linger;
 mod listing;
 mod locks;
 mod marks;
+mod measuring;
 mod mount_table;
 mod mounted;
 mod moves;

@@ -22,6 +22,8 @@ use crate::open_files::ENDLESS;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
 const LOOKS: usize = 64;
+/// After so many, a size that is too large will do. An appender elsewhere may be raising it after each.
+const EXACT_LOOKS: usize = 8;
 
 /// The threads that are in a [`call`], and those of them that only want the kernel to look.
 static CALLERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
@@ -67,14 +69,15 @@ pub fn can_look() -> bool {
 pub fn look_at(entrance: &Entrance, inos: &[Ino]) -> bool {
     let mut is_all_in = true;
     let wanted = StatxFlags::UID | StatxFlags::GID | StatxFlags::SIZE;
-    let is_taken_in = |file: &OwnedFd| {
+    let is_taken_in = |file: &OwnedFd, looks| {
         let stat = |how| statx(file, "", AtFlags::EMPTY_PATH | how, wanted);
         let (present, kept) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
+        let will_do = looks >= EXACT_LOOKS && (present.stx_size..ENDLESS).contains(&kept.stx_size);
         Ok((kept.stx_uid, kept.stx_gid) == (present.stx_uid, present.stx_gid)
-            && (kept.stx_size == present.stx_size || (present.stx_size..ENDLESS).contains(&kept.stx_size)))
+            && (kept.stx_size == present.stx_size || will_do))
     };
     let look = |file: &OwnedFd| {
-        let outcome = (0..LOOKS).map(|_| is_taken_in(file)).find(|outcome| *outcome != Ok(false));
+        let outcome = (0..LOOKS).map(|looks| is_taken_in(file, looks)).find(|outcome| *outcome != Ok(false));
         is_all_in &= matches!(outcome, Some(Ok(true) | Err(Errno::STALE)));
     };
     as_looker(entrance, inos, look) && is_all_in
@@ -99,7 +102,8 @@ pub fn within<T>(dir: &OwnedFd, inside: impl FnOnce() -> T) -> Option<T> {
     Some(result)
 }
 
-fn as_looker(entrance: &Entrance, inos: &[Ino], look: impl FnMut(&OwnedFd) + Send) -> bool {
+/// False if we found no way to one of them, as always without root.
+pub fn as_looker(entrance: &Entrance, inos: &[Ino], look: impl FnMut(&OwnedFd) + Send) -> bool {
     let looking = || {
         let thread = nix::unistd::gettid().as_raw() as u32;
         LOOKERS.lock().insert(thread);

@@ -7,6 +7,7 @@
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::fs::{FileType, Mode, OFlags, openat};
 use shoal_format::Ino;
@@ -19,6 +20,12 @@ const PRIVATE: &str = match str::from_utf8(&[b'%'; 256]) {
     Ok(prefix) => prefix,
     Err(_) => unreachable!(),
 };
+
+/// A file has a few, with more or fewer zeros. A lookup that is stuck at a page holds up the next of the same name.
+fn private_name(ino: Ino) -> String {
+    static COUNT: AtomicUsize = AtomicUsize::new(0);
+    format!("{PRIVATE}{}{:x}", "0".repeat(COUNT.fetch_add(1, Ordering::Relaxed) % 5), ino.0)
+}
 
 /// The file that a name stands for, if it is private and `thread` is one of our own.
 pub fn by_private_name(thread: u32, name: &[u8]) -> Option<Ino> {
@@ -58,7 +65,7 @@ impl Target {
                 openat(dir, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).ok()
             };
             let found = self.by_number_within(&dir).or_else(|| match trail {
-                None => look_up(dir, format!("{PRIVATE}{:x}", self.ino.0).as_bytes()),
+                None => look_up(dir, private_name(self.ino).as_bytes()),
                 Some(trail) => {
                     let mut steps = trail.iter().skip_while(|(above, _)| *above != ino);
                     steps.try_fold(dir, |dir, (_, name)| look_up(dir, name))

@@ -118,6 +118,7 @@ impl Node {
         // A mount waits for each file's as it grows.
         if !self.core.with(|state| state.promises.is_attached()) {
             self.core.sizes_known(None).await?;
+            self.core.truncations_known(None).await?;
         }
         self.core.with(|state| state.meters.syncs.add(state.env.now() - began));
         Ok(())

@@ -5,7 +5,7 @@
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Existing, Result, SetAttr};
+use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
 
 use super::Mounted;
 use crate::outside;
@@ -27,25 +27,28 @@ impl Mounted {
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }
 
-    /// The same, for `lseek`, which goes by the kernel's size and not by our answer. If the file was made
-    /// endless while the request waited, the kernel disregards that answer. So it must look again first.
+    /// The same, for `lseek`, which goes by the kernel's size and not by our answer. The kernel disregards that if anything
+    /// about the file has changed meanwhile. So unless it can have no other size, it is first seen to take the true one in.
     /// The [`Seek`] must be kept until the answer has been sent.
     pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek)> {
-        let (seek, mut lapses) = (self.revoker.seekers.begin(ino, asker.thread), self.warden.lapses());
+        // The warden's lapses, from before the size was seen to be in.
+        let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
         loop {
             let attr = self.get_attr(asker, ino).await?;
-            match self.warden.lapses() {
-                None => self.node.env().sleep(self.node.settings().heartbeat / 16).await,
-                now if now == lapses => {
-                    if seek.may_answer(attr.size) {
-                        return Ok((attr, seek));
-                    }
-                }
-                _ if self.kept_size(ino).await.is_none() => return Err(Error::EndUnknown),
-                now => {
-                    Box::pin(self.node.show_size(ino)).await;
-                    lapses = now;
-                }
+            let Some(lapses) = self.warden.lapses() else {
+                self.node.env().sleep(self.node.settings().heartbeat / 16).await;
+                continue;
+            };
+            let is_in = attr.file_type != FileType::Regular
+                || seen == Some(lapses)
+                || lapses == 0 && self.kept_sizes.bounds(ino) == Some((attr.size, attr.size));
+            if !is_in {
+                Box::pin(self.have_size_taken_in(asker, ino)).await?;
+                seen = Some(lapses);
+            } else if seek.may_answer(attr.size) {
+                return Ok((attr, seek));
+            } else {
+                seen = None;
             }
         }
     }
@@ -82,6 +85,9 @@ impl Mounted {
         let (node, is_given, is_resized) =
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let attr = node.set_attr_as(&self.actor(asker, [ino]), ino, set).await?;
+        if is_resized {
+            node.truncation_known(ino).await?;
+        }
         let has_waited =
             (is_given && node.owner_known(ino).await?) | (is_resized && node.size_known(ino).await?);
         // The kernel takes in the size that we give it, whatever it has heard meanwhile.

@@ -44,7 +44,7 @@ impl Mounted {
             if let Some(held) = self.held.last() {
                 self.node.before_reading_pages(ino, bytes.clone(), held).await;
             }
-            self.read_pages(ino, offset, len).await
+            self.read_pages(asker, ino, offset, len).await
         };
         let reading = Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read));
         if len < largest_read() {

@@ -15,12 +15,13 @@ use futures::channel::oneshot;
 use futures::future::select;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Place, Result, Written};
+use shoal_node::{Attr, Error, Node, Place, Result, Written};
 
 use super::Mounted;
 use crate::kept_sizes::Found;
 use crate::open_files::ENDLESS;
 use crate::owners::Asker;
+use crate::reach::Target;
 use crate::{callers, outside};
 
 /// How long the kernel gets to take in a smaller size. It doubles ten times, and all tries take 14 s.
@@ -36,7 +37,13 @@ type Stillness = Arc<oneshot::Sender<()>>;
 
 impl Mounted {
     /// After a short read the kernel lowers its size by itself, but not if anything was revoked meanwhile.
-    pub(super) async fn read_pages(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+    pub(super) async fn read_pages(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+    ) -> Result<Vec<Bytes>> {
         let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
             let parts = node.read_parts(ino, offset, len, true).await?;
@@ -54,7 +61,7 @@ impl Mounted {
                 if tries > 0 && turn.as_ref().is_none_or(|turn| turn.is_canceled()) {
                     turn = self.keep_size_still(ino).await.ok();
                 }
-                self.lower_size(ino, tries, turn.clone()).await
+                self.lower_size(self.target(asker, ino), tries, turn.clone()).await
             };
             node.before_reading_pages(ino, offset..offset + len as u64, lowering).await;
         }
@@ -73,13 +80,14 @@ impl Mounted {
     }
 
     /// The first try only finds out whether it is too large.
-    async fn lower_size(&self, ino: Ino, tries: u32, turn: Option<Stillness>) {
-        let (node, env) = (self.node.clone(), self.node.env());
+    async fn lower_size(&self, target: Target, tries: u32, turn: Option<Stillness>) {
+        let (node, env, ino) = (self.node.clone(), self.node.env(), target.ino);
         if tries > 0 {
             // The kernel takes the size in first, but then waits for the pages that are being read.
             // It goes on to clear the last one from that size, so the file mustn't grow before the look is over.
+            let target = target.clone();
             env.detach(Lane::Prompt, async move {
-                node.show_size(ino).await;
+                show_size(&node, target).await;
                 drop(turn)
             });
             env.sleep(NAP * 2u32.pow(tries.min(10))).await;
@@ -89,9 +97,38 @@ impl Mounted {
             self.revoker.drop_attributes(ino);
             // A mount that can never look has stranded whatever may be endless.
             let may_be_endless = outside::can_look() && self.warden.lapses() != Some(0);
-            self.kept_size(ino).await.unwrap_or(if may_be_endless { ENDLESS } else { 0 })
+            let greatest =
+                || self.kept_sizes.bounds(ino).filter(|_| !may_be_endless).map_or(ENDLESS, |bounds| bounds.1);
+            // Without root the way to the file may be a lookup, which can wait for this very page.
+            let patience =
+                if outside::can_look() { self.node.lease().1 } else { NAP * 2u32.pow(6 + tries.min(5)) };
+            let measured = env.timeout(patience, env.blocking(move || target.kept_size())).await;
+            measured.ok().flatten().unwrap_or_else(greatest)
         };
         self.node.measure_kept_size(ino, kept).await;
+    }
+
+    fn target(&self, asker: Asker, ino: Ino) -> Target {
+        Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread }
+    }
+
+    /// For a seek. Returns once the kernel has been seen with a size that the file has had since this was called.
+    pub(super) async fn have_size_taken_in(&self, asker: Asker, ino: Ino) -> Result<()> {
+        let (env, setters) = (self.node.env(), self.revoker.setters.clone());
+        if setters.has(ino) {
+            env.blocking(move || setters.wait_for(ino)).await;
+        }
+        for tries in 0..TRIES {
+            let target = self.target(asker, ino);
+            let look = move || target.show_size();
+            // An older answer that is still on its way mustn't undo it.
+            self.revoker.drop_attributes(ino);
+            if env.blocking(look).await.ok_or(Error::EndUnknown)? {
+                return Ok(());
+            }
+            env.sleep(NAP * 2u32.pow(tries.min(10)) / 4).await;
+        }
+        Err(Error::EndUnknown)
     }
 
     /// `None` if we can't make the kernel look at this file.
@@ -196,7 +233,11 @@ impl Mounted {
                 let place = match node.env().blocking(move || callers::appends(asker.thread, appends)).await {
                     Some(true) => Place::End,
                     Some(false) => Place::At(offset),
-                    None if appends && may_be_end => Place::End,
+                    None if appends && may_be_end => {
+                        let is_in_doubt =
+                            node.env().blocking(move || callers::may_forgo_appending(asker.thread));
+                        if is_in_doubt.await { Place::Guessed(offset) } else { Place::End }
+                    }
                     // It must have `RWF_NOAPPEND`. But if we were wrong about that, we would overwrite data.
                     None if appends => return Err(Error::Unsupported),
                     None => Place::Guessed(offset),
@@ -204,7 +245,13 @@ impl Mounted {
                 if place == Place::End && offset == ENDLESS {
                     return Err(Box::pin(self.refuse_endless_append(ino)).await?);
                 }
-                write(place).await?
+                match write(place).await? {
+                    // With no other node about, the kernel had the true size. So this is no append.
+                    None if !appends && offset < ENDLESS && !node.has_shared(ino) => {
+                        write(Place::At(offset)).await?
+                    }
+                    written => written,
+                }
             }
         };
         let Some(Written { offset: landed, is_tail_kept }) = written else {
@@ -225,5 +272,14 @@ impl Mounted {
             Box::pin(node.show_size(ino)).await;
         }
         Ok(())
+    }
+}
+
+/// Has the kernel look at a file again.
+async fn show_size(node: &Node, target: Target) {
+    if outside::can_look() {
+        node.show_size(target.ino).await;
+    } else {
+        node.env().blocking(move || target.show_size()).await;
     }
 }

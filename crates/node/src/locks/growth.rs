@@ -3,6 +3,8 @@
 //! Most files have no follower, and we know that without asking each time: nobody can open a file
 //! without taking its lock from us. A file has one notice that we wait for, and the next tells of all
 //! that was added meanwhile.
+//!
+//! They are told of a truncation too. A size that is too large makes no call stop early, so the lock needn't stay for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,8 +63,15 @@ impl State {
         if let Some(untold) = self.growth.untold.get_mut(&ino) {
             untold.size = to;
         }
-        if to < from || self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
+        if to < from && self.opens.contains_key(&ino) {
+            // Our own kernel keeps the old size until the truncation is answered.
+            self.tails.may_keep(ino, from);
+        }
+        if self.locks.is_exclusive(&Key::open(ino)) || self.growth.unfollowed.contains(&ino) {
             return;
+        }
+        if to < from {
+            return drop(self.link.call(Call::Announce(ino, Notice::Shorter), self.env.now()));
         }
         self.growth.last += 1;
         match self.growth.untold.get_mut(&ino) {
@@ -113,6 +122,18 @@ impl Core {
         let Some(last) = self.with(|state| first(state).map(|_| state.growth.last)) else { return Ok(false) };
         Box::pin(self.wait(|state| first(state).is_none_or(|first| first > last).then_some(true))).await
     }
+
+    /// Returns once other nodes' kernels have looked at `ino` since we made it shorter, or else at every such file.
+    /// That isn't waited for while it may have dirty pages: a look would wait for those, and they for the truncation.
+    pub async fn truncations_known(&self, ino: Option<Ino>) -> Result<()> {
+        let is_awaited = |state: &State, call: &Call| match call {
+            Call::Announce(file, Notice::Shorter) => {
+                ino.is_none_or(|ino| ino == *file) && !state.promises.may_be_dirty(*file)
+            }
+            _ => false,
+        };
+        self.wait(|state| (!state.link.awaits(|call| is_awaited(state, call))).then_some(())).await
+    }
 }
 
 impl Node {
@@ -121,5 +142,10 @@ impl Node {
     /// [`Node::sync`] waits for this too.
     pub async fn size_known(&self, ino: Ino) -> Result<bool> {
         self.core.sizes_known(Some(ino)).await
+    }
+
+    /// The same, for a truncation that the kernel is waiting for.
+    pub async fn truncation_known(&self, ino: Ino) -> Result<()> {
+        self.while_truncating(ino, self.core.truncations_known(Some(ino))).await
     }
 }

@@ -13,7 +13,7 @@ use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 use super::sizes::take_size;
 use crate::state::State;
 
-/// A file, and whether the notice is of its owner. One of a size must not wait behind those, which take the lock.
+/// A file, and whether the notice has the kernel look. One of a larger size must not wait behind those, which take the lock.
 type Subject = (Ino, bool);
 
 /// For each subject that the kernel is being told of, the notices that came too late for that, and share the next turn.
@@ -27,12 +27,12 @@ impl State {
                 self.prune_neighbours(ticket.ino);
                 self.promises.has(ticket.ino)
             }
-            Notice::Size(_) => self.follows(ticket.ino),
+            Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
         };
         if !is_heeded {
             return self.note(ticket, false);
         }
-        let subject = (ticket.ino, notice == Notice::Owner);
+        let subject = (ticket.ino, !matches!(notice, Notice::Size(_)));
         match self.notices.0.entry(subject) {
             Entry::Occupied(mut waiting) => waiting.get_mut().push((ticket, notice)),
             Entry::Vacant(waiting) => {

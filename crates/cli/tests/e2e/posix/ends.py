@@ -83,11 +83,22 @@ def an_asynchronous_write_is_refused_only_at_a_former_end():
     same([insist(plain, data, offset) for data, offset in [(b"B", 5), (b"C", 8), (b"D", 4)]], [0, 0, 0])
     append(f"{A}/log", b"cc")
     same(insist(plain, b"E", 9), 1)
+    # The kernel is told of this, so the append has the true end in it.
     os.truncate(f"{A}/log", 10)
-    same(insist(plain, b"F", 0, os.RWF_APPEND), 1)
+    same(insist(plain, b"F", 0, os.RWF_APPEND), 0)
     with fails("ENOTSUP"):
         aio.write(os.open(f"{B}/log", os.O_WRONLY | os.O_APPEND), b"G", 1, aio.RWF_NOAPPEND)
     same(read(f"{A}/log"), b"AaaaDBbbCEF")
+
+
+def an_asynchronous_write_that_must_not_append_never_does():
+    ours = os.open(f"{B}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    append(f"{A}/log", b"first")
+    with fails("ENOTSUP"):
+        insist(ours, b"F", 0, aio.RWF_NOAPPEND)
+    # An ordinary append at a former end isn't refused.
+    append(f"{A}/log", b"second")
+    same((insist(ours, b"third", 0), read(f"{A}/log")), (0, b"firstsecondthird"))
 
 
 def a_failed_asynchronous_write_cuts_off_nobodys_append():

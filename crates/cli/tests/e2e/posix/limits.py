@@ -120,9 +120,10 @@ def append_position():
     return os.lseek(ours, 0, os.SEEK_CUR) != 11
 
 
-def asynchronous_noappend():
+def hidden_noappend():
+    """Only if the daemon can't see us, as when it is in a process namespace of its own."""
     ours = opened(A, os.O_WRONLY | os.O_APPEND)
-    os.write(theirs := opened(B), b"first"), aio.write(ours, b"F", 0, aio.RWF_NOAPPEND)
+    os.write(theirs := opened(B), b"first"), os.pwritev(ours, [b"F"], 0, aio.RWF_NOAPPEND)
     return os.pread(theirs, 9, 0) != b"First"
 
 
@@ -223,7 +224,7 @@ def late_timeout():
     return bool(os.waitpid(caller, 0)[1]) and was_in_time
 
 
-CASES = [sendfile_zeros, read_into_mapping, append_position, asynchronous_noappend, directory_lock, old_parent]
+CASES = [sendfile_zeros, read_into_mapping, append_position, hidden_noappend, directory_lock, old_parent]
 for case in [*CASES, unasked_size, sizes_out_of_step, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))

@@ -122,6 +122,7 @@ scenarios! {
         asynchronous_appends_get_past_a_busy_appender: "--nodes 2",
         asynchronous_writes_side_by_side_land_where_they_were_aimed: "--nodes 3",
         an_asynchronous_write_is_refused_only_at_a_former_end: "--nodes 2",
+        an_asynchronous_write_that_must_not_append_never_does: "--nodes 2 --servers 1",
         a_failed_asynchronous_write_cuts_off_nobodys_append: "--nodes 2",
         a_dead_mount_gives_no_false_end: "--nodes 3",
         a_node_without_a_lease_gives_no_false_end: "--nodes 2",

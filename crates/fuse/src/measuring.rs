@@ -1,0 +1,37 @@
+//! Finds out the size that the kernel has for a file, and has it take in the true one, with or without root (`reach`).
+//!
+//! All of this blocks.
+
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
+
+use crate::outside;
+use crate::reach::Target;
+
+impl Target {
+    /// `None` if we found no way to the file.
+    pub fn kept_size(&self) -> Option<u64> {
+        self.with_file(|file| size(file, AtFlags::STATX_DONT_SYNC))
+    }
+
+    /// Looks once, and says whether the kernel then has the size that it found. This can wait for a page, once it has.
+    pub fn show_size(&self) -> Option<bool> {
+        self.with_file(|file| {
+            Some(size(file, AtFlags::STATX_FORCE_SYNC)? == size(file, AtFlags::STATX_DONT_SYNC)?)
+        })
+    }
+
+    fn with_file<T: Send>(&self, look: impl Fn(&OwnedFd) -> Option<T> + Sync) -> Option<T> {
+        if !outside::can_look() {
+            return outside::call(|| look(&self.by_any_way(None)?))?;
+        }
+        let mut found = None;
+        outside::as_looker(&self.entrance, &[self.ino], |file| found = look(file));
+        found
+    }
+}
+
+fn size(file: &OwnedFd, how: AtFlags) -> Option<u64> {
+    statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).ok().map(|found| found.stx_size)
+}
