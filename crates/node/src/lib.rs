@@ -129,11 +129,6 @@ impl Node {
         self.core.sync().await
     }
 
-    /// Whether the kernel has been told to drop this file's pages, and may be writing some back for that.
-    pub fn is_dropping_pages(&self, ino: shoal_format::Ino) -> bool {
-        self.core.with(|state| state.promises.is_draining(ino))
-    }
-
     /// Syncs and leaves the cluster, so that nobody has to wait out a lease. Later calls fail.
     pub async fn leave(&self) -> Result<()> {
         // First, while we still take changes and renew the lease.

@@ -102,7 +102,7 @@ impl Mounted {
     /// The kernel drops pages one by one, and waits for each write-back. So this holds up neither a recall, which
     /// ends in a commit anyway, nor the warden as the lease closes.
     async fn commit_pages_if_due(&self, ino: Ino) -> Result<()> {
-        if !self.terms.commits_each_change() || self.node.is_dropping_pages(ino) {
+        if !self.terms.commits_each_change() || self.node.are_pages_going(ino) {
             return Ok(());
         }
         match select(Box::pin(self.node.commit_now()), Box::pin(Lease::closing(&self.node))).await {

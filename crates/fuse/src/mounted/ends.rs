@@ -166,11 +166,11 @@ impl Mounted {
     }
 
     /// Sets the kernel right first, so that the write can be told from an append when it is made again.
-    async fn refuse_write(&self, ino: Ino) -> Result<Error> {
+    async fn refuse_write(&self, asker: Asker, ino: Ino) -> Result<Error> {
         let (size, turn) = self.node.take_turn(ino).await?;
         let setting_right = async {
-            self.node.show_size(ino).await;
-            self.recount(ino, size, false).await;
+            show_size(&self.node, self.target(asker, ino)).await;
+            self.recount(ino, size, Some(asker)).await;
         };
         // A look can wait for a page, which can wait for the turn to end.
         let ending_turn = async {
@@ -184,18 +184,23 @@ impl Mounted {
 
     /// It would leave its descriptor's position at [`ENDLESS`]. Once the kernel has looked, the same call will work,
     /// and `EINTR` is the error after which programs make it again.
-    async fn refuse_endless_append(&self, ino: Ino) -> Result<Error> {
+    async fn refuse_endless_append(&self, asker: Asker, ino: Ino) -> Result<Error> {
         if self.kept_size(ino).await.is_none() {
             return Ok(Error::EndUnknown);
         }
-        self.refuse_write(ino).await.map(|_| Error::Interrupted)
+        self.refuse_write(asker, ino).await.map(|_| Error::Interrupted)
     }
 
     /// Strikes off the sizes that the kernel no longer has. The file has `size`, or has just had.
-    pub(super) async fn recount(&self, ino: Ino, size: u64, is_opening: bool) {
-        let Some(recount) = self.kept_sizes.begin_recount(ino, is_opening) else { return };
+    /// With no `writer`, the file is being opened.
+    pub(super) async fn recount(&self, ino: Ino, size: u64, writer: Option<Asker>) {
+        let Some(recount) = self.kept_sizes.begin_recount(ino, writer.is_none()) else { return };
         self.revoker.drop_attributes(ino);
-        let found = match self.kept_size(ino).await {
+        let kept = match writer.map(|writer| self.target(writer, ino)) {
+            Some(target) => self.node.env().blocking(move || target.kept_size()).await,
+            None => self.kept_size(ino).await,
+        };
+        let found = match kept {
             Some(kept) => Found::Exactly(kept),
             None => Found::AtLeast(if self.push_size(ino, size).await { size } else { 0 }),
         };
@@ -243,7 +248,7 @@ impl Mounted {
                     None => Place::Guessed(offset),
                 };
                 if place == Place::End && offset == ENDLESS {
-                    return Err(Box::pin(self.refuse_endless_append(ino)).await?);
+                    return Err(Box::pin(self.refuse_endless_append(asker, ino)).await?);
                 }
                 match write(place).await? {
                     // With no other node about, the kernel had the true size. So this is no append.
@@ -255,7 +260,7 @@ impl Mounted {
             }
         };
         let Some(Written { offset: landed, is_tail_kept }) = written else {
-            return Err(Box::pin(self.refuse_write(ino)).await?);
+            return Err(Box::pin(self.refuse_write(asker, ino)).await?);
         };
         if landed < offset {
             // The file was truncated, but the kernel will raise its size to where it thought that the write
@@ -277,9 +282,8 @@ impl Mounted {
 
 /// Has the kernel look at a file again.
 async fn show_size(node: &Node, target: Target) {
-    if outside::can_look() {
-        node.show_size(target.ino).await;
-    } else {
-        node.env().blocking(move || target.show_size()).await;
+    let ino = target.ino;
+    if outside::can_look() || node.env().blocking(move || target.show_size()).await != Some(true) {
+        node.show_size(ino).await;
     }
 }

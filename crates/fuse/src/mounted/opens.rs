@@ -85,7 +85,7 @@ impl Mounted {
         }
         self.node.follow(ino).await;
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
-            Box::pin(self.recount(ino, attr.size, true)).await;
+            Box::pin(self.recount(ino, attr.size, None)).await;
         }
         Ok(handle)
     }

@@ -132,6 +132,8 @@ impl Core {
             return;
         }
         let raising = self.transact(Effect::Reads, |txn| {
+            // The turn may have been taken for this very purpose.
+            txn.join_turn(ino);
             let size = File::load(txn, ino, Intent::Pass)?.size;
             // It goes on even if we are given up on.
             let raising = txn.state.raise_size(ino, size).shared();
