@@ -22,6 +22,11 @@ impl Target {
         })
     }
 
+    /// [`outside::look_between_writes`], by the thread's own descriptor if it has one. That takes no other request.
+    pub fn look_between_writes(&self) {
+        outside::look_between_writes_of(|| self.by_any_way(None));
+    }
+
     fn with_file<T: Send>(&self, look: impl Fn(&OwnedFd) -> Option<T> + Sync) -> Option<T> {
         if !outside::can_look() {
             return outside::call(|| look(&self.by_any_way(None)?))?;

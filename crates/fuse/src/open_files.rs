@@ -46,8 +46,6 @@ struct Handles {
 struct Listed {
     readers: u32,
     place: u64,
-    /// The kernel may take it to be endless, and we can't make it look again.
-    is_stranded: bool,
 }
 
 impl From<File> for OpenFiles {
@@ -86,7 +84,7 @@ impl OpenFiles {
                 WORD as u64 + (*places - 1) * ENTRY as u64
             });
             self.write(place, [ino.0, 0, 0]);
-            Listed { readers: 0, place, is_stranded: false }
+            Listed { readers: 0, place }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
     }
@@ -129,15 +127,6 @@ impl OpenFiles {
     /// Their pages must have been dropped, or the zeros that fill up a last page would become data.
     pub fn make_endless(&self, connection: &File) {
         self.inodes().into_iter().for_each(|ino| _ = raise_size(connection, ino, ENDLESS));
-    }
-
-    /// For a mount that root didn't make, after they may have been made endless. It lasts until each is closed.
-    pub fn strand(&self) {
-        self.handles.lock().of_files.values_mut().for_each(|file| file.is_stranded = true);
-    }
-
-    pub fn is_stranded(&self, ino: Ino) -> bool {
-        self.handles.lock().of_files.get(&ino).is_some_and(|file| file.is_stranded)
     }
 
     /// The warden's word.

@@ -86,9 +86,18 @@ pub fn look_at(entrance: &Entrance, inos: &[Ino]) -> bool {
 /// The same, at a moment when no write to the file is under way. Setting a time waits for that, and
 /// the mount knows not to set it.
 pub fn look_between_writes(entrance: &Entrance, ino: Ino) {
+    as_looker(entrance, &[ino], set_no_time);
+}
+
+/// The same, for a file that `open` finds a way to.
+pub fn look_between_writes_of(open: impl FnOnce() -> Option<OwnedFd> + Send) {
+    call(|| as_only_looking(|| open().inspect(set_no_time).is_some()));
+}
+
+fn set_no_time(file: &OwnedFd) {
     let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
     let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
-    as_looker(entrance, &[ino], |file| _ = utimensat(file, "", &times, AtFlags::EMPTY_PATH));
+    let _ = utimensat(file, "", &times, AtFlags::EMPTY_PATH);
 }
 
 /// With `dir` for a working directory. Unlike opening it for reading, that takes no `OPENDIR`. Only within a [`call`].
@@ -104,14 +113,15 @@ pub fn within<T>(dir: &OwnedFd, inside: impl FnOnce() -> T) -> Option<T> {
 
 /// False if we found no way to one of them, as always without root.
 pub fn as_looker(entrance: &Entrance, inos: &[Ino], look: impl FnMut(&OwnedFd) + Send) -> bool {
-    let looking = || {
-        let thread = nix::unistd::gettid().as_raw() as u32;
-        LOOKERS.lock().insert(thread);
-        let were_all_reached = entrance.open_each(inos, look);
-        LOOKERS.lock().remove(&thread);
-        were_all_reached
-    };
-    can_look() && call(looking) == Some(true)
+    can_look() && call(|| as_only_looking(|| entrance.open_each(inos, look))) == Some(true)
+}
+
+fn as_only_looking(look: impl FnOnce() -> bool) -> bool {
+    let thread = nix::unistd::gettid().as_raw() as u32;
+    LOOKERS.lock().insert(thread);
+    let has_looked = look();
+    LOOKERS.lock().remove(&thread);
+    has_looked
 }
 
 /// What the kernel has for a file.

@@ -41,7 +41,6 @@ use crate::attach::open_abort;
 use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
-use crate::outside;
 use crate::revoker::Revoker;
 use crate::sweep::{Progress, Sweep, Unfilled};
 
@@ -95,6 +94,10 @@ impl Lease {
         } else {
             now + (self.deadline - self.closes)
         }
+    }
+
+    pub fn is_closed(node: &Node) -> bool {
+        Self::of(node).time_open(node).is_zero()
     }
 
     /// Resolves once the node's lease has closed without being renewed.
@@ -260,10 +263,8 @@ impl Warden {
         (is_early && post.renewed_late.is_none()).then_some(post.lapses)
     }
 
+    /// Without root that is left to the calls that go by a size (`mounted/ends.rs`).
     fn restore_sizes(node: &Node, open_files: &OpenFiles) {
-        if !outside::can_look() {
-            return open_files.strand();
-        }
         let inos = open_files.inodes();
         inos.iter().for_each(|ino| node.note_kept_size(*ino, ENDLESS));
         let looker = node.clone();

@@ -157,6 +157,11 @@ impl Node {
         Ok(())
     }
 
+    /// Fails if it is leaving, has left or has failed.
+    pub fn check_running(&self) -> Result<()> {
+        self.core.with(|state| state.check_alive().and(if state.leaving { Err(Error::Left) } else { Ok(()) }))
+    }
+
     /// Resolves if the node can't go on, having lost changes or its disks. Every call then fails.
     pub async fn failed(&self) -> Error {
         let failure = || match &self.core.state.lock().ending {

@@ -62,6 +62,8 @@ impl Mounted {
     ) -> Result<Attr> {
         if outside::is_looking(asker.thread) {
             self.revoker.seekers.lock_was_taken(ino);
+            // Its caller holds appends back until the next lease (`appenders`).
+            self.lease_reported().await?;
             return self.node.stat(ino).await;
         }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {

@@ -83,7 +83,10 @@ impl Mounted {
             self.revoker.seekers.lock_was_taken(ino);
         }
         let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        let end = offset + data.len() as u64;
+        let (end, lapses) = (offset + data.len() as u64, self.warden.lapses());
+        if flags & libc::O_APPEND != 0 {
+            self.appenders.note_thread(ino, asker.thread);
+        }
         self.write_in_place(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;
         self.size_known(ino).await?;
         // `O_SYNC` includes this bit.
@@ -91,6 +94,7 @@ impl Mounted {
             self.node.sync().await?;
         }
         self.commit_if_due().await?;
+        self.outlast_lapse(asker, ino, lapses).await;
         self.kept_sizes.raise(ino, end);
         // Threads that we can't see are all 0.
         if asker.thread != 0 && self.revoker.open_files.has_readers(ino) {
@@ -109,6 +113,13 @@ impl Mounted {
             Either::Left((committed, _)) => committed,
             Either::Right(_) => Ok(()),
         }
+    }
+
+    pub async fn sync_file(&self, asker: Asker, ino: Ino) -> Result<()> {
+        let lapses = self.warden.lapses();
+        self.node.sync_file(ino).await.and(self.held.check(ino))?;
+        self.outlast_lapse(asker, ino, lapses).await;
+        Ok(())
     }
 
     pub async fn copy(

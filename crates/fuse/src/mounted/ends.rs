@@ -22,6 +22,7 @@ use crate::kept_sizes::Found;
 use crate::open_files::ENDLESS;
 use crate::owners::Asker;
 use crate::reach::Target;
+use crate::warden::Lease;
 use crate::{callers, outside};
 
 /// How long the kernel gets to take in a smaller size. It doubles ten times, and all tries take 14 s.
@@ -49,9 +50,6 @@ impl Mounted {
             let parts = node.read_parts(ino, offset, len, true).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
-                if self.revoker.open_files.is_stranded(ino) {
-                    return Err(Error::EndUnknown);
-                }
                 self.kept_sizes.offer(ino, offset + found as u64);
             }
             if found == len || node.may_give_tail(ino, offset + found as u64) {
@@ -95,8 +93,7 @@ impl Mounted {
         let _alone = self.measuring.lock().await;
         let kept = async {
             self.revoker.drop_attributes(ino);
-            // A mount that can never look has stranded whatever may be endless.
-            let may_be_endless = outside::can_look() && self.warden.lapses() != Some(0);
+            let may_be_endless = self.warden.lapses() != Some(0);
             let greatest =
                 || self.kept_sizes.bounds(ino).filter(|_| !may_be_endless).map_or(ENDLESS, |bounds| bounds.1);
             // Without root the way to the file may be a lookup, which can wait for this very page.
@@ -129,6 +126,29 @@ impl Mounted {
             env.sleep(NAP * 2u32.pow(tries.min(10)) / 4).await;
         }
         Err(Error::EndUnknown)
+    }
+
+    /// Returns once the lease is open, and the warden will make no file endless before it ends.
+    pub(super) async fn lease_reported(&self) -> Result<()> {
+        while self.warden.lapses().is_none() || Lease::is_closed(&self.node) {
+            self.node.check_running()?;
+            self.node.env().sleep(self.node.settings().heartbeat / 16).await;
+        }
+        Ok(())
+    }
+
+    /// For a call that an append may follow at once, before the file's size has been put back (`appenders`).
+    /// `lapses` are the warden's, from when it can't have been endless.
+    pub(super) async fn outlast_lapse(&self, asker: Asker, ino: Ino, lapses: Option<u64>) {
+        if (lapses.is_none() || self.warden.lapses() != lapses)
+            && self.revoker.open_files.has_readers(ino)
+            && self.lease_reported().await.is_ok()
+        {
+            let target = self.target(asker, ino);
+            let look = self.node.env().blocking(move || (0..4).any(|_| target.show_size() != Some(false)));
+            // The size goes in first, and the look may then wait for a page.
+            let _ = self.node.env().timeout(LONGEST_LOWERING, look).await;
+        }
     }
 
     /// `None` if we can't make the kernel look at this file.
@@ -185,7 +205,8 @@ impl Mounted {
     /// It would leave its descriptor's position at [`ENDLESS`]. Once the kernel has looked, the same call will work,
     /// and `EINTR` is the error after which programs make it again.
     async fn refuse_endless_append(&self, asker: Asker, ino: Ino) -> Result<Error> {
-        if self.kept_size(ino).await.is_none() {
+        let target = self.target(asker, ino);
+        if self.node.env().blocking(move || target.kept_size()).await.is_none() {
             return Ok(Error::EndUnknown);
         }
         self.refuse_write(asker, ino).await.map(|_| Error::Interrupted)

@@ -15,11 +15,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
+use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Actor, Node};
 
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
+use crate::appenders::Appenders;
 use crate::control::Seats;
 use crate::copiers::Copiers;
 use crate::held::Held;
@@ -58,6 +60,7 @@ pub struct Mounted {
     pub locks: Arc<Locks>,
     pub seats: Seats,
     copiers: Copiers,
+    appenders: Arc<Appenders>,
     measuring: futures::lock::Mutex<()>,
     last_handle: AtomicU64,
 }
@@ -74,6 +77,10 @@ impl Mounted {
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
         let (locks, at) = (Locks::attach(&node, at), at.to_owned());
+        let appenders = Arc::default();
+        let holding_back =
+            Appenders::hold_back_in_lapses(Arc::downgrade(&appenders), node.clone(), revoker.clone());
+        node.env().detach(Lane::Prompt, holding_back);
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
@@ -94,6 +101,7 @@ impl Mounted {
             locks,
             seats,
             copiers: Copiers::default(),
+            appenders,
             measuring,
             last_handle,
         }

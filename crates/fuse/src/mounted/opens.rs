@@ -50,6 +50,9 @@ impl Mounted {
         let bits: u64 = bits.into_iter().filter_map(|(bit, is_set)| is_set.then_some(bit)).sum();
         let handle = FileHandle(self.next_handle() | bits);
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
+        if appends {
+            self.appenders.add(ino);
+        }
         if appends && !reads {
             self.node.add_appender(ino);
         }
@@ -74,7 +77,7 @@ impl Mounted {
         self.node.create_unnamed_as(&self.actor(asker, [dir]), dir, new).await
     }
 
-    pub async fn open(&self, ino: Ino, flags: i32) -> Result<FileHandle> {
+    pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
         self.check_room(Some(ino), flags)?;
         self.node.open(ino).await?;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
@@ -84,6 +87,10 @@ impl Mounted {
             self.copiers.wait_for(self.node.env(), ino).await;
         }
         self.node.follow(ino).await;
+        if has(handle, APPENDS) {
+            self.appenders.note_thread(ino, asker.thread);
+            self.outlast_lapse(asker, ino, Some(0)).await;
+        }
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
@@ -92,6 +99,9 @@ impl Mounted {
 
     pub fn close(&self, ino: Ino, handle: FileHandle) {
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
+        if appends {
+            self.appenders.remove(ino);
+        }
         if appends && !reads {
             self.node.remove_appender(ino);
         }

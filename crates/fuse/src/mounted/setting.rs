@@ -81,6 +81,7 @@ impl Mounted {
 
     pub async fn created(&self, reply: ReplyCreate, setter: Setter, attr: Attr, flags: i32) {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(attr.ino, flags));
+        self.appenders.note_thread(ino, setter.thread);
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {

@@ -189,7 +189,7 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.open(ino(file), flags).await, |handle| send_open(reply, handle));
+        answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |handle| send_open(reply, handle));
     }
 
     fn release(
@@ -303,9 +303,9 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.node.seek(ino(file), offset, whence).await, |found| reply.offset(found));
     }
 
-    fn fsync(&self, _: &Request, file: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.node.sync_file(ino(file)).await.and(fs.held.check(ino(file))),
-            |()| reply.ok());
+    fn fsync(&self, request: &Request, file: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let asker = Asker::of(request);
+        answer!(self, reply, |fs| fs.sync_file(asker, ino(file)).await, |()| reply.ok());
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {

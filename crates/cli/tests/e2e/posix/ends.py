@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -224,6 +225,29 @@ def a_file_that_is_open_for_appending_too_gives_no_false_end_without_a_lease():
     append(f"{B}/log", b"third")
     same(ask_then_resume(node, {"append": lambda: os.write(log, b"fourth")}), {"append": 6})
     same((os.lseek(log, 0, os.SEEK_CUR), read(f"{B}/log")), (22, b"firstsecondthirdfourth"))
+
+
+def an_append_during_an_outage_waits_and_is_made():
+    """Python would make it again after `EINTR`, as many programs don't."""
+
+    def append_once(file):
+        checked(libc.write(file, b"more", 4))
+        return os.lseek(file, 0, os.SEEK_CUR)
+
+    def size_kept(file):
+        empty_path, dont_sync, size, found = 0x1000, 0x4000, 0x200, ctypes.create_string_buffer(256)
+        checked(libc.statx(file, b"", empty_path | dont_sync, size, found))
+        return int.from_bytes(found[40:48], sys.byteorder)
+
+    files = [os.open(f"{A}/{name}", os.O_RDWR | os.O_APPEND | os.O_CREAT) for name in ("idle", "busy")]
+    same([append_once(file) for file in files], [4, 4]), os.fsync(files[0])
+    with ThreadPoolExecutor(2) as pool, paused(pid_of("server-0")):
+        # This one has its file locked from before the lease closes.
+        busy = pool.submit(lambda: [append_once(files[1]), os.fsync(files[1]), append_once(files[1])])
+        eventually(lambda: size_kept(files[0]) == 1 << 62)
+        idle = pool.submit(append_once, files[0])
+        wait([idle], 0.2)
+    same((idle.result(), busy.result()), (8, [8, None, 12]))
 
 
 def a_mount_that_root_did_not_make_gives_no_false_end_without_a_lease():

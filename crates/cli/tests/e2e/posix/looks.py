@@ -8,7 +8,6 @@ import subprocess
 from cluster import *
 from ends import ways_to_read
 from pages import paused
-from paused import outcome
 from sizes import append, by_sendfile
 
 A, B = M[0], M[-1]
@@ -39,12 +38,12 @@ def a_root_that_may_not_open_by_handle_says_so_and_gives_no_zeros():
     with mount_as_in_a_container() as (mount, node):
         file = os.open(f"{mount}/log", os.O_RDWR | os.O_APPEND)
         lapse(node, file)
-        assert outcome(lambda: by_sendfile(file, 0)) in (b"firstsecond", "failed")
-        # `EINTR` would promise that the same call works next time, and Python would make it for ever.
-        with fails("ESTALE"):
-            checked(libc.write(file, b"third", 5))
-        os.fstat(file), os.write(file, b"third")
-        same(read(f"{A}/log"), b"firstsecondthird")
+        same(by_sendfile(file, 0), b"firstsecond")
+        lapse(node, file)
+        # `EINTR` promises that the same call works next time. Python would make it for ever.
+        if libc.write(file, b"third", 5) < 0:
+            same((ctypes.get_errno(), libc.write(file, b"third", 5)), (errno.EINTR, 5))
+        same((os.lseek(file, 0, os.SEEK_CUR), read(f"{A}/log")), (22, b"firstsecondsecondthird"))
         assert b"CAP_DAC_READ_SEARCH" in read("log")
 
 

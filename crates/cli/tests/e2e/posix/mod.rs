@@ -130,6 +130,7 @@ scenarios! {
         a_mount_that_root_did_not_make_gives_no_false_end: "--nodes 2",
         a_mount_that_root_did_not_make_gives_no_false_end_without_a_lease: "--nodes 2",
         a_file_that_is_open_for_appending_too_gives_no_false_end_without_a_lease: "--nodes 2",
+        an_append_during_an_outage_waits_and_is_made: "--nodes 2 --servers 1 --set lease=8s",
         an_append_is_seen_whatever_else_is_being_done_to_the_file: "--nodes 2",
         an_append_waits_for_a_caller_that_is_starved_of_its_answer: "--nodes 2",
         a_mount_says_whether_its_sendfile_goes_through_the_cache: "--nodes 2",
