@@ -7,6 +7,10 @@
 **The fixes.** All that runs under the library's lock now runs on a stack of the library's own (`preload/stack.rs`). Signals are blocked there, so one is enough. Building the records in place would have mended only that one frame.
 The question of standing aside is asked once, before any hook (`preload/entry.rs`).
 
-**Tests.** The trials.
+A filter also outlasts `exec`, so the library now stands aside if it starts under one with no new privileges (`preload/confinement.rs`).
 
-**Cost.** A call still takes a few KiB of the program's stack, for a path. A filter that was set before the program started must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing.
+**Tests.** The trials, and `a_program_that_begins_under_a_filter_of_its_own_makes_no_call_of_the_librarys`.
+
+**Cost.** A call still takes a few KiB of the program's stack, for a path. Every program reads `/proc/self/status` as it starts, and one in a sandbox is no faster than on the mount.
+
+**What remains.** A filter that root has set without that flag, as for a container, can't be told from a harsh one. It must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing.

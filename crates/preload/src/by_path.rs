@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
-use shoal_ring::Call;
+use shoal_ring::{BLANK_INO, Call};
 
 use crate::by_descriptor;
 use crate::descriptors::{all_real, are_any, are_within_limits, real};
@@ -55,7 +55,7 @@ fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
     // SAFETY: it has just been read to its end.
     let (device, found, _) =
         identify(from, unsafe { CStr::from_ptr(path as *const _) }, AtFlags::NO_AUTOMOUNT)?;
-    Some([device, found.ino] == home()?.blank.each_ref().map(|word| word.load(Relaxed)))
+    Some(found.ino == BLANK_INO && home()?.may_have_ring_to(device))
 }
 
 /// Runs `answer` if the path may be under a lease, and otherwise sees that the kernel can have the call.

@@ -1,7 +1,7 @@
 //! Placeholders, and swapping them for real descriptors.
 //!
-//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of `/proc/self`, which is
-//! immutable even to root, so a call that we miss can change nothing. Its file stays open in the node until the real
+//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of the mount's blank inode,
+//! so a call that we miss can neither change nor learn anything. Its file stays open in the node until the real
 //! descriptor exists.
 //!
 //! Each has an *anchor*: an `O_PATH` descriptor of the file's directory, at a high number. That keeps the mount busy,
@@ -12,17 +12,15 @@ use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, SeekFrom, fcntl_getfl, fstatfs, openat, seek,
-};
+use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, fcntl_getfl, openat, seek};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_ring::{Directory, FILES};
+use shoal_ring::{BLANK_INO, BLANK_NAME, Directory, FILES};
 
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
 use crate::link::Link;
-use crate::memory;
+use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
 use crate::process::{DESCRIPTORS, Home, Process, home};
 use crate::reopen::reopen;
@@ -66,11 +64,8 @@ impl Process {
         open: impl FnOnce(&mut Link) -> Option<usize>,
     ) -> Option<i32> {
         let anchor = out_of_the_way(place.open_directory()?)?;
-        let new = openat(CWD, c"/proc/self", OFlags::PATH | flags & OFlags::CLOEXEC, Mode::empty())
-            .map(Fd::new)
-            .ok()?;
-        let (device, blank, _) = identify(new.as_fd(), c"", AtFlags::empty())?;
-        self.home.blank.iter().zip([device, blank.ino]).for_each(|(word, value)| word.store(value, SeqCst));
+        let how = OFlags::PATH | flags & OFlags::CLOEXEC;
+        let new = openat(&anchor, Path::of(&[&BLANK_NAME])?.get(), how, Mode::empty()).map(Fd::new).ok()?;
         // The C library writes to the standard descriptors without passing us.
         let fd = Some(onto.unwrap_or(new.number())).filter(|fd| (3..DESCRIPTORS as i32).contains(fd))?;
         for number in [fd, anchor.number()] {
@@ -177,13 +172,13 @@ impl Descriptor {
         }
     }
 
-    /// Likewise for the placeholder. Its path may lead elsewhere by now, so we go by the kind of file system.
+    /// Likewise for the placeholder.
     fn is_still_ours(&self) -> bool {
         if self.anchor == self.fd {
             return self.is_anchored();
         }
-        identify(borrow(self.fd), c"", AtFlags::empty()).is_some_and(|found| found.2 == FileType::Directory)
-            && fstatfs(borrow(self.fd)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
+        let blank = Directory { ino: BLANK_INO, ..self.dir };
+        identify(borrow(self.fd), c"", AtFlags::empty()).is_some_and(|found| found.1 == blank)
     }
 }
 

@@ -6,7 +6,7 @@ use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY};
 
 use crate::descriptors::{self as fds, all_real, real};
 use crate::entry::{Answer, Args, Hook, hook};
-use crate::{by_descriptor as on, by_path as at, process, stdio as streams};
+use crate::{by_descriptor as on, by_path as at, confinement, process, stdio as streams};
 
 const CWD: usize = AT_FDCWD as usize;
 const NOFOLLOW: usize = AT_SYMLINK_NOFOLLOW as usize;
@@ -158,6 +158,9 @@ extern "C" fn before_fork() {
 
 /// Looking a function up takes locks and memory, which a signal's handler or a child of `vfork` can't have.
 extern "C" fn start() {
+    if confinement::is_inherited() {
+        process::turn_off();
+    }
     // SAFETY: every thread has an `errno`, and the handler is a plain function.
     unsafe {
         let errno = *libc::__errno_location();

@@ -13,6 +13,7 @@
 
 mod by_descriptor;
 mod by_path;
+mod confinement;
 mod descriptors;
 mod entry;
 mod fd;

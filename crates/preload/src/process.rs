@@ -45,8 +45,6 @@ pub struct Home {
     pub placeholders: AtomicU32,
     /// Anchors are marked too.
     pub is_placeholder: [AtomicBool; DESCRIPTORS],
-    /// The device and the inode of `/proc/self`, where placeholders lead.
-    pub blank: [AtomicU64; 2],
     process: UnsafeCell<MaybeUninit<Process>>,
     /// For whoever holds the lock.
     stack: Stack,

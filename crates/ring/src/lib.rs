@@ -46,3 +46,8 @@ pub const BEST_IO_SIZE: u32 = 128 << 10;
 /// A *ticket* is a name that leads to a file which a program has open through its ring, wherever that has gone.
 /// It is this byte, repeated until the name is longer than any file's, and then the inode's number in 16 hex digits.
 pub const TICKET_PREFIX: [u8; 256] = [b'#'; 256];
+
+/// In every directory of a mount this name, which is also too long for a file, leads to one inode that answers nothing.
+/// A program's placeholders are descriptors of that.
+pub const BLANK_NAME: [u8; 256] = [b'?'; 256];
+pub const BLANK_INO: u64 = 1 << 63;

@@ -23,6 +23,7 @@ use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::owners::Asker;
+use crate::rings::blank;
 use crate::setters::{Proof, Setter};
 use crate::{control, locks};
 
@@ -72,6 +73,9 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if blank::is_name(name) {
+            return blank::send(reply);
+        }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| fs.lookup(asker, dir, &name).await,
             |attr| fs.entry(reply, dir, &name, &attr));
@@ -86,6 +90,9 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
+        if file == blank::INODE {
+            return reply.error(Errno::EPERM);
+        }
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
@@ -102,6 +109,9 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
+        if file == blank::INODE {
+            return reply.error(Errno::EPERM);
+        }
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.set_attr(asker, ino(file), &set, by).await },

@@ -4,6 +4,7 @@
 //! one asks there is no socket and no thread. A lease is granted only along with a file that the kernel has let
 //! the same process make. What is then done with the ring is the node's business.
 
+pub mod blank;
 mod keeper;
 mod memory;
 mod remounts;

@@ -187,6 +187,8 @@ scenarios! {
         // So that no commit ends a file's lease between two lines.
         streams_signals_threads_and_bad_pointers: "--nodes 1 --servers 1 --set commit_interval=1h",
         a_call_that_goes_past_the_library_changes_nothing: "--nodes 2 --servers 1",
+        a_look_that_goes_past_the_library_is_refused_and_not_misled: "--nodes 1 --servers 1",
+        a_program_that_begins_under_a_filter_of_its_own_makes_no_call_of_the_librarys: "--nodes 2 --servers 1",
         a_mount_that_is_made_read_only_ends_its_leases: "--nodes 1 --servers 1 --set commit_interval=1h --set lock_idle_time=1h",
         a_mount_that_is_made_read_only_takes_no_further_call: "--nodes 1 --servers 1",
         the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function: "--nodes 1 --servers 1",

@@ -10,6 +10,7 @@ import resource
 import select
 import socket
 import stat
+import struct
 import threading
 
 from cluster import *
@@ -297,6 +298,38 @@ def a_call_that_goes_past_the_library_changes_nothing():
         os.write(fd, b"2"), use is take_it_unseen and os.fsync(fd), os.close(fd)
         same((descriptors() - before, read(there(path))), ({taken} - {None}, b"12"))
         taken and os.close(taken)
+
+
+def a_look_that_goes_past_the_library_is_refused_and_not_misled():
+    top, found = directory("top"), (ctypes.c_int64 * 32)()
+    for user in 0, 1001:
+
+        def look():
+            fd, _ = fast(top)
+            link, empty_path, basic = b"/proc/self/fd/%d" % fd, 0x1000, 0x7FF
+            assert plain.fstat(fd, found) < 0 and plain.statx(fd, b"", empty_path, basic, found) < 0
+            assert plain.stat(link, found) < 0 and plain.open(link, os.O_RDONLY) < 0 and plain.fchdir(fd) < 0
+            assert plain.openat(fd, b"status", os.O_RDONLY) < 0 and plain.getxattr(link, b"security.a", found, 8) < 0
+            assert plain.linkat(-100, link, -100, f"{top}/link".encode(), 0x400) < 0
+            assert plain.setxattr(link, b"trusted.a", b"", 0, 0) < 0 and is_placeholder(fd)
+
+        as_user(user, look)
+
+
+def a_program_that_begins_under_a_filter_of_its_own_makes_no_call_of_the_librarys():
+    def confined():
+        load, equals, give, kill, allow = 0x20, 0x15, 0x06, 0x80000000, 0x7FFF0000
+        statx, setxattr, socket_call = 332, 188, 41
+        rules = [(load, 0, 0, 0)]
+        for call in statx, setxattr, socket_call:
+            rules += [(equals, 0, 1, call), (give, 0, 0, kill)]
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules + [(give, 0, 0, allow)]))
+        checked(plain.prctl(38, 1, 0, 0, 0))  # PR_SET_NO_NEW_PRIVS
+        checked(plain.prctl(22, 2, struct.pack("HP", len(rules) + 1, ctypes.addressof(code))))  # PR_SET_SECCOMP
+        return subprocess.run(["/bin/sh", "-c", "for name in 1 2 3 4 5; do echo >$name; done"], cwd=top).returncode
+
+    top = directory("top")
+    same((Child(confined).result(), len(os.listdir(there(top)))), (0, 5))
 
 
 def a_mount_that_is_made_read_only_ends_its_leases():
