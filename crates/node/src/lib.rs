@@ -45,14 +45,14 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Covered, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
-    SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, WriteBack, Written,
+    Actor, Attr, Caller, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag, SetAttr,
+    SetTime, Tagger, Told, Turn, Usage, Whence, WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
-pub use crate::search::{Count, Counts, Hit, Query, Search};
+pub use crate::search::{Astray, Count, Counts, Cover, Covered, Found, Hit, Query, Search, Witness};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};

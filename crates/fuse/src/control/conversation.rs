@@ -1,5 +1,6 @@
 //! The mount's end of the pipe: it gathers a question, and works out the answer as that is fetched.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ pub struct Conversation {
     slow: Option<Slow>,
     unsent: Bytes,
     /// Held for as long as any of those is.
-    seat: Option<Seat>,
+    seat: Option<Arc<Seat>>,
 }
 
 /// Work that computes for a while, and must not hold up what is waited for. It goes on between
@@ -71,12 +72,12 @@ async fn next_hits(env: Env, mut search: Search) -> Result<Option<(Told, Search)
     }
 }
 
-async fn caller(node: &Node, asker: Asker, top: Ino) -> Result<Caller, Error> {
+async fn caller(node: &Node, asker: Asker, place: (Device, Ino), seat: Arc<Seat>) -> Result<Caller, Error> {
     let caller = asker.caller()?;
     if asker.may_unmount() {
         return Ok(caller);
     }
-    Ok(Caller { covered: covers::find(node, asker.thread, top).await?, ..caller })
+    Ok(Caller { covered: covers::find(node, asker.thread, place, seat).await?, ..caller })
 }
 
 async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<Tagger, Error> {
@@ -125,7 +126,7 @@ impl Conversation {
         packet: &[u8],
     ) -> Result<Vec<u8>, Error> {
         if self.seat.is_none() {
-            self.seat = Some(seats.take(asker)?);
+            self.seat = Some(Arc::new(seats.take(asker)?));
         }
         let answer = self.exchange(node, seats, asker, (device, top), command, packet).await;
         if answer.is_err() || self.asked.is_empty() && self.slow.is_none() && self.unsent.is_empty() {
@@ -173,11 +174,18 @@ impl Conversation {
         (device, top): (Device, Ino),
         ask: Ask,
     ) -> Result<(), Error> {
+        let seat = self.seat.clone().expect("it is taken before any exchange");
         match ask {
             Ask::Status => self.unsent = frame(Ok(Told::Status(Box::new(node.status().await?)))).0,
             Ask::Search { filter, under, paths, limit, after } => {
-                let query =
-                    Query { filter, top, under, paths, limit, caller: caller(node, asker, top).await? };
+                let query = Query {
+                    filter,
+                    top,
+                    under,
+                    paths,
+                    limit,
+                    caller: caller(node, asker, (device, top), seat).await?,
+                };
                 let (env, search) = (node.env().clone(), node.search_after(query, after));
                 let hits = stream::try_unfold(search, move |search| next_hits(env.clone(), search));
                 self.slow = Some(Slow::start(node, Lane::Query { is_long: false }, hits));
@@ -191,7 +199,8 @@ impl Conversation {
                 self.slow = Some(Slow::start(node, Lane::Bulk, stream::once(work)));
             }
             Ask::Counts { key } => {
-                let counts = node.counts(key.as_deref(), top, caller(node, asker, top).await?);
+                let counts =
+                    node.counts(key.as_deref(), top, caller(node, asker, (device, top), seat).await?);
                 let counts = stream::try_unfold(counts, async |mut counts| {
                     Ok(counts.next().await?.map(|some| (Told::Counts(some), counts)))
                 });

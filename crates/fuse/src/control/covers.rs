@@ -1,84 +1,82 @@
-//! The names beneath a searched directory that other mounts cover, where its caller lives.
+//! Whether other mounts may cover names beneath a searched directory, where its caller lives.
 //!
 //! A container is often given a directory with parts of it masked. `find` would see the masks, so a search
-//! leaves out what is behind them. We learn of them from `/proc`: the caller's call names a descriptor, the
-//! descriptor a mount, and the table that mount's children.
+//! leaves out what is behind them. We learn from `/proc` whether there can be any: the caller's call names a descriptor, the
+//! descriptor a mount, and the table that mount's children. Where they are is left to a [witness](super::witness).
 
+use std::collections::HashSet;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 use shoal_format::Ino;
 use shoal_node::{Covered, Error, Node, Result};
 
 use super::conversation::Device;
+use super::seats::Seat;
+use super::witness::CallersMount;
+use crate::credentials::Thread;
 use crate::{callers, mount_table};
 
 /// `thread` is waiting in an `ioctl` on `top`.
-pub async fn find(node: &Node, thread: u32, top: Ino) -> Result<Covered> {
+pub async fn find(
+    node: &Node,
+    thread: u32,
+    (device, top): (Device, Ino),
+    seat: Arc<Seat>,
+) -> Result<Covered> {
     const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
-    let mut covered = Covered::new();
-    for path in node.env().blocking(move || paths(thread, top)).await.map_err(|_| UNKNOWN)? {
-        let (Some(above), Some(name)) = (path.parent(), path.file_name()) else { continue };
-        match look_up(node, top, above).await {
-            Ok(dir) => drop(covered.entry(dir).or_default().insert(name.as_bytes().to_vec())),
-            // Another node has moved or removed it, and the kernel drops such a mount when it next looks.
-            Err(Error::NotFound | Error::NotDir | Error::Stale) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(covered)
+    const UNTRACED: Error = Error::Invalid(
+        "other mounts lie on this one, and it may not trace this process to see what they cover",
+    );
+    node.env()
+        .blocking(move || covered(thread, device, top, seat))
+        .await
+        .map_err(|_| UNKNOWN)?
+        .ok_or(UNTRACED)
 }
 
-async fn look_up(node: &Node, mut dir: Ino, path: &Path) -> Result<Ino> {
-    for name in path {
-        dir = node.lookup(dir, name.as_bytes()).await?.ino;
-        // The kernel doesn't get to see this lookup.
-        node.forget([(dir, 1)].into_iter());
-    }
-    Ok(dir)
-}
-
-/// The covered paths, from `top`. This blocks.
-fn paths(thread: u32, top: Ino) -> io::Result<Vec<PathBuf>> {
-    // A node that may not trace its callers can't tell. Only its own user can reach it, unless it is root.
-    let Some(descriptor) = callers::descriptor(thread) else { return Ok(Vec::new()) };
+/// `None` if there are covers, but no way to follow them. This blocks.
+fn covered(thread: u32, device: Device, top: Ino, seat: Arc<Seat>) -> io::Result<Option<Covered>> {
+    let Some(descriptor) = callers::descriptor(thread) else {
+        // A node that may not trace its callers can still read their tables.
+        let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+        return Ok(mount_points(&mount_table::read(thread)?, device.as_bytes())
+            .is_empty()
+            .then(Covered::new));
+    };
     let (dir, status) = open(&format!("/proc/{thread}/fd/{descriptor}"))?;
-    let (root, root_status) = open(&format!("/proc/{thread}/root"))?;
+    let (_, root) = open(&format!("/proc/{thread}/root"))?;
     let (id, table) = (status.stx_mnt_id, mount_table::read(thread)?);
     let own = table.iter().find(|mount| mount.id == id);
+    // Another of the caller's threads may have put some other directory behind the descriptor.
+    let device =
+        device.filter(|it| status.stx_ino == top.0 && *it == (status.stx_dev_major, status.stx_dev_minor));
     // The table leaves out the mount that holds the root, if the root is deeper in it.
-    if status.stx_ino != top.0 || own.is_none() && root_status.stx_mnt_id != id {
-        return Err(io::ErrorKind::NotFound.into());
-    } else if own.is_some() && !table.iter().any(|mount| mount.parent == id) {
-        return Ok(Vec::new());
-    }
-    let top = Path::new("/").join(path_of(&dir)?.strip_prefix(path_of(&root)?).map_err(io::Error::other)?);
+    let device = device.filter(|_| own.is_some() || root.stx_mnt_id == id).ok_or(io::ErrorKind::NotFound)?;
 
-    let (mut showing, mut covered) = (vec![id], Vec::new());
-    while let Some(parent) = showing.pop() {
-        for child in table.iter().filter(|mount| mount.parent == parent && mount.id != parent) {
-            let Ok(path) = child.at.strip_prefix(&top) else { continue };
-            // A directory that is bound onto itself, to make it read-only say, hides nothing.
-            let shows_the_same = own.is_some_and(|own| {
-                own.device == child.device
-                    && child.at.strip_prefix(&own.at).is_ok_and(|rest| own.root.join(rest) == child.root)
-            });
-            if shows_the_same {
-                showing.push(child.id);
-            } else {
-                covered.push(path.to_owned());
-            }
+    // If the table has a mount, it has all those on it, unless the caller could move that while we read.
+    let names = match own.filter(|_| Thread(thread).is_in_our_namespace()) {
+        Some(_) if !table.iter().any(|mount| mount.parent == id && mount.id != id) => {
+            return Ok(Some(Covered::new()));
         }
-    }
-    Ok(covered)
+        Some(own) => Some(mount_points(&table, &own.device)),
+        None => None,
+    };
+    Ok(Some(Covered::as_told_by(CallersMount::new(dir, top, device, names, seat))))
+}
+
+/// The last names of the mounts that lie on any mount of `device`. A rename above one doesn't change that.
+fn mount_points(table: &[mount_table::Entry], device: &[u8]) -> HashSet<Vec<u8>> {
+    let ours: HashSet<_> =
+        table.iter().filter(|mount| mount.device == device).map(|mount| mount.id).collect();
+    let on_ours = table.iter().filter(|mount| ours.contains(&mount.parent));
+    on_ours.filter_map(|mount| Some(mount.at.file_name()?.as_bytes().to_vec())).collect()
 }
 
 /// Fails unless the caller's mount is a writable one of `device`, with no other mount anywhere on it.
-///
-/// Covers are found by their paths, so a caller can hide one by renaming what is above it. A change can't rest on that.
 pub async fn check_bare(node: &Node, thread: u32, top: Ino, device: Device) -> Result<()> {
     let is_bare = move || {
         // Another of the caller's threads may have put some other directory behind the descriptor.
@@ -98,8 +96,4 @@ fn open(link: &str) -> io::Result<(OwnedFd, Statx)> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let status = rustix::fs::statx(&file, "", flags, StatxFlags::INO | StatxFlags::MNT_ID)?;
     Ok((file, status))
-}
-
-fn path_of(file: &OwnedFd) -> io::Result<PathBuf> {
-    std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
 }

@@ -9,6 +9,7 @@ mod client;
 mod conversation;
 mod covers;
 mod seats;
+mod witness;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

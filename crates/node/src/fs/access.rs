@@ -4,13 +4,11 @@
 //! class (`u16`), permissions (`u16`) and id (`u32`), all little-endian. Three of its entries mirror
 //! the mode's three triplets, and the two are changed together.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use shoal_format::Ino;
 pub use shoal_format::inode::ACCESS_ACL;
 use shoal_format::inode::Inode;
 
 use super::File;
+use crate::search::Covered;
 use crate::txn::{Step, Txn};
 use crate::{Error, Result};
 
@@ -114,7 +112,7 @@ impl File {
 }
 
 /// On whose behalf a search runs, or a file is touched.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Caller {
     pub uid: u32,
     /// The primary group and the supplementary ones.
@@ -124,9 +122,6 @@ pub struct Caller {
     pub covered: Covered,
 }
 
-/// The names on which something else is mounted, where a caller lives, by their directories.
-pub type Covered = BTreeMap<Ino, BTreeSet<Vec<u8>>>;
-
 impl Caller {
     /// Sees everything.
     pub const ROOT: Caller =
@@ -134,10 +129,6 @@ impl Caller {
     pub(crate) const READ: u16 = 4;
     pub(crate) const WRITE: u16 = 2;
     pub(crate) const SEARCH: u16 = 1;
-
-    pub(crate) fn is_covered(&self, dir: Ino, name: &[u8]) -> bool {
-        self.covered.get(&dir).is_some_and(|names| names.contains(name))
-    }
 
     /// Whether this inode's mode and access ACL allow `wanted`, to a caller with no capabilities.
     pub(crate) fn may(&self, wanted: u16, inode: &Inode, acl: Option<&[u8]>) -> bool {

@@ -28,7 +28,7 @@ mod strides;
 mod sweeps;
 mod xattrs;
 
-pub use self::access::{ACCESS_ACL, Caller, Covered, DEFAULT_ACL};
+pub use self::access::{ACCESS_ACL, Caller, DEFAULT_ACL};
 pub use self::actor::{Actor, Permissions, Powers, Told};
 pub use self::ahead::ReadAhead;
 pub use self::attrs::{Attr, SET_GID, SetAttr, SetTime, Usage};

@@ -23,12 +23,13 @@ struct Name {
     above: PathId,
     /// In `bytes`. It starts where the one before it ends.
     end: u32,
+    ino: Ino,
 }
 
 #[derive(Default)]
 pub struct Found {
     /// In order of inode number.
-    pub hits: VecDeque<(Ino, PathId)>,
+    pub(super) hits: VecDeque<(Ino, PathId)>,
     names: Vec<Name>,
     bytes: Vec<u8>,
 }
@@ -47,12 +48,19 @@ impl Found {
         }
     }
 
-    pub fn join(&mut self, above: PathId, name: &[u8]) -> PathId {
+    pub(super) fn join(&mut self, above: PathId, name: &[u8], ino: Ino) -> PathId {
         assert!(above == PathId::EMPTY || (above.0 as usize) < self.names.len());
         self.bytes.extend_from_slice(name);
         let end = self.bytes.len().try_into().expect("a batch ends long before its names take 4 GiB");
-        self.names.push(Name { above, end });
+        self.names.push(Name { above, end, ino });
         PathId(self.names.len() as u32 - 1)
+    }
+
+    /// The names that lead to the hit at this place, each with its inode, from the last to the first.
+    pub fn way_to(&self, hit: usize) -> Option<impl Iterator<Item = (&[u8], Ino)> + Clone> {
+        let above = |at: &PathId| Some(self.name(*at)?.0);
+        let way = std::iter::successors(Some(self.hits.get(hit)?.1), above);
+        Some(way.map_while(|at| Some((self.name(at)?.1, self.names[at.0 as usize].ino))))
     }
 
     pub fn name_count(&self) -> usize {

@@ -11,6 +11,7 @@
 
 mod connections;
 mod counts;
+mod covered;
 mod found;
 mod gaps;
 mod metered;
@@ -32,7 +33,8 @@ use shoal_tags::{Clause, Matches, Reach};
 
 pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
-use self::found::Found;
+pub use self::covered::{Astray, Cover, Covered, Witness};
+pub use self::found::Found;
 use self::metered::Metered;
 use self::own::Overlay;
 use self::plan::Plan;
@@ -237,7 +239,12 @@ impl Search {
         let Some(tags) = self.plan.plain_tags() else { return Ok(false) };
         let most = self.batch.min(Matching::MOST).min(self.core.settings.search_leader_matches as usize);
         let (core, sifter) = (&self.core, self.sifter());
-        let asked = Matching { tags, after: self.after, most, trails: sifter.reads_inodes() };
+        let asked = Matching {
+            tags,
+            after: self.after,
+            most,
+            trails: sifter.reads_inodes() && self.query.caller.covered.is_empty(),
+        };
         if !asked.is_sound() {
             return Ok(false);
         }

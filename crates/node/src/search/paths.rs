@@ -151,7 +151,7 @@ impl<'a> Batch<'a> {
 
     /// The hits among the first of `inos`, and how many were dealt with. That is at least one.
     pub async fn resolve(&mut self, inos: &[Ino]) -> Result<(Found, usize)> {
-        let Sifter { caller, paths, trial, .. } = *self.sifter;
+        let Sifter { caller, trial, .. } = *self.sifter;
         let dirs = Seen::default();
         if !caller.reads_everything {
             let mut laid_over: Vec<Ino> = self.inodes.keys().copied().collect();
@@ -160,7 +160,7 @@ impl<'a> Batch<'a> {
         }
         self.inodes.reserve(inos.len() + inos.len() / 8);
         self.load_with_ancestors(inos.to_vec(), dirs, trial.is_some()).await?;
-        self.found.reserve(inos.len(), paths);
+        self.found.reserve(inos.len(), self.sifter.needs_paths());
 
         let mut resolved = 0;
         match self.go_through(inos, &mut resolved).await {
@@ -194,7 +194,7 @@ impl<'a> Batch<'a> {
 
     /// Adds a hit if the caller can get to the file. Gives the memory that its directories took.
     async fn reach(&mut self, ino: Ino) -> Result<usize> {
-        let Sifter { caller, top, under, paths, .. } = *self.sifter;
+        let Sifter { caller, top, under, .. } = *self.sifter;
         let Some(file) = self.inodes[&ino].as_ref().filter(|file| file.rights().read) else { return Ok(0) };
         if ino == top || ino == Ino::ROOT {
             // No directory is beneath itself. But the root has no other from which it could be found.
@@ -207,7 +207,7 @@ impl<'a> Batch<'a> {
         let mut name = Name::from_slice(&file.name);
         let before = self.size();
         let mut way = match self.ways.get(&parent) {
-            _ if caller.is_covered(parent, &name) => None,
+            _ if caller.covered.is_known(parent, &name, ino) => None,
             Some(way) => *way,
             None => self.climb(parent).await?,
         };
@@ -217,7 +217,9 @@ impl<'a> Batch<'a> {
         }
         let directory_bytes = self.size().saturating_sub(before);
         match way.filter(|way| way.is_under) {
-            Some(way) if paths && way.depth > MAX_SEARCH_DEPTH => return Err(Error::TooDeep(ino)),
+            Some(way) if self.sifter.needs_paths() && way.depth > MAX_SEARCH_DEPTH => {
+                return Err(Error::TooDeep(ino));
+            }
             Some(way) => self.add_hit(ino, way.path, &name),
             None => {}
         }
@@ -225,7 +227,7 @@ impl<'a> Batch<'a> {
     }
 
     fn add_hit(&mut self, ino: Ino, dir: PathId, name: &[u8]) {
-        let path = if self.sifter.paths { self.found.join(dir, name) } else { PathId::EMPTY };
+        let path = if self.sifter.needs_paths() { self.found.join(dir, name, ino) } else { PathId::EMPTY };
         self.found.hits.push_back((ino, path));
     }
 
@@ -262,7 +264,7 @@ impl<'a> Batch<'a> {
 
     /// Goes up from `dir` to the top, or to a directory whose way is known, and notes the ways of those between.
     async fn climb(&mut self, dir: Ino) -> Result<Option<Way>> {
-        let Sifter { caller, top, under, paths, .. } = *self.sifter;
+        let (Sifter { caller, top, under, .. }, paths) = (*self.sifter, self.sifter.needs_paths());
         // Only the lowest directories are kept. The rest are counted.
         let (mut lowest, mut unkept, mut is_under_unkept) = (Vec::new(), 0, false);
         let (mut at, mut landmark) = (dir, dir);
@@ -278,8 +280,9 @@ impl<'a> Batch<'a> {
                 }
             };
             let known = known.ok_or(Error::Stale)?;
-            let is_open =
-                known.rights().read && known.rights().search && !caller.is_covered(known.parent, &known.name);
+            let is_open = known.rights().read
+                && known.rights().search
+                && !caller.covered.is_known(known.parent, &known.name, at);
             if !is_open || at == top || at == Ino::ROOT {
                 let way = Way { path: PathId::EMPTY, depth: 0, is_under: under.is_none_or(|it| it == top) };
                 break *self.ways.entry(at).or_insert((is_open && at == top).then_some(way));
@@ -307,7 +310,7 @@ impl<'a> Batch<'a> {
             let lacks_names = paths && unkept > 0 && way.is_some_and(|above| above.depth < MAX_SEARCH_DEPTH);
             way = way.map(|above| {
                 let is_spelled = paths && !lacks_names && above.depth < MAX_SEARCH_DEPTH;
-                let path = if is_spelled { self.found.join(above.path, &name) } else { PathId::EMPTY };
+                let path = if is_spelled { self.found.join(above.path, &name, ino) } else { PathId::EMPTY };
                 Way { path, depth: above.depth + 1, is_under: above.is_under || under == Some(ino) }
             });
             if !lacks_names {
@@ -332,7 +335,7 @@ impl<'a> Batch<'a> {
                 }
             };
             let mut links = links.iter().map(|(link, _)| link.as_link()).collect::<Result<Vec<_>, _>>()?;
-            links.retain(|(parent, name)| !self.sifter.caller.is_covered(*parent, name));
+            links.retain(|(parent, name)| !self.sifter.caller.covered.is_known(*parent, name, ino));
             // One by one, their directories could take longer than a view lasts.
             let unknown = links.iter().map(|(dir, _)| *dir).filter(|dir| !self.ways.contains_key(dir));
             let borrowed = self.load_outlines(unknown.collect(), self.inodes.len() + MAX_ABOVE_LINKS).await?;

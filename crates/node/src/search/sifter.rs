@@ -11,6 +11,7 @@ use shoal_format::wire::View;
 use shoal_format::{Filter, Ino, Malformed};
 use tracing::error;
 
+use super::covered::Astray;
 use super::found::Found;
 use super::metered::Metered;
 use super::own::{self, Overlay, Standing};
@@ -27,6 +28,7 @@ const AT_ONCE: usize = 4;
 const MAX_NAME_BYTES: usize = 12 << 20;
 
 /// What only a file's inode, and those above it, can tell.
+#[derive(Clone, Copy)]
 pub struct Sifter<'a> {
     pub caller: &'a Caller,
     /// The directory that is searched.
@@ -47,6 +49,11 @@ impl Sifter<'_> {
             && self.trial.is_none()
     }
 
+    /// A hit that may be covered is vouched for by its path, even if that isn't wanted.
+    pub fn needs_paths(&self) -> bool {
+        self.paths || !self.caller.covered.is_empty()
+    }
+
     pub fn reads_inodes(&self) -> bool {
         self.paths || !self.passes_all()
     }
@@ -61,7 +68,7 @@ impl Sifter<'_> {
         assert!(self.trial.is_none() && inos.len() <= BATCH);
         // Taken only now, so that it is no older than any commit of ours that the view has.
         let inodes = match start.overlay {
-            _ if start.trails.is_empty() => None,
+            _ if start.trails.is_empty() || !self.caller.covered.is_empty() => None,
             Overlay::Needless => Some(Inodes::default()),
             Overlay::Possible(standing) => {
                 core.with(
@@ -92,7 +99,7 @@ impl Sifter<'_> {
         if !self.reads_inodes() {
             return Ok((vec![Found::without_paths(inos)], inos.len()));
         }
-        let batches: Vec<_> = inos.chunks(BATCH).map(|inos| resolve(core, inos, self)).collect();
+        let batches: Vec<_> = inos.chunks(BATCH).map(|inos| vouched(core, inos, self)).collect();
         let mut batches = stream::iter(batches).buffered(AT_ONCE);
         let (mut all, mut sifted, mut bytes) = (Vec::new(), 0, 0);
         // After a batch that ended early, the next would leave a gap.
@@ -109,6 +116,31 @@ impl Sifter<'_> {
         }
         Ok((all, sifted))
     }
+}
+
+/// Like [`resolve`], less what is covered.
+async fn vouched(core: &Metered, inos: &[Ino], sifter: &Sifter<'_>) -> Result<(Found, usize)> {
+    let mut restarts = 0;
+    while restarts <= core.settings.search_restarts {
+        let (found, resolved) = resolve(core, inos, sifter).await?;
+        let (mut found, astray) = sifter.caller.covered.vouch_for(found).await?;
+        if sifter.needs_paths() && !sifter.paths {
+            found = Found::without_paths(&Vec::from_iter(found.hits.iter().map(|(ino, _)| *ino)));
+        }
+        match astray {
+            None => return Ok((found, resolved)),
+            Some(astray) if astray.hit > inos[0] => {
+                return Ok((found, inos.partition_point(|ino| *ino < astray.hit)));
+            }
+            Some(Astray { cover: Some(_), .. }) => {}
+            // Following the way has made any other node commit its change to it. But the change may be ours.
+            Some(_) => {
+                core.sync().await?;
+                restarts += 1;
+            }
+        }
+    }
+    Err(Error::Retry)
 }
 
 /// The hits that still exist, and that the caller may know of, among the first so many of `inos`.

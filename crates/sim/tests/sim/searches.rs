@@ -1,7 +1,7 @@
 //! Searches whose blocks are freed and rewritten under them.
 
 use shoal_env::Mark;
-use shoal_format::Ptr;
+use shoal_format::{Filter, Ptr};
 use shoal_node::Query;
 use shoal_sim::model::Op;
 
@@ -103,5 +103,72 @@ fn file_data_that_looks_like_the_index_block_which_it_replaced_is_not_believed()
         });
         assert!(reader.process.count(Mark::SearchRestarted) > 0);
         assert_eq!(hits.unwrap().iter().map(|hit| hit.ino).collect::<Vec<_>>(), [sought]);
+    });
+}
+
+/// To the search, the page is reused and comes back twice over, as an equal one does that is written to the same address.
+#[test]
+fn a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between() {
+    const NAME: &str = "Zq7-sought";
+    play(0..3, unaided(), async |cluster, [writer, reader]| {
+        let sought = tagged_file(&writer, NAME).await;
+        let mut far = sought;
+        for i in 0..200 {
+            far = writer.create(Ino::ROOT, &format!("f{i}"), FileType::Regular).await.unwrap();
+        }
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+
+        let medium = cluster.medium(0);
+        let all = (0..medium.size()).step_by(SECTOR as usize).map(|at| (at, sector(&medium, at)));
+        let has_name = |bytes: &[u8]| bytes.windows(NAME.len()).any(|it| it == NAME.as_bytes());
+        let sectors =
+            Vec::from_iter(all.filter(|(_, bytes)| *bytes != [0; SECTOR as usize] && has_name(bytes)));
+        let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
+            for round in 1..=2 {
+                let intact =
+                    Vec::from_iter(sectors.iter().filter(|(at, bytes)| sector(&medium, *at) == *bytes));
+                intact.iter().for_each(|(at, _)| medium.write(*at, &[0xa5; SECTOR as usize]).unwrap());
+                reader.process.relieve();
+                while reader.process.count(Mark::SearchRestarted) < round {
+                    cluster.world.step().await;
+                }
+                reader.process.strike(Blow::Pause(LONG));
+                intact.iter().for_each(|(at, bytes)| medium.write(*at, bytes).unwrap());
+                if round == 1 {
+                    writer.write(far, 0, "changed".into()).await.unwrap();
+                    writer.sync().await.unwrap();
+                    drained(cluster).await;
+                }
+            }
+            reader.process.relieve();
+        });
+        assert_eq!(Vec::from_iter(hits.unwrap().iter().map(|hit| hit.ino)), [sought]);
+    });
+}
+
+#[test]
+fn not_by_itself_leaps_over_the_numbers_of_deleted_files() {
+    let shape = Shape { settings: Settings::default(), disk_bytes: 1 << 30, ..small() };
+    play(0..1, shape, async |cluster, [writer, reader]| {
+        let first = tagged_file(&writer, "first").await;
+        for _ in 0..50_000 {
+            writer.create(Ino::ROOT, "brief", FileType::Regular).await.unwrap();
+            writer.call(Op::Unlink((Ino::ROOT, "brief".into()))).await.unwrap();
+        }
+        writer.sync().await.unwrap();
+        drained(cluster).await;
+        // A leap must not pass over a file that only the searching node has yet.
+        let last = tagged_file(&writer, "last").await;
+        for node in [&writer, &reader] {
+            let (mut search, mut found) =
+                (node.node.search(Query::new(Filter::parse("not a=y").unwrap())), Vec::new());
+            while let Some(hits) = search.next().await.unwrap() {
+                found.extend(hits.iter().map(|hit| hit.ino));
+            }
+            let cost = search.cost().await;
+            assert!(found == [first, last] && cost.messages < 40, "{found:?} {cost:?}");
+            writer.sync().await.unwrap();
+        }
     });
 }

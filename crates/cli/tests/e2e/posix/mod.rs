@@ -157,6 +157,7 @@ scenarios! {
         modes_sticky_and_setgid_directories_and_acls_are_enforced: "--nodes 2",
         a_search_shows_what_its_caller_could_find: "--nodes 2",
         a_container_finds_only_what_it_could_and_its_capabilities_count_only_there: "--nodes 2 --servers 1",
+        a_cover_hides_its_directory_wherever_another_node_moves_that: "--nodes 2 --servers 1",
     }
     deep {
         gigabytes_of_paths_take_little_memory: "--nodes 2 --servers 1",

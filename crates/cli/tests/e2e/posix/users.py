@@ -148,3 +148,20 @@ def a_container_finds_only_what_it_could_and_its_capabilities_count_only_there()
     listing = "getfattr --absolute-names -m - /data/open/file"
     for wrapper, is_shown in ("chroot .", True), (without_capabilities, False), ("unshare -Ur chroot .", False):
         same((wrapper, "trusted.secret" in jailed("ours", wrapper, listing)), (wrapper, is_shown))
+
+
+def a_cover_hides_its_directory_wherever_another_node_moves_that():
+    os.makedirs(f"{A}/above/masked"), os.mkdir(f"{A}/open")
+    for name in "above/masked/secret", "above/masked/linked", "plain":
+        write(f"{A}/{name}"), os.setxattr(f"{A}/{name}", "user.tag.k", b"v")
+    os.link(f"{A}/above/masked/linked", f"{A}/open/link")
+    shutil.copy(shutil.which("shoal"), "shoal")
+    as_ann = f"setpriv --reuid {ANN} --regid {ANN} --clear-groups"
+    # The last leaves a decoy where the cover was.
+    moves = ["true", "mv above moved", "mv moved/masked moved/renamed", "mv moved/renamed open; mkdir moved/renamed"]
+    for caller in as_ann, f"{as_ann} unshare -Ur":
+        looks = f"{caller} ./shoal search {A} k=v; {caller} ./shoal search {A} k=v --count; {caller} ./shoal tags {A}"
+        script = f"mount -t tmpfs none {A}/above/masked; " + "; ".join(f"(cd {B}; {move}; sync .); {looks}" for move in moves)
+        found = subprocess.check_output(["unshare", "-m", "sh", "-ec", script], text=True).split()
+        same(found, ["open/link", "plain", "2", "2", "k"] * len(moves))
+        os.rename(f"{B}/moved", f"{B}/above"), os.rename(f"{B}/open/renamed", f"{B}/above/masked"), os.rmdir(f"{B}/above/renamed")
