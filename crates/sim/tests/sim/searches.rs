@@ -3,6 +3,7 @@
 use shoal_env::Mark;
 use shoal_format::{Filter, Ptr};
 use shoal_node::Query;
+use shoal_server::Work;
 use shoal_sim::model::Op;
 
 use super::*;
@@ -110,40 +111,40 @@ fn file_data_that_looks_like_the_index_block_which_it_replaced_is_not_believed()
 #[test]
 fn a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between() {
     const NAME: &str = "Zq7-sought";
-    play(0..3, unaided(), async |cluster, [writer, reader]| {
+    let mut shape = unaided();
+    shape.settings.rest_time = LONG;
+    play(0..3, shape, async |cluster, [writer, reader]| {
+        let merged = || cluster.until("merged", |status| status.backlog.runs == 0);
+        cluster.hold(Work::Compacting, true);
         let sought = tagged_file(&writer, NAME).await;
         let mut far = sought;
         for i in 0..200 {
             far = writer.create(Ino::ROOT, &format!("f{i}"), FileType::Regular).await.unwrap();
         }
         writer.sync().await.unwrap();
-        drained(cluster).await;
+        merged().await;
 
         let medium = cluster.medium(0);
         let all = (0..medium.size()).step_by(SECTOR as usize).map(|at| (at, sector(&medium, at)));
         let has_name = |bytes: &[u8]| bytes.windows(NAME.len()).any(|it| it == NAME.as_bytes());
         let sectors =
             Vec::from_iter(all.filter(|(_, bytes)| *bytes != [0; SECTOR as usize] && has_name(bytes)));
+        // With no index to read, the search gets its view at once. Its read of the page is held up.
+        sever(cluster, reader.process.machine, cluster.stores());
         let (hits, ()) = futures::join!(reader.search(tag("a=x")), async {
-            for round in 1..=2 {
-                let intact =
-                    Vec::from_iter(sectors.iter().filter(|(at, bytes)| sector(&medium, *at) == *bytes));
-                intact.iter().for_each(|(at, _)| medium.write(*at, &[0xa5; SECTOR as usize]).unwrap());
-                reader.process.relieve();
-                while reader.process.count(Mark::SearchRestarted) < round {
-                    cluster.world.step().await;
-                }
-                reader.process.strike(Blow::Pause(LONG));
-                intact.iter().for_each(|(at, bytes)| medium.write(*at, bytes).unwrap());
-                if round == 1 {
-                    writer.write(far, 0, "changed".into()).await.unwrap();
-                    writer.sync().await.unwrap();
-                    drained(cluster).await;
-                }
+            cluster.world.sleep(SECOND / 10).await;
+            writer.write(far, 0, "changed".into()).await.unwrap();
+            writer.sync().await.unwrap();
+            merged().await;
+            sectors.iter().for_each(|(at, _)| medium.write(*at, &[0xa5; SECTOR as usize]).unwrap());
+            cluster.world.heal();
+            while reader.process.count(Mark::SearchRestarted) < 2 {
+                cluster.world.step().await;
             }
-            reader.process.relieve();
+            sectors.iter().for_each(|(at, bytes)| medium.write(*at, bytes).unwrap());
         });
         assert_eq!(Vec::from_iter(hits.unwrap().iter().map(|hit| hit.ino)), [sought]);
+        cluster.hold(Work::Compacting, false);
     });
 }
 
