@@ -13,7 +13,7 @@ use shoal_format::journal::{self, Batch, HORIZON_OFFSETS, Horizon, JournalPos, T
 use shoal_format::limits::SECTOR;
 use shoal_format::state::State;
 use shoal_format::superblock::{
-    self, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
+    self, CheckpointIndex, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
 };
 use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId, codec};
 
@@ -278,10 +278,15 @@ async fn read_checkpoint(
         bad_copies.extend(bad.map(|ptr| format!("the checkpoint block at {ptr:?}")));
         contents
     };
-    let index = note(read_twins(volume, superblock.checkpoint).await?);
-    let index: Vec<[Ptr; 2]> = codec::decode(&index, "checkpoint index")?;
-    let blocks = try_join_all(index.into_iter().map(|twins| read_twins(volume, twins))).await?;
-    Ok(State::from_checkpoint(&blocks.into_iter().map(note).collect::<Vec<_>>().concat())?)
+    let mut bytes = note(read_twins(volume, superblock.checkpoint).await?).to_vec();
+    loop {
+        let CheckpointIndex { blocks, is_of_index } = CheckpointIndex::decode(&bytes)?;
+        let blocks = try_join_all(blocks.into_iter().map(|twins| read_twins(volume, twins))).await?;
+        bytes = blocks.into_iter().map(&mut note).collect::<Vec<_>>().concat();
+        if !is_of_index {
+            return Ok(State::from_checkpoint(&bytes)?);
+        }
+    }
 }
 
 /// A block that is kept twice, and the copy that is bad, if one is.

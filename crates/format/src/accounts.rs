@@ -176,6 +176,14 @@ impl Accounts {
                 self.turn_over(space)?;
                 self.checkpoint_areas[*area] = space.used.clone();
             }
+            Record::CheckpointResized { area, space } => {
+                let old =
+                    self.checkpoint_areas.get(*area).ok_or(Refusal("no such checkpoint area".into()))?;
+                all_within(&space.freed, old, "the checkpoint area")?;
+                self.turn_over(space)?;
+                self.checkpoint_areas[*area].remove_all(&space.freed);
+                self.checkpoint_areas[*area].insert_all(&space.used);
+            }
             Record::Checkpointing { under_way } => self.checkpointing = *under_way,
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
             Record::LongestLease { length } => self.longest_lease = *length,

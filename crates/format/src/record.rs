@@ -61,7 +61,7 @@ pub enum Record {
     },
     /// The free tree changes.
     Settled(Settlement),
-    /// A checkpoint area is replaced by a larger one.
+    /// A checkpoint area is replaced by a larger one. Format 7 has this in place of [`Record::CheckpointResized`].
     CheckpointGrown {
         area: usize,
         space: Turnover,
@@ -115,6 +115,11 @@ pub enum Record {
         name: String,
         token: u64,
     },
+    /// The area that holds no checkpoint gains space from the pool, or gives some up.
+    CheckpointResized {
+        area: usize,
+        space: Turnover,
+    },
 }
 
 impl Record {
@@ -127,6 +132,7 @@ impl Record {
             | Record::Compacted { space, .. }
             | Record::Reindexed { space, .. }
             | Record::CheckpointGrown { space, .. }
+            | Record::CheckpointResized { space, .. }
             | Record::Settled(Settlement { space, .. }) => Some(&space.freed),
             _ => None,
         }

@@ -144,6 +144,8 @@ settings! {
     backlog_runs: u64 = 12_000,
     /// Likewise for the bytes of items in those runs.
     backlog_bytes: u64 = 1024 * MIB,
+    /// Likewise for what the leader must remember of those runs: their ranges of keys. It is in every checkpoint.
+    backlog_state_bytes: u64 = 128 * MIB,
     /// Likewise for chunks not yet compacted. Searches are refused at the hard limit.
     backlog_chunks: u64 = 3000,
     /// Likewise for the entries in those chunks. At most half as many are compacted at once.
@@ -267,6 +269,7 @@ impl Settings {
             self.shard_bytes,
             self.backlog_runs,
             self.backlog_bytes,
+            self.backlog_state_bytes,
             self.backlog_chunks,
             self.backlog_entries,
             self.backlog_extents,

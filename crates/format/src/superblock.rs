@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::journal::{self, JournalPos};
 use crate::limits::{FORMAT_VERSION, OLDEST_FORMAT, SECTOR};
 use crate::note::{NOTE_BYTES, SPARE_DISK};
-use crate::{DiskAddr, Extent, Ptr, VolumeId, codec};
+use crate::{DiskAddr, Extent, Malformed, Ptr, VolumeId, codec};
 
 pub const LABEL_OFFSETS: [u64; 2] = [0, 64 << 10];
 pub const SUPERBLOCK_OFFSETS: [u64; 2] = [128 << 10, 192 << 10];
@@ -133,10 +133,31 @@ pub struct Superblock {
     pub generation: u64,
     /// Which of the [checkpoint areas](crate::accounts::Accounts::checkpoint_areas) holds the checkpoint.
     pub area: usize,
-    /// Two copies of a block that lists, as `Vec<[Ptr; 2]>`, two copies of each block of the encoded
-    /// [`State`](crate::state::State).
+    /// Two copies of a block that holds a [`CheckpointIndex`].
     pub checkpoint: [Ptr; 2],
     pub journal: JournalPos,
+}
+
+/// Lists two copies of each block of the encoded [`State`](crate::state::State), or of another index that is too long for one block.
+pub struct CheckpointIndex {
+    pub blocks: Vec<[Ptr; 2]>,
+    /// It is encoded as one more byte, after the list.
+    pub is_of_index: bool,
+}
+
+impl CheckpointIndex {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(&self.blocks);
+        bytes.extend(self.is_of_index.then_some(1));
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        match codec::decode_front(bytes, "checkpoint index")? {
+            (blocks, rest @ ([] | [1])) => Ok(Self { blocks, is_of_index: !rest.is_empty() }),
+            _ => Err(Malformed("checkpoint index")),
+        }
+    }
 }
 
 /// Why a sector is no label or superblock.

@@ -419,6 +419,8 @@ pub enum Call {
     /// Reading this key has failed. [`Reply::News`] once the leader has tried the damaged blocks again, and
     /// merged what waited for any that now read right. Damage that it didn't know of, it looks into.
     Recheck(Key),
+    /// [`Reply::News`], once there is [`Room`], or none is about to be made.
+    Room { is_deleting: bool },
     /// [`Reply::Matched`], as of the latest commit; [`Reply::Busy`]; or [`Reply::Done`] if the node must do it itself.
     Match(Matching),
     /// These directories and those above them, up to `top`. The view is as for [`Call::Locate`].
@@ -626,6 +628,14 @@ pub struct News {
     pub inodes: u64,
     /// The index of the last disk on which space is given out.
     pub last_disk: usize,
+    pub room: Room,
+}
+
+/// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Room {
+    pub adding: u64,
+    pub deleting: u64,
 }
 
 impl News {

@@ -62,6 +62,8 @@ pub struct MergeLimits {
     pub middle_bytes: u64,
     /// About the most leaves that are rewritten only because their changes have stopped coming.
     pub idle_leaves: u64,
+    /// The most leaves that are rewritten for less than a page of changes. The other such changes wait, whatever the above say.
+    pub most_leaves: u64,
 }
 
 /// What a merge goes through for a range that a run touches, besides its bytes. It may cost a whole leaf, or next to

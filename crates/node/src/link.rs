@@ -264,7 +264,9 @@ impl State {
             };
         }
         match (message, &reply) {
-            (ToServer::Call { call: Call::Recheck(_), .. }, Reply::News(news)) => self.hear(news.clone()),
+            (ToServer::Call { call: Call::Recheck(_) | Call::Room { .. }, .. }, Reply::News(news)) => {
+                self.hear(news.clone())
+            }
             (_, Reply::News(news)) => {
                 if !self.has_lease(self.env.now()) {
                     self.note_lapse();

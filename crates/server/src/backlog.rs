@@ -123,15 +123,18 @@ impl Backlog {
     pub fn news(&self) -> News {
         let published = self.published.read();
         let State { accounts, catalog, .. } = &published.state;
-        let reserve = self.allocator.reserve();
+        let budget = self.allocator.budget();
+        let reserve = budget.reserve();
         News {
             main: TreeUpdate(catalog.main.clone()),
             last_commit: catalog.last_commit,
             pressure: self.pressure(&published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
-            free_bytes: (accounts.free_bytes() + accounts.granted.bytes()).saturating_sub(reserve),
+            free_bytes: (accounts.free_bytes() + accounts.granted.bytes())
+                .saturating_sub(reserve + budget.owed()),
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
+            room: budget.room(),
         }
     }
     /// From 0 to [`News::STOP`].
@@ -146,7 +149,9 @@ impl Backlog {
         ));
         let resting = Load { count: self.resting(published), size: 0 };
         let of_resting = between(resting, Load { count: settings.backlog_extents, size: 1 }, settings);
-        waiting.max(of_resting).max(of_tiers(&published.state.catalog, settings))
+        let state = Load { count: 0, size: self.allocator.budget().sizes.runs };
+        let of_state = between(state, Load { count: 1, size: settings.backlog_state_bytes }, settings);
+        waiting.max(of_resting).max(of_state).max(of_tiers(&published.state.catalog, settings))
     }
 
     /// The pieces of freed space that have yet to reach the free tree. They are all in memory, and in each
@@ -206,6 +211,12 @@ impl Backlog {
                         Work::Merging,
                     )
                 },
+                limit(
+                    "backlog_state_bytes",
+                    self.allocator.budget().sizes.runs,
+                    settings.backlog_state_bytes,
+                    Work::Merging,
+                ),
             ],
             refuses_searches: refuses_searches(published, settings),
         }

@@ -121,7 +121,7 @@ impl Leader {
         let rewrite_checkpoint = had_head_start || !bad_copies.is_empty() || state.accounts.checkpointing;
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
-        let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings));
+        let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings, holds));
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
         let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
@@ -277,6 +277,7 @@ impl Leader {
                 parts
                     .allocator
                     .lay_to_rest(records.iter().filter_map(Record::freed).chain(runs), parts.env.now());
+                parts.allocator.observe(records);
                 parts.members.observe(records);
             }
         };
@@ -287,10 +288,6 @@ impl Leader {
             published: published.clone(),
             journal: journal.clone(),
             notes: notes.clone(),
-        };
-        let grow = {
-            let (allocator, pause) = (allocator.clone(), settings.lease);
-            move |area, old, bytes| space::grow_checkpoint_area(allocator.clone(), area, old, bytes, pause)
         };
         let settler = Settler {
             env: env.clone(),
@@ -310,7 +307,10 @@ impl Leader {
             env.start(locks::LANE, locks.clone().run()),
             env.start(locks::LANE, parts.spreader.clone().run()),
             env.start(Lane::Prompt, space::add_disks(parts.disk_adder.clone())),
-            env.start(Lane::Bulk, checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, grow)),
+            env.start(
+                Lane::Bulk,
+                checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, allocator.clone()),
+            ),
             env.start(Lane::Bulk, space::settle(settler)),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),

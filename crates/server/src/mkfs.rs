@@ -35,7 +35,7 @@ pub async fn mkfs_for(
 
     let mut pool = state.accounts.pool.clone();
     let mut carve = |bytes| ExtentSet::from_iter(pool.take_front(bytes));
-    let areas = [carve(checkpoint::area_for(SECTOR as usize)), carve(checkpoint::area_for(SECTOR as usize))];
+    let areas = [carve(checkpoint::area_for(SECTOR)), carve(checkpoint::area_for(SECTOR))];
     let mut writer = BlockWriter::new(&volume, Arc::new(Area::new(carve(SECTOR))), Packing::Aligned);
     let root = Inode { uid, gid, ..Inode::new(FileType::Directory, 0o755, env.wall_time()) };
     let (key, root) = (Key::inode(Ino::ROOT).encode(), root.encode());

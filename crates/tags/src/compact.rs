@@ -27,7 +27,7 @@ const READ_AHEAD: usize = 512;
 const BATCH: u64 = 4096;
 /// So many bytes of a tag count as one more entry, so that a slice of long values takes no longer than
 /// any other, and little more space.
-const ENTRY_BYTES: usize = 8;
+pub const ENTRY_BYTES: usize = 8;
 /// But that cuts no slice below this. Each costs flushes, and must move something for them.
 const FEWEST_ENTRIES: u64 = 32;
 

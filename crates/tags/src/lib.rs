@@ -19,7 +19,7 @@ mod tournament;
 mod write;
 
 pub use clause::Clause;
-pub use compact::compact_slice;
+pub use compact::{ENTRY_BYTES, compact_slice};
 pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};
 pub use terms::{Piece, Terms, is_wide};

@@ -228,8 +228,15 @@ impl Archive {
     fn job(&self, shards: Vec<Arc<Shard>>, runs: Vec<RunShare>, upto: CommitNo) -> MergeJob {
         let Settings { page_bytes, shard_bytes, deferral, .. } = self.settings;
         let (middle_bytes, idle_leaves) = (4 * shard_bytes, 2 * shard_bytes / page_bytes);
-        let limits =
-            MergeLimits { page_bytes, shard_bytes, more_shards: 16, deferral, middle_bytes, idle_leaves };
+        let limits = MergeLimits {
+            page_bytes,
+            shard_bytes,
+            more_shards: 16,
+            deferral,
+            middle_bytes,
+            idle_leaves,
+            most_leaves: u64::MAX,
+        };
         MergeJob { shards, runs, upto, retry: Vec::new(), examine: Vec::new(), limits }
     }
 

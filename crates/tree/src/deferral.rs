@@ -8,6 +8,12 @@
 //!
 //! Names and inodes are measured apart. New names go where the last ones went, so `r` is shared among the leaves
 //! that have some. A retag is no likelier to hit one leaf than its neighbour, so `r` is shared among them all.
+//!
+//! A leaf is freed only once its merge is published. So a job may rewrite no more of them than there is space for, and the
+//! changes for the rest wait too.
+
+use std::cmp::Reverse;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use shoal_format::Ptr;
 use shoal_format::settings::Deferral;
@@ -34,7 +40,6 @@ pub struct Candidate {
     pub has_only_names: bool,
 }
 
-#[derive(Clone, Copy)]
 pub struct Policy {
     deferral: Deferral,
     page_bytes: usize,
@@ -44,10 +49,12 @@ pub struct Policy {
     /// The chance that a leaf whose changes have stopped coming is rewritten in this merge, and not a later one.
     drain: f64,
     salt: u64,
+    /// How many more candidates may be rewritten, by all parts of the job together.
+    leaves_left: AtomicU64,
 }
 
 impl Policy {
-    pub fn new(old: Option<Middle>, limits: &MergeLimits) -> Self {
+    pub fn new(old: Option<Middle>, limits: &MergeLimits, most_leaves: u64) -> Self {
         let share = |most: u64, had: u64| most as f64 / had.max(1) as f64;
         let inodes_wait = old.is_some_and(|old| !old.has_only_names);
         Self {
@@ -57,12 +64,13 @@ impl Policy {
             room: share(limits.middle_bytes, old.map_or(0, |old| old.bytes)),
             drain: share(limits.idle_leaves, old.map_or(0, |old| old.leaves)),
             salt: old.map_or(0, |old| old.root.sum),
+            leaves_left: most_leaves.into(),
         }
     }
 
     /// Whether a leaf with so many bytes of changes is a candidate.
     pub fn is_little(&self, bytes: usize) -> bool {
-        self.deferral != Deferral::Never && (1..self.page_bytes).contains(&bytes)
+        (1..self.page_bytes).contains(&bytes)
     }
 
     /// The places, in order, of the candidates that are to wait. `parent` has `children` leaves in all.
@@ -86,8 +94,20 @@ impl Policy {
             let chance = (mixed >> 40) as f64 / f64::from(1 << 24);
             let is_too_early = (leaf.bytes as f64) < if leaf.has_only_names { for_names } else { for_inodes };
             let is_left_for_later = leaf.new_count == 0 && 1.0 - chance > self.drain;
-            chance < self.room && (is_too_early || is_left_for_later || self.deferral == Deferral::Always)
+            let is_worth_it = match self.deferral {
+                Deferral::Never => false,
+                Deferral::ByCost => is_too_early || is_left_for_later,
+                Deferral::Always => true,
+            };
+            chance < self.room && is_worth_it
         };
-        candidates.iter().filter(waits).map(|leaf| leaf.place).collect()
+        let (waiting, mut due): (Vec<_>, Vec<_>) = candidates.iter().partition(waits);
+        let take = |left: u64| Some(left.saturating_sub(due.len() as u64));
+        let allowed = self.leaves_left.fetch_update(Relaxed, Relaxed, take).expect("it always changes");
+        due.sort_by_key(|leaf| Reverse(leaf.bytes));
+        let put_off = due.into_iter().skip(allowed as usize);
+        let mut places = Vec::from_iter(waiting.into_iter().chain(put_off).map(|leaf| leaf.place));
+        places.sort_unstable();
+        places
     }
 }

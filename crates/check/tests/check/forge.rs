@@ -263,8 +263,15 @@ impl Forge {
         });
         let runs = runs.filter(|share| !share.touches.is_empty()).collect();
         let (shard_bytes, middle_bytes, idle_leaves) = (4 * page_bytes, u64::MAX, u64::MAX);
-        let limits =
-            MergeLimits { page_bytes, shard_bytes, more_shards, deferral, middle_bytes, idle_leaves };
+        let limits = MergeLimits {
+            page_bytes,
+            shard_bytes,
+            more_shards,
+            deferral,
+            middle_bytes,
+            idle_leaves,
+            most_leaves: u64::MAX,
+        };
         let (retry, examine) = Default::default();
         let job = MergeJob { shards: vec![shard], runs, upto: catalog.last_commit, retry, examine, limits };
         let merging = shoal_tree::merge(&self.env, &self.volume, pool, &job);

@@ -14,7 +14,8 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, codec, journal};
 use crate::harness::Scratch;
 
 const DISK: u64 = 2 << 50;
-const LEFT: u64 = 64 << 20;
+/// Half of it all is the reserve.
+const LEFT: u64 = 512 << 20;
 
 /// Journals a record by which a checkpoint's area takes all but the last of each disk.
 fn hoard(config: &Config) -> shoal_disk::Result<()> {

@@ -6,6 +6,7 @@
 mod fit;
 mod holes;
 mod inos;
+mod room;
 
 use std::sync::Arc;
 
@@ -78,6 +79,8 @@ pub enum Shortfall {
         /// It would be shorter but for another operation's item in the open set.
         is_for_others: bool,
     },
+    /// To merge the changes: see [`room`].
+    Room,
 }
 
 impl State {
@@ -220,6 +223,7 @@ impl Core {
             Shortfall::Log { crumb, is_for_others } => {
                 (Wish::Grant(SpaceUse::Log, crumb), Wish::Grant(SpaceUse::Deleting, crumb), is_for_others)
             }
+            Shortfall::Room => return self.get_room(effect).await,
         };
         if self.ask(usual).await? {
             return Ok(());

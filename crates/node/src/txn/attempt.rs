@@ -56,7 +56,11 @@ impl<'a> Txn<'a> {
         let (used, written) =
             (self.used.iter().map(|(keys, _)| keys), self.writes.iter().map(|(key, _)| key));
         self.state.rings.yield_to(used, written);
-        self.finish(effect, output?)
+        let output = output?;
+        if !self.writes.is_empty() {
+            self.state.check_room(effect)?;
+        }
+        self.finish(effect, output)
     }
 
     fn finish<T>(&mut self, effect: Effect, output: T) -> Step<T> {

@@ -21,7 +21,9 @@ use tracing::error;
 use super::Compactor;
 use super::slices::{Job, compact};
 use crate::backlog::{self, Load, most_inputs};
+use crate::journal::overlap;
 use crate::pace::{Work, look_interval};
+use crate::space::Need;
 
 /// For so long a lane starts slices without waiting for the last to be published. A failover loses at
 /// most this and one slice, and a purge or a rebuild waits no longer for the lane.
@@ -35,6 +37,10 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
         compactor.compacted.when(|| tier == 0 || !due_jobs(&compactor, tier).is_empty()).await;
         let working = compactor.reindexer.compactions.read().await;
         let jobs = due_jobs(&compactor, tier);
+        // One that stopped half way would keep the space that it had taken.
+        let budget = compactor.tools.allocator.budget();
+        let can_finish = |job: &Job| job.begun || job.space_needed(&budget) <= budget.spare(Need::Compacting);
+        let jobs = Vec::from_iter(jobs.into_iter().take_while(can_finish));
         let Some((oldest, newest)) =
             jobs.first().zip(jobs.last()).filter(|_| !compactor.tools.holds.holds(Work::Compacting))
         else {
@@ -87,7 +93,14 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
         let is_due = published.oldest_chunk().is_some_and(is_old)
             || published.chunks() as u64 >= settings.compact_max_chunks
             || backlog::of_chunks(&published, settings) > 0;
-        if is_due { share_out(of_tier(catalog, 0), settings) } else { Vec::new() }
+        let budget = compactor.tools.allocator.budget();
+        let mut spare = Some(budget.spare(Need::Compacting));
+        let fits = |chunk: &&SortedFile| {
+            spare = spare.and_then(|spare| spare.checked_sub(overlap(chunk.bodies())));
+            spare.is_some()
+        };
+        let chunks = of_tier(catalog, 0).take_while(fits);
+        if is_due || budget.is_short() { share_out(chunks, settings) } else { Vec::new() }
     } else {
         let ready = of_tier(catalog, tier).take_while(|file| !file.is_unfinished());
         let job = Job::of(ready.take(most_inputs(settings) as usize));

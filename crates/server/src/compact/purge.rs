@@ -15,6 +15,7 @@ use super::Compactor;
 use super::slices::{Job, compact};
 use crate::backlog::TIERS;
 use crate::pace::Work;
+use crate::space::Need;
 
 /// The index is at rest when nothing has been added for this many times `compact_delay`.
 const REST_DELAYS: u32 = 16;
@@ -52,15 +53,18 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
         let catalog = &compactor.tools.published.read().state.catalog;
         (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
     };
+    let mut unchanged = (tags(), env.now());
     loop {
-        let before = tags();
-        if wish.stands() {
-            env.sleep(settings.heartbeat).await;
-        } else {
-            _ = env.timeout(REST_DELAYS * delay, wish.changed.when(|| wish.stands())).await;
+        env.sleep(settings.heartbeat).await;
+        if tags() != unchanged.0 {
+            unchanged = (tags(), env.now());
         }
-        let is_wished = wish.stands();
-        let is_due = || is_free(&compactor) && (is_wished || tags() == before && is_mostly_dead(&compactor));
+        let (is_wished, is_at_rest) = (wish.stands(), env.now() - unchanged.1 >= REST_DELAYS * delay);
+        let is_due = || {
+            is_free(&compactor)
+                && (is_wished || is_at_rest && is_mostly_dead(&compactor) || would_make_room(&compactor))
+                && everything(&compactor).map_or(is_wished, |job| can_finish(&compactor, &job))
+        };
         if !is_due() {
             continue;
         }
@@ -101,6 +105,23 @@ fn is_mostly_dead(compactor: &Compactor) -> bool {
         (segments().map(|s| s.entries).sum(), segments().map(|s| s.removals).sum());
     // Each removal takes an addition with it.
     files.iter().all(is_in_a_lane) && 4 * removals >= entries
+}
+
+/// Deleting a tagged file adds entries about as large as the tags that it frees. So on a full volume only a purge makes room.
+fn would_make_room(compactor: &Compactor) -> bool {
+    let budget = compactor.tools.allocator.budget();
+    let dead_bytes = || {
+        let files = &compactor.tools.published.read().state.catalog.files;
+        let segments = files.iter().filter(|file| is_in_a_lane(file)).flat_map(SortedFile::segments);
+        segments.map(|it| it.space.bytes() / it.entries.max(1) * it.removals).sum::<u64>()
+    };
+    // The less room deleting has, the less a purge need give.
+    budget.is_short() && dead_bytes() > (budget.spare(Need::Deleting) / 2).max(budget.reserve() / 64)
+}
+
+fn can_finish(compactor: &Compactor, job: &Job) -> bool {
+    let budget = compactor.tools.allocator.budget();
+    job.space_needed(&budget) <= budget.spare(Need::Compacting)
 }
 
 /// `None` unless there are two files or more.

@@ -21,10 +21,12 @@ use shoal_format::catalog::{Body, Segment, SortedFile, clip};
 use shoal_format::record::{Record, Refusal, Slice, Turnover};
 use shoal_format::work::{self, CompactJob, Product, Sliced};
 use shoal_format::{CommitNo, ExtentSet, Settings};
+use shoal_tags::ENTRY_BYTES;
 
 use super::{Compactor, Tools};
+use crate::journal::overlap;
 use crate::pace::{Work, keep_to};
-use crate::space::{Loan, Need};
+use crate::space::{Budget, Loan, Need};
 use crate::workers::{Done, Receipt};
 
 /// The most slices that share a flush.
@@ -57,6 +59,12 @@ impl Job {
     pub fn rest_of(file: &SortedFile) -> Self {
         let SortedFile { first, last, .. } = *file;
         Job { first, last, inputs: file.inputs.clone(), begun: true }
+    }
+
+    /// The most space that it holds beyond what its inputs take.
+    pub fn space_needed(&self, budget: &Budget) -> u64 {
+        let all: u64 = self.inputs.iter().flatten().map(|segment| segment.space.bytes()).sum();
+        all.min(overlap(&self.inputs) + budget.segment_bytes())
     }
 
     /// Moves on past a slice, as the catalog will when that is published.
@@ -106,7 +114,8 @@ async fn write(
         let started = env.now();
         let start = |job: &Job| {
             env.mark(Mark::CompactionBegun);
-            let (workers, entries) = (&compactor.tools.workers, settings.compact_slice_entries);
+            let most = compactor.tools.allocator.budget().segment_bytes() / ENTRY_BYTES as u64;
+            let (workers, entries) = (&compactor.tools.workers, settings.compact_slice_entries.min(most));
             let mut slot = if compactor.tools.allocator.is_short() {
                 workers.take_leader()
             } else {
@@ -130,7 +139,9 @@ async fn write(
         }
         jobs.retain(|job| !job.inputs.is_empty());
         // When space is short, the next slice may need what this one frees.
-        let must_wait = compactor.tools.allocator.is_low() || compactor.tools.holds.holds(Work::Compacting);
+        let must_wait = compactor.tools.allocator.is_low()
+            || compactor.tools.allocator.is_short()
+            || compactor.tools.holds.holds(Work::Compacting);
         if jobs.is_empty() || must_wait || env.now() >= end {
             return Ok(());
         }

@@ -6,23 +6,35 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_disk::{Area, BlockWriter, Caching, Packing, Result, Volume};
+use shoal_disk::{Area, BlockWriter, Caching, Error, Packing, Result, Volume};
 use shoal_env::{Env, Mark};
 use shoal_format::journal::JournalPos;
-use shoal_format::limits::MIN_LOG_EXTENT;
+use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::Record;
-use shoal_format::superblock::{self, SUPERBLOCK_OFFSETS, Superblock};
-use shoal_format::{DiskAddr, ExtentSet, Settings, codec};
+use shoal_format::superblock::{self, CheckpointIndex, SUPERBLOCK_OFFSETS, Superblock};
+use shoal_format::{DiskAddr, ExtentSet, Ptr, Settings, codec};
+use tracing::warn;
 
 use super::{Journal, Notes};
 use crate::view;
 
-/// Small beside an area's extents, so that little is lost at the end of each.
+/// Small beside a large extent, so that little is lost at the end of each.
 const BLOCK_BYTES: usize = 32 << 10;
+/// For an area that is in fragments. It fits a sector even if it doesn't compress.
+const SHORT_BLOCK_BYTES: usize = SECTOR as usize - 1;
 
 /// An area of this size holds both copies of `state_bytes`, even if they don't compress.
-pub fn area_for(state_bytes: usize) -> u64 {
-    (state_bytes as u64 * 5 / 2).next_multiple_of(MIN_LOG_EXTENT) + MIN_LOG_EXTENT
+pub fn area_for(state_bytes: u64) -> u64 {
+    (state_bytes * 5 / 2).next_multiple_of(MIN_LOG_EXTENT) + MIN_LOG_EXTENT
+}
+
+/// Where the areas get their space.
+pub trait Areas {
+    /// Brings an area nearer to the size that suits `state_bytes`, if it can. True if it has changed.
+    fn fit(&self, area: usize, state_bytes: u64) -> impl Future<Output = Result<bool>> + Send;
+
+    /// Returns once an area is far too large, and its space is wanted.
+    fn wanted_back(&self) -> impl Future<Output = ()> + Send;
 }
 
 pub struct Checkpointer {
@@ -34,16 +46,20 @@ pub struct Checkpointer {
     pub notes: Arc<Notes>,
 }
 
-/// `grow` tries to replace an area, which has the given space, with one of so many bytes.
-pub async fn keep_up<Growing: Future<Output = Result<()>>>(
+pub async fn keep_up(
     checkpointer: Checkpointer,
     mut current: Superblock,
     mut at_once: bool,
-    grow: impl Fn(usize, ExtentSet, u64) -> Growing,
+    areas: impl Areas,
 ) -> Result<()> {
+    let Checkpointer { env, settings, volume, .. } = &checkpointer;
     loop {
-        if !at_once {
-            checkpointer.journal.checkpoint_due(checkpointer.settings.backlog_extents / 2).await;
+        if !std::mem::replace(&mut at_once, true) {
+            tokio::select! {
+                biased;
+                () = checkpointer.journal.checkpoint_due(settings.backlog_extents / 2) => {}
+                () = areas.wanted_back() => {}
+            }
         }
         if !checkpointer.journal.ahead(|accounts| accounts.checkpointing).0 {
             note(&checkpointer.journal, true).await;
@@ -54,12 +70,21 @@ pub async fn keep_up<Growing: Future<Output = Result<()>>>(
             (published.state.clone(), published.journal_end)
         };
         let (encoded, space) = (Bytes::from(codec::encode(&state)), &state.accounts.checkpoint_areas[area]);
-        if space.bytes() < area_for(encoded.len()) {
-            grow(area, space.clone(), area_for(encoded.len() * 2)).await?;
+        if areas.fit(area, encoded.len() as u64).await? {
             continue;
         }
-        checkpointer.env.mark(Mark::CheckpointBegun);
-        current = write(&checkpointer.volume, encoded, space, area, current.generation + 1, journal).await?;
+        env.mark(Mark::CheckpointBegun);
+        // Most states compress, so an area that is too small by the rule is worth a try.
+        current = match write(volume, encoded, space, area, current.generation + 1, journal).await {
+            Err(Error::NoSpace) => {
+                warn!(
+                    "no room for a larger checkpoint; commits may stall until more is merged or a disk is added"
+                );
+                env.sleep(settings.heartbeat * 4).await;
+                continue;
+            }
+            written => written?,
+        };
         // The checkpoint stands for the batches before it, and so this must say all that they did.
         checkpointer.notes.write_now(&checkpointer.published).await?;
         install(&checkpointer.volume, &current).await?;
@@ -84,24 +109,40 @@ pub async fn write(
     generation: u64,
     journal: JournalPos,
 ) -> Result<Superblock> {
-    let space = Arc::new(Area::new(space.clone()));
-    let mut index = vec![Vec::new(); state.len().div_ceil(BLOCK_BYTES)];
-    // One copy after the other, so that they share no sector.
-    for _copy in 0..2 {
-        let mut writer = BlockWriter::new(volume, space.clone(), Packing::Tight);
-        for (block, twins) in state.chunks(BLOCK_BYTES).zip(&mut index) {
-            twins.push(writer.put(state.slice_ref(block), Caching::Skip).await?);
-        }
-        writer.finish().await?;
-    }
-    let index =
-        Bytes::from(codec::encode(&index.iter().map(|twins| [twins[0], twins[1]]).collect::<Vec<_>>()));
-    let mut writer = BlockWriter::new(volume, space, Packing::Aligned);
-    let checkpoint =
-        [writer.put(index.clone(), Caching::Skip).await?, writer.put(index, Caching::Skip).await?];
-    writer.finish().await?;
+    let mut checkpoint = write_blocks(volume, state.clone(), space, BLOCK_BYTES).await;
     volume.flush().await?;
-    Ok(Superblock { volume: volume.id(), generation, area, checkpoint, journal })
+    if let Err(Error::NoSpace) = checkpoint {
+        checkpoint = write_blocks(volume, state, space, SHORT_BLOCK_BYTES).await;
+        volume.flush().await?;
+    }
+    Ok(Superblock { volume: volume.id(), generation, area, checkpoint: checkpoint?, journal })
+}
+
+/// Writes `bytes`, then their index, and so on until an index fits one block.
+async fn write_blocks(
+    volume: &Volume,
+    mut bytes: Bytes,
+    space: &ExtentSet,
+    block_bytes: usize,
+) -> Result<[Ptr; 2]> {
+    let (space, mut is_of_index) = (Arc::new(Area::new(space.clone())), false);
+    loop {
+        let mut copies = [Vec::new(), Vec::new()];
+        // One after the other, so that they share no sector.
+        for copy in &mut copies {
+            let mut writer = BlockWriter::new(volume, space.clone(), Packing::Tight);
+            for block in bytes.chunks(block_bytes) {
+                copy.push(writer.put(bytes.slice_ref(block), Caching::Skip).await?);
+            }
+            writer.finish().await?;
+        }
+        let blocks = Vec::from_iter(copies[0].iter().zip(&copies[1]).map(|(one, other)| [*one, *other]));
+        if let (true, [top]) = (is_of_index, &blocks[..]) {
+            return Ok(*top);
+        }
+        bytes = CheckpointIndex { blocks, is_of_index }.encode().into();
+        is_of_index = true;
+    }
 }
 
 /// Makes a checkpoint the volume's.

@@ -10,6 +10,7 @@
 
 pub mod checkpoint;
 mod notes;
+mod sizes;
 mod write;
 
 use std::collections::VecDeque;
@@ -24,6 +25,8 @@ use shoal_format::record::{Record, Refusal};
 use shoal_format::state::State;
 
 pub use self::notes::Notes;
+use self::sizes::Scales;
+pub use self::sizes::{Sizes, overlap};
 pub use self::write::{Witness, Writer, write_batches};
 
 pub struct Journal {
@@ -39,6 +42,7 @@ pub struct Journal {
 struct Queue {
     /// With every queued record applied.
     ahead: State,
+    scales: Scales,
     /// Each with its bytes, and the room that was promised to it.
     records: VecDeque<(Record, Vec<u8>, u64)>,
     /// The most that the records not yet written can take in the ring.
@@ -69,6 +73,7 @@ impl Journal {
     pub fn new(volume: &Volume, ahead: State, start: JournalPos, end: JournalPos) -> Self {
         let (records, promised, appended, durable, extents, wanted_start, is_closed) = Default::default();
         let queue = Queue {
+            scales: Scales::new(&ahead.catalog),
             ahead,
             records,
             promised,
@@ -100,6 +105,12 @@ impl Journal {
         (look(&queue.ahead.accounts), queue.appended)
     }
 
+    /// Of the state as it will be.
+    pub fn sizes(&self) -> Sizes {
+        let queue = self.queue.lock();
+        queue.scales.read(&queue.ahead)
+    }
+
     /// Queues a record, and looks at the accounts just after it. If this future is dropped, the
     /// record was not queued.
     pub async fn enqueue<T>(
@@ -111,11 +122,14 @@ impl Journal {
         if encoded.len() as u64 > self.max_record() {
             return Err(Refusal(format!("a record of {} bytes is too long for the journal", encoded.len())));
         }
-        // A checkpoint may need a record before it can make room, so the last of the ring is its own.
-        let kept = if matches!(record, Record::CheckpointGrown { .. } | Record::Checkpointing { .. }) {
-            0
-        } else {
-            self.ring_bytes / 4
+        // A checkpoint may need records before it can make room, so the last of the ring is its own. Before that comes
+        // a part for whatever could give it space.
+        let kept = match record {
+            Record::CheckpointResized { .. } | Record::Checkpointing { .. } => 0,
+            Record::Committed { .. } | Record::SpaceGranted { .. } | Record::InodesGranted { .. } => {
+                self.ring_bytes / 4
+            }
+            _ => self.ring_bytes / 16,
         };
         let mut waiting = Some((record, encoded));
         let queued = self.advanced.until(|| {
@@ -128,6 +142,7 @@ impl Journal {
             }
             let (record, encoded) = waiting.take()?;
             Some(queue.ahead.apply(&record).map(|_| {
+                queue.scales.note(&record, &queue.ahead.catalog);
                 queue.records.push_back((record, encoded, needed));
                 queue.promised += needed;
                 queue.appended.0 += 1;

@@ -5,6 +5,7 @@
 //!
 //! Invariants: no two jobs have the same shard; and a shard stays its job's until the result is durable.
 
+mod affordable;
 mod damage;
 mod plan;
 mod schedule;

@@ -13,7 +13,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_disk::Result;
 use shoal_env::{Instant, Lane, Mark, Task};
-use shoal_format::limits::SECTOR;
 use shoal_format::settings::Deferral;
 use shoal_format::shard::{self, Shard};
 use shoal_format::status::ShardStatus;
@@ -21,6 +20,7 @@ use shoal_format::work::{MergeJob, MergeLimits};
 use shoal_format::{CommitNo, Ino, Key, KeyRange, TreeVersion};
 use tracing::{error, warn};
 
+use super::affordable::Affordable;
 use super::plan::{Backlog, Plan, cut_last};
 use super::{Merger, Setback, Tools, middle_bytes};
 use crate::pace::{Work, look_interval};
@@ -30,6 +30,8 @@ const MOST_SHARDS: u64 = 256;
 /// New inodes get a new shard for every `shard_bytes` over this. A file is a few hundred bytes, but nodes take
 /// numbers well ahead of using them, so such a shard fills over several merges.
 const BYTES_PER_INODE: u64 = 64;
+/// After so many halvings, a job of one run has few leaves left to put off.
+const FEWEST_LEAVES: u32 = 12;
 
 /// What the scheduler remembers of a shard.
 #[derive(Clone)]
@@ -81,6 +83,11 @@ pub async fn run(merger: Arc<Merger>) -> Result<()> {
     }
 }
 
+/// Whether its middle level has changes that damage doesn't hold there.
+fn can_drain(shard: &Shard) -> bool {
+    shard.middle.is_some_and(|middle| middle.leaves > 0)
+}
+
 impl Scheduler {
     fn turn(&mut self) {
         let merger = self.merger.clone();
@@ -108,6 +115,8 @@ impl Scheduler {
                     due.push((None, place));
                 } else if is_old || is_early {
                     due.push((track.oldest, place));
+                } else if is_short && can_drain(&self.backlog.main.shards[place]) {
+                    due.push((Some(self.backlog.last_commit.next()), place));
                 }
             }
             due.sort_unstable();
@@ -123,7 +132,7 @@ impl Scheduler {
 
     /// Takes in what has become durable. True if the backlog is half way to slowing writers.
     fn catch_up(&mut self, now: Instant) -> bool {
-        let (Tools { settings, published, .. }, backlog) = (&self.merger.tools, &mut self.backlog);
+        let (Tools { settings, published, journal, .. }, backlog) = (&self.merger.tools, &mut self.backlog);
         let unmerged_bytes = {
             let state = &published.read().state;
             backlog.runs.extend(state.catalog.runs_after(backlog.last_commit).cloned());
@@ -154,7 +163,9 @@ impl Scheduler {
             track.is_busy = self.busy.iter().any(|keys| keys.contains(&shard.keys.start));
             self.tracks.insert(shard.keys.start.clone(), track);
         }
-        backlog.runs.len() as u64 > settings.backlog_runs / 2 || unmerged_bytes > settings.backlog_bytes / 2
+        backlog.runs.len() as u64 > settings.backlog_runs / 2
+            || unmerged_bytes > settings.backlog_bytes / 2
+            || journal.sizes().runs > settings.backlog_state_bytes / 2
     }
 
     fn track(&self, place: usize) -> &Track {
@@ -255,14 +266,16 @@ impl Scheduler {
 
     fn start_if_possible(&mut self, place: usize, now: Instant, is_short: bool) {
         let merger = self.merger.clone();
-        let Tools { env, settings, workers, .. } = &merger.tools;
+        let Tools { env, settings, workers, allocator, journal, .. } = &merger.tools;
         // On a full volume, the next job may need what this one frees.
         let must_wait = now < self.paid_until || is_short && !self.running.is_empty();
         if must_wait || !self.is_free(place, now) || !workers.has_room() {
             return;
         }
         let retry = merger.requests.lock().retry.clone();
-        let mut budget = (2 * settings.shard_bytes) >> self.track(place).halvings;
+        let (space, halvings) =
+            (Affordable::new(allocator.budget(), journal.max_record()), self.track(place).halvings);
+        let mut budget = (2 * settings.shard_bytes).min(space.run_bytes()) >> halvings;
         if settings.merge_bytes_per_s > 0 {
             budget = budget.min(settings.merge_bytes_per_s);
         }
@@ -271,10 +284,17 @@ impl Scheduler {
             let plan = self.backlog.plan(places, budget, settings.page_bytes, &retry)?;
             plan.places.clone().all(|place| self.is_free(place, now)).then_some(plan)
         });
-        let Some(Plan { places, runs, upto, bytes }) = plan else { return };
+        // A middle level is rewritten whole by every merge, so it must not outgrow the space there is for that.
+        let shard = &self.backlog.main.shards[place];
+        let is_draining = is_short
+            && can_drain(shard)
+            && !self.has_errand(shard)
+            && (self.track(place).oldest.is_none() || middle_bytes(shard) > space.middle_bytes());
+        let draining = || Plan { places: place..place + 1, runs: Vec::new(), upto: shard.through, bytes: 0 };
+        let Some(Plan { places, runs, upto, bytes }) = is_draining.then(draining).or(plan) else { return };
         let shards = self.backlog.main.shards[places.clone()].to_vec();
         let has_errand = shards.iter().any(|shard| self.has_errand(shard));
-        if runs.is_empty() && shards.len() == 1 && !has_errand {
+        if runs.is_empty() && shards.len() == 1 && !has_errand && !is_draining {
             return;
         }
         let slot = if is_short || has_errand || shards.iter().any(|shard| !shard.is_healthy()) {
@@ -296,25 +316,34 @@ impl Scheduler {
             let cost = Duration::from_secs_f64(bytes as f64 / settings.merge_bytes_per_s as f64);
             self.paid_until = now + cost;
         }
-        let job = MergeJob { shards, runs, upto, retry, examine, limits: self.limits(is_short) };
+        let rewritten = bytes + shards.iter().map(|shard| middle_bytes(shard)).sum::<u64>();
+        let limits = self.limits(&space, (space.leaves(rewritten) >> halvings).max(1), is_short, is_draining);
+        let job = MergeJob { shards, runs, upto, retry, examine, limits };
         let (based_on, earliest, count) = (self.backlog.main.version, self.paid_until, job.runs.len());
         self.tracks.range_mut(keys.clone()).for_each(|(_, track)| track.server = Some(slot.address()));
         let merger = merger.clone();
         self.launch(keys, count, async move { merger.carry_out(slot, job, based_on, earliest).await });
     }
 
-    /// On a full volume all that can wait does, in a middle level so small that the reserve can still rewrite it.
+    /// On a full volume all that can wait does, and jobs that take no runs then drain the middle level, some leaves at a time.
     /// Taking fewer runs would not help with one that is scattered widely.
-    fn limits(&self, is_short: bool) -> MergeLimits {
-        let Tools { settings, allocator, .. } = &self.merger.tools;
-        let affordable = allocator.reserve() / 4 / settings.page_bytes.max(SECTOR);
-        MergeLimits {
+    fn limits(&self, space: &Affordable, most_leaves: u64, is_short: bool, is_draining: bool) -> MergeLimits {
+        let settings = &self.merger.tools.settings;
+        let usual = MergeLimits {
             page_bytes: settings.page_bytes,
             shard_bytes: settings.shard_bytes,
             more_shards: if is_short { 0 } else { self.spare_shards() },
             deferral: if is_short { Deferral::Always } else { settings.deferral },
-            middle_bytes: (4 * settings.shard_bytes).min(affordable * settings.page_bytes),
-            idle_leaves: (2 * settings.shard_bytes / settings.page_bytes).clamp(1, affordable),
+            middle_bytes: (4 * settings.shard_bytes).min(space.middle_bytes()),
+            idle_leaves: (2 * settings.shard_bytes).min(space.middle_bytes()).div_ceil(settings.page_bytes),
+            most_leaves,
+        };
+        // Idle leaves are drawn by chance, so enough are asked for that some are.
+        let idle_leaves = most_leaves.max(32);
+        if is_draining {
+            MergeLimits { deferral: Deferral::ByCost, middle_bytes: u64::MAX, idle_leaves, ..usual }
+        } else {
+            usual
         }
     }
 
@@ -346,15 +375,17 @@ impl Scheduler {
         self.busy.retain(|busy| *busy != keys);
         let Err(Setback::Failed(why)) = outcome? else { return Ok(()) };
         let first = keys.start.ino;
-        if runs > 1 {
-            warn!("a merge of {runs} runs into the shard from inode {first} failed: {why}; trying fewer");
+        let can_do_less =
+            runs > 1 || self.tracks.range(keys.clone()).any(|(_, track)| track.halvings < FEWEST_LEAVES);
+        if can_do_less {
+            warn!("a merge of {runs} runs into the shard from inode {first} failed: {why}; trying less");
             env.mark(Mark::MergeRoundShrunk);
         } else {
             error!("the shard from inode {first} can't be merged: {why}; the backlog will grow");
         }
         for (_, track) in self.tracks.range_mut(keys) {
             track.halvings = (track.halvings + 2).min(u64::BITS - 1);
-            track.not_before = env.now() + if runs > 1 { Duration::ZERO } else { settings.lease };
+            track.not_before = env.now() + if can_do_less { Duration::ZERO } else { settings.lease };
         }
         Ok(())
     }

@@ -54,6 +54,10 @@ impl Session<'_> {
                 compact::examine(&parts.compactor, ptr);
                 Ok(Reply::Done)
             }
+            Call::Room { is_deleting } => {
+                space::wait_for_room(&parts.allocator, is_deleting).await;
+                Ok(Reply::News(parts.backlog.news()))
+            }
             Call::Recheck(key) => {
                 parts.merger.recheck(key).await.map_err(broken)?;
                 Ok(Reply::News(parts.backlog.news()))

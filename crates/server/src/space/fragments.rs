@@ -73,7 +73,7 @@ pub async fn sweep_pool(settler: &Settler) -> Result<()> {
             let mut borrowed = Vec::new();
             // Never the last of the pool, for which some can't wait.
             while borrowed.len() < AT_ONCE
-                && pool.large_bytes() >= allocator.reserve + DISCARD_BYTES
+                && pool.large_bytes() >= pool.reserve + DISCARD_BYTES
                 && let Some(extent) = fragments.pop_old()
             {
                 borrowed.extend(pool.take_within(extent));

@@ -90,8 +90,8 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 state.resting.pop_front();
             }
             let pool = &mut state.pool;
-            let is_low = pool.is_out_of_large && pool.large_bytes() < 2 * allocator.reserve;
-            let fragments = if is_low { RESERVES_IN_FRAGMENTS * allocator.reserve / SECTOR } else { 0 };
+            let is_low = pool.is_out_of_large && pool.large_bytes() < 2 * pool.reserve;
+            let fragments = if is_low { RESERVES_IN_FRAGMENTS * pool.reserve / SECTOR } else { 0 };
             let most_extents = settings.pool_extents.max(fragments) as usize;
             let room = limit.saturating_sub(waiting.spilled.len());
             waiting.spilled.insert_all(&pool.take_excess(most_extents, 3 * allocator.target, room));

@@ -1,17 +1,15 @@
-//! Gives space to a node, a helping server or a checkpoint. A node's call that is sent again gets the same answer.
+//! Gives space to a node or a helping server. A node's call that is sent again gets the same answer.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_disk::Error;
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
-use shoal_format::record::{Record, Refusal, Turnover};
+use shoal_format::record::{Record, Refusal};
 use shoal_format::wire::{Reply, SpaceCall, SpaceUse};
 use shoal_format::work::SPACE_CLASSES;
 use shoal_format::{ExtentSet, Incarnation};
-use tracing::warn;
 
 use super::{Allocator, Loan, Need};
 
@@ -19,6 +17,7 @@ use super::{Allocator, Loan, Need};
 const GRANT_EXTENTS: usize = 256;
 /// How long a grant waits for the space that merges and compactions have borrowed.
 const PATIENCE: Duration = Duration::from_secs(10);
+const LOOK: Duration = Duration::from_millis(50);
 
 /// Grants a node space, journalled before the node hears of it.
 pub async fn grant(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
@@ -46,49 +45,86 @@ async fn unheard(allocator: &Allocator, to: Incarnation, call: SpaceCall) -> Opt
 
 async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
     let SpaceCall { purpose, heard, bytes, crumb, is_loan } = call;
-    let need = match purpose {
-        SpaceUse::Data if is_loan => Need::Deleting,
-        SpaceUse::Data => Need::Data,
-        SpaceUse::Log => Need::Log,
-        SpaceUse::Deleting => Need::Deleting,
+    let is_deleting = match purpose {
+        SpaceUse::Data => is_loan,
+        SpaceUse::Log => false,
+        SpaceUse::Deleting => true,
         SpaceUse::Helping => return Err(Refusal("a node asks for a server's space".into())),
     };
-    let loan = Loan::new(allocator, need);
-    let bytes = bytes.min(largest_grant(allocator)).max(if is_loan { SECTOR } else { MIN_LOG_EXTENT });
     let least = crumb.clamp(SECTOR, MIN_LOG_EXTENT).next_multiple_of(SECTOR);
-    let mut gathered = Err(Error::NoSpace);
-    if purpose != SpaceUse::Data && !allocator.state.lock().pool.is_fragmented() {
-        gathered = loan.gather(bytes, MIN_LOG_EXTENT, GRANT_EXTENTS).await;
+    let (began, env) = (allocator.env.now(), &allocator.env);
+    loop {
+        let need = match purpose {
+            _ if is_deleting => allocator.budget().need_of_deleting(),
+            SpaceUse::Data => Need::Data,
+            _ => Need::Log,
+        };
+        let bytes = bytes.min(largest_grant(allocator)).max(if is_loan { SECTOR } else { MIN_LOG_EXTENT });
+        let loan = Loan::new(allocator, need);
+        let is_within_budget = match gather(&loan, purpose, bytes, least).await {
+            Ok(space) => {
+                let granted = Record::SpaceGranted { to, purpose, earlier: heard, space: space.clone() };
+                return loan.spend(&space, granted).await.map(|()| Reply::Space(space));
+            }
+            Err(lack) => lack == Lack::AtHand,
+        };
+        drop(loan);
+        // Waiting doesn't join fragments up.
+        if is_within_budget && least > SECTOR || !is_worth_waiting(allocator, is_deleting, began) {
+            env.mark(Mark::VolumeFull);
+            return Ok(Reply::Full);
+        }
+        env.sleep(LOOK).await;
     }
-    if gathered.is_err() {
-        gathered = loan.gather(bytes, least, GRANT_EXTENTS).await;
-    }
-    let deadline = allocator.env.now() + PATIENCE;
-    while gathered.is_err() && least == SECTOR && is_only_in_use(allocator) && allocator.env.now() < deadline
-    {
-        allocator.env.sleep(PATIENCE / 200).await;
-        gathered = loan.gather(bytes, least, GRANT_EXTENTS).await;
-    }
-    let Ok(space) = gathered else {
-        allocator.env.mark(Mark::VolumeFull);
-        return Ok(Reply::Full);
-    };
-    loan.spend(&space, Record::SpaceGranted { to, purpose, earlier: heard, space: space.clone() }).await?;
-    Ok(Reply::Space(space))
 }
 
-/// Whether there is plenty of free space that the pool will soon have. A merge holds the new pages as well as the
-/// old until it is done, and on a small volume that can be all the rest.
-fn is_only_in_use(allocator: &Allocator) -> bool {
-    let (free, _) = allocator.journal.ahead(|accounts| accounts.free_bytes());
-    free > allocator.reserve + allocator.reserve / 2
+#[derive(PartialEq)]
+enum Lack {
+    InBudget,
+    AtHand,
+}
+
+async fn gather(loan: &Loan, purpose: SpaceUse, bytes: u64, least: u64) -> Result<ExtentSet, Lack> {
+    let spare = || loan.allocator.budget().spare(loan.need) / SECTOR * SECTOR;
+    let bytes = Some(bytes.min(spare())).filter(|bytes| *bytes >= least).ok_or(Lack::InBudget)?;
+    let mut gathered = None;
+    if purpose != SpaceUse::Data
+        && bytes >= MIN_LOG_EXTENT
+        && !loan.allocator.state.lock().pool.is_fragmented()
+    {
+        gathered = loan.gather(bytes, MIN_LOG_EXTENT, GRANT_EXTENTS).await.ok();
+    }
+    if gathered.is_none() {
+        gathered = loan.gather(bytes, least, GRANT_EXTENTS).await.ok();
+    }
+    // Others may have waited for the same settlement, and been given what was spare.
+    gathered.ok_or(Lack::AtHand).and_then(|space| if spare() > 0 { Ok(space) } else { Err(Lack::InBudget) })
+}
+
+/// Returns once a node may make changes, or there is no more hope of that.
+pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
+    let began = allocator.env.now();
+    while let room = allocator.budget().room()
+        && (if is_deleting { room.deleting } else { room.adding }) == 0
+    {
+        if !is_worth_waiting(allocator, is_deleting, began) {
+            return allocator.env.mark(Mark::VolumeFull);
+        }
+        allocator.env.sleep(LOOK).await;
+    }
+}
+
+/// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
+/// A deletion waits for as long as any work is being done, since it has no other way out.
+fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, since: Instant) -> bool {
+    is_deleting && allocator.is_at_work()
+        || allocator.budget().is_room_coming() && allocator.env.now() < since + PATIENCE
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.
 fn largest_grant(allocator: &Allocator) -> u64 {
-    let (free, members) =
-        allocator.journal.ahead(|accounts| (accounts.free_bytes(), accounts.members.len())).0;
-    let share = free.saturating_sub(allocator.reserve) / (8 * members.max(1) as u64);
+    let budget = allocator.budget();
+    let share = budget.spare(Need::Data) / (8 * budget.sizes.members.max(1));
     share.min(allocator.target / 8).max(MIN_LOG_EXTENT)
 }
 
@@ -108,7 +144,8 @@ pub async fn restock(
     if !excess.is_empty() {
         journal.enqueue(Record::SpaceReturned { by: to, space: excess }, |_| ()).await?;
     }
-    let (loan, most_bytes) = (Loan::new(allocator, Need::Helping), largest_grant(allocator));
+    let most_bytes = if allocator.budget().is_short() { 0 } else { largest_grant(allocator) };
+    let loan = Loan::new(allocator, Need::Helping);
     let most_extents = (journal.max_record() / 128) as usize;
     let mut space = ExtentSet::default();
     for (class, bytes) in bytes.into_iter().enumerate() {
@@ -121,28 +158,4 @@ pub async fn restock(
         loan.spend(&space, Record::SpaceGranted { to, purpose, earlier, space: space.clone() }).await?;
     }
     Ok(space)
-}
-
-/// Replaces a checkpoint area with one of about `bytes`. If there is no room, it only waits for `pause`.
-pub async fn grow_checkpoint_area(
-    allocator: Arc<Allocator>,
-    area: usize,
-    old: ExtentSet,
-    bytes: u64,
-    pause: Duration,
-) -> shoal_disk::Result<()> {
-    let loan = Loan::new(&allocator, Need::Checkpoint);
-    match loan.gather(bytes, MIN_LOG_EXTENT, usize::MAX).await {
-        Ok(used) if used.bytes() >= bytes / 2 => {
-            let space = Turnover::from_pool(used.clone(), old);
-            Ok(loan.spend(&used, Record::CheckpointGrown { area, space }).await?)
-        }
-        Ok(_) | Err(Error::NoSpace) => {
-            warn!("no room for a larger checkpoint; commits will stall unless files are deleted");
-            drop(loan);
-            allocator.env.sleep(pause).await;
-            Ok(())
-        }
-        Err(error) => Err(error),
-    }
 }

@@ -4,6 +4,8 @@
 //! journal record. A crash in between thus leaks nothing.
 
 mod adding;
+mod areas;
+mod budget;
 mod fragments;
 mod free_tree;
 mod grants;
@@ -15,6 +17,7 @@ mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -26,14 +29,19 @@ use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
 
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
+pub use self::budget::Budget;
+use self::budget::{MIN_RESERVE, reserve_of};
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
-pub use self::grants::{class_lengths, grant, grow_checkpoint_area, restock};
+pub use self::grants::{class_lengths, grant, restock, wait_for_room};
 pub use self::pool::{Need, Pool, Resort};
 use crate::journal::{Journal, Ticket};
+use crate::pace::{Holds, Work};
 
-/// Enough for a few nodes to delete, and for that to be merged, on the smallest volume.
-const MIN_RESERVE: u64 = 8 << 20;
+/// Compaction counts as under way for so long after a slice. Chunks wait for less, and so does a purge when space is short.
+const LULL: Duration = Duration::from_secs(2);
+/// A merge has many writers, each of which takes its next extent whole. One gets this share of the pool at most.
+const WRITERS: u64 = 128;
 /// Settlements that find little, for which a borrower waits before it concludes that the volume is full.
 const TRIES: u64 = 3;
 
@@ -43,7 +51,8 @@ pub struct Allocator {
     state: Mutex<State>,
     /// The bytes of large extents that the pool should have.
     target: u64,
-    reserve: u64,
+    page_bytes: u64,
+    holds: Holds,
     /// Somebody wants a settlement, or one has finished.
     wanted: Signal,
     settled: Signal,
@@ -61,13 +70,22 @@ struct State {
     /// How many settlements there have been, and how many of them found plenty in the free tree.
     settlements: u64,
     refills: u64,
+    /// When a merge, and a slice of a compaction, were last published.
+    merged: Instant,
+    compacted: Instant,
 }
 
 impl Allocator {
-    pub fn new(env: &Env, journal: Arc<Journal>, accounts: &Accounts, settings: &Settings) -> Self {
+    pub fn new(
+        env: &Env,
+        journal: Arc<Journal>,
+        accounts: &Accounts,
+        settings: &Settings,
+        holds: &Holds,
+    ) -> Self {
         let now = env.now();
         let target = settings.pool_bytes.max(4 * MIN_RESERVE);
-        let reserve = (accounts.extent.bytes() / 12).clamp(MIN_RESERVE, target / 4);
+        let reserve = reserve_of(accounts.extent.bytes()).min(target / 4);
         let resting = [(now, accounts.resting.clone())].into();
         let state = State {
             pool: Pool::new(&accounts.pool, reserve),
@@ -77,30 +95,53 @@ impl Allocator {
             pinned: false,
             settlements: 0,
             refills: 0,
+            merged: now,
+            compacted: now,
         };
         Self {
             env: env.clone(),
             journal,
             state: Mutex::new(state),
             target,
-            reserve,
+            page_bytes: settings.page_bytes,
+            holds: holds.clone(),
             wanted: Signal::default(),
             settled: Signal::default(),
         }
     }
 
-    /// What is kept from files, so that deleting, merging and compacting work on a full volume.
-    pub fn reserve(&self) -> u64 {
-        self.reserve
+    pub fn budget(&self) -> Budget {
+        let (sizes, compacted) = (self.journal.sizes(), self.state.lock().compacted);
+        let can_compact = self.holds.holds(Work::Compacting) || self.env.now() < compacted + LULL;
+        Budget { sizes, page_bytes: self.page_bytes, is_stalled: !sizes.can_merge && !can_compact }
+    }
+
+    /// For each batch that is published.
+    pub fn observe(&self, records: &[Record]) {
+        for record in records {
+            match record {
+                Record::Merged { .. } => self.state.lock().merged = self.env.now(),
+                Record::Compacted { .. } => self.state.lock().compacted = self.env.now(),
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether merges or compactions are being published, which may give space back.
+    fn is_at_work(&self) -> bool {
+        let state = self.state.lock();
+        self.env.now() < state.merged.max(state.compacted) + LULL
     }
 
     pub fn is_low(&self) -> bool {
-        self.state.lock().pool.bytes() < self.reserve + self.reserve / 2
+        let pool = &self.state.lock().pool;
+        pool.bytes() < pool.reserve + pool.reserve / 2
     }
 
-    /// Whether the pool is low because the volume is nearly full, and not just until its next refill.
+    /// Whether the volume is nearly full, and the pool not just low until its next refill.
     pub fn is_short(&self) -> bool {
-        self.is_low() && self.journal.ahead(|accounts| accounts.free_tree_bytes).0 < self.target
+        self.budget().is_short()
+            || self.is_low() && self.journal.ahead(|accounts| accounts.free_tree_bytes).0 < self.target
     }
 
     /// Keeps what is freed from now on out of use, unless the volume runs short. One at a time.
@@ -111,7 +152,10 @@ impl Allocator {
 
     /// Takes in a new disk's space. A settlement then spills what is too much.
     pub fn deposit(&self, space: Extent) {
-        self.state.lock().pool.insert(space);
+        let reserve = self.budget().reserve().min(self.target / 4);
+        let pool = &mut self.state.lock().pool;
+        pool.reserve = reserve;
+        pool.insert(space);
     }
 
     /// Whether much may be resting on purpose, however fast settlements are.
@@ -148,7 +192,11 @@ impl Loan {
     }
 
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {
-        self.borrow(|pool| pool.take(self.need, resort, least, most))
+        self.borrow(|pool| {
+            let is_one_of_many = matches!(self.need, Need::Merging | Need::Compacting);
+            let share = (pool.bytes() / WRITERS / SECTOR * SECTOR).max(least);
+            pool.take(self.need, resort, least, if is_one_of_many { most.min(share) } else { most })
+        })
     }
 
     fn borrow<T: IntoIterator<Item = Extent> + Clone>(&self, take: impl FnOnce(&mut Pool) -> T) -> T {
@@ -170,10 +218,9 @@ impl Loan {
         let wanted = |space: &ExtentSet| (bytes - space.bytes()).next_multiple_of(SECTOR).max(least);
         let mut space = ExtentSet::default();
         space.insert(self.take(least, wanted(&space)).await?);
-        let resort = if self.need == Need::Checkpoint { Resort::Last } else { Resort::First };
         while space.bytes() < bytes
             && space.len() < most_extents
-            && let Some(more) = self.take_now(resort, least, wanted(&space))
+            && let Some(more) = self.take_now(Resort::First, least, wanted(&space))
         {
             space.insert(more);
         }

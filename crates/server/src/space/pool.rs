@@ -18,6 +18,8 @@ pub enum Need {
     /// And for data that replaces as much.
     Deleting,
     Compacting,
+    /// See [`Budget::need_of_deleting`](super::Budget::need_of_deleting).
+    DeletingLast,
     Merging,
     Checkpoint,
     FreeTree,
@@ -25,12 +27,13 @@ pub enum Need {
 
 impl Need {
     /// The sixteenths of the reserve that it must leave: in all, and in large extents.
-    fn leaves(self) -> (u64, u64) {
+    pub(super) fn leaves(self) -> (u64, u64) {
         match self {
             Need::Data | Need::Helping => (16, 16),
             Need::Log => (16, 10),
             Need::Deleting => (8, 6),
-            Need::Compacting => (5, 4),
+            Need::Compacting => (6, 4),
+            Need::DeletingLast => (3, 2),
             Need::Merging => (2, 2),
             Need::Checkpoint => (1, 0),
             Need::FreeTree => (0, 0),
@@ -57,7 +60,8 @@ pub struct Pool {
     /// For each disk, its extents by length.
     by_size: Vec<BTreeSet<(u64, DiskAddr)>>,
     large_bytes: u64,
-    reserve: u64,
+    /// The part of the reserve that is kept at hand.
+    pub reserve: u64,
     /// Whoever fills the pool has no more large extents to put in it.
     pub is_out_of_large: bool,
     /// Disks take turns.

@@ -112,3 +112,31 @@ fn the_checker_reads_a_backlog_of_runs_side_by_side() {
         cluster.hold(Work::Merging, false);
     });
 }
+
+/// Makes so many commits, each of which has long names in fifty directories, and so adds some 28 KB to the state.
+pub async fn scatter(node: &Client, commits: u64) {
+    let mut dirs = Vec::new();
+    for dir in 0..100 {
+        dirs.push(node.create(Ino::ROOT, &format!("d{dir}"), FileType::Directory).await.unwrap());
+    }
+    for commit in 0..commits {
+        for dir in dirs.iter().step_by(2) {
+            let name = String::from_iter((0..15).map(|part| hashed((commit << 32) + (dir.0 << 4) + part)));
+            node.create(*dir, &name, FileType::Regular).await.unwrap();
+        }
+        node.sync().await.unwrap();
+    }
+}
+
+#[test]
+fn the_size_of_the_state_stops_writers() {
+    let settings = Settings { backlog_state_bytes: 100 << 10, ..Settings::default() };
+    play(0..1, Shape { settings, disk_bytes: 1 << 30, ..small() }, async |cluster, [writer]| {
+        cluster.hold(Work::Merging, true);
+        let mut writing = pin!(scatter(&writer, 40));
+        assert!(cluster.outside.env().timeout(60 * SECOND, &mut writing).await.is_err());
+        assert!(shoal_format::codec::size(&state(cluster).await) < 400 << 10);
+        cluster.hold(Work::Merging, false);
+        cluster.promptly("the stopped writer", writing).await;
+    });
+}

@@ -1,7 +1,7 @@
 //! Power cuts while the state is being written.
 
 use shoal_env::Mark;
-use shoal_format::superblock::SUPERBLOCK_OFFSETS;
+use shoal_format::superblock::{CheckpointIndex, SUPERBLOCK_OFFSETS};
 use shoal_store::Store;
 
 use super::*;
@@ -46,5 +46,26 @@ fn one_superblock_is_in_doubt_at_a_time_and_never_names_a_checkpoint_that_is() {
             }
         }
         assert_eq!(doubted, SUPERBLOCK_OFFSETS.map(|offset| [offset]));
+    });
+}
+
+/// In single sectors, an index of one block lists only half a mebibyte.
+#[test]
+fn an_index_that_outgrows_its_block_has_another_above_it() {
+    let shape = Shape { settings: Settings::default(), disk_bytes: 128 << 20, ..small() };
+    play(0..1, shape, async |cluster, [node]| {
+        fragments::leave_single_sectors(cluster, &node).await;
+        cluster.hold(shoal_server::Work::Merging, true);
+        backlog::scatter(&node, 100).await;
+
+        let (env, leader) = (cluster.outside.env(), cluster.leader().await);
+        cluster.world.sleep(SECOND).await;
+        let volume = Volume::open(&cluster.devices(&env), Access::Observer, 0).await.unwrap();
+        let top = recover(&volume).await.unwrap().superblock.checkpoint[0];
+        let top = volume.read_block(top, shoal_disk::Caching::Skip).await.unwrap();
+        assert!(CheckpointIndex::decode(&top).unwrap().is_of_index);
+        leader.strike(Blow::PowerLoss);
+        cluster.check().await;
+        cluster.hold(shoal_server::Work::Merging, false);
     });
 }

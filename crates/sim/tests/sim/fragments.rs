@@ -10,7 +10,7 @@ fn usual(disk_bytes: u64) -> Shape {
 }
 
 /// Fills the volume with two files whose sectors alternate, and deletes one.
-async fn leave_single_sectors(cluster: &Cluster, node: &Client) {
+pub async fn leave_single_sectors(cluster: &Cluster, node: &Client) {
     let pair = [tagged_file(node, "odd").await, tagged_file(node, "even").await];
     cluster.judge.model.lock().may_be_full = true;
     let mut sector = 2;

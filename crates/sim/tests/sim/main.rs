@@ -11,6 +11,7 @@ mod compaction;
 mod crowds;
 mod failover;
 mod fencing;
+mod filling;
 mod followers;
 mod foresight;
 mod fragments;

@@ -120,7 +120,9 @@ impl<'a> Merge<'a> {
                 layers.iter().filter_map(|layer| layer.within(&shard.keys, &bounds)).collect();
             // With no upper bound the right edge is rewritten, so its underfull pages don't end up inside a joined tree.
             bounds.high.take_if(|_| self.shards.len() > 1 && shard.is_healthy());
-            let (segments, policy) = (points::segments(shard), Policy::new(shard.middle, &self.job.limits));
+            let most_leaves = self.job.limits.most_leaves.div_ceil(shards.len() as u64);
+            let (segments, policy) =
+                (points::segments(shard), Policy::new(shard.middle, &self.job.limits, most_leaves));
             let source = Arc::new(Source {
                 root,
                 bounds,

@@ -78,6 +78,7 @@ impl Subject {
             deferral: Deferral::Never,
             middle_bytes: u64::MAX,
             idle_leaves: 100,
+            most_leaves: u64::MAX,
         };
         let (catalog, model, ledger) = Default::default();
         Self { rig: Rig::new().await, limits, catalog, model, ledger }

@@ -1,0 +1,43 @@
+//! How much one job can do with the space that there is.
+//!
+//! A job frees nothing until it is published. Until then it needs room for the items of its runs and middle levels,
+//! which the [`Budget`] has kept for it, and for the leaves that it rewrites, of which it does as many as fit the rest.
+
+use shoal_format::limits::SECTOR;
+
+use crate::space::{Budget, Need};
+
+/// What a rewritten leaf can add to the job's record: the extents that it frees, and those that it takes.
+const RECORD_BYTES_PER_LEAF: u64 = 32;
+
+pub struct Affordable {
+    budget: Budget,
+    max_record: u64,
+}
+
+impl Affordable {
+    pub fn new(budget: Budget, max_record: u64) -> Self {
+        Self { budget, max_record }
+    }
+
+    /// The bytes of items that would take `space` in a tree.
+    fn items_in(&self, space: u64) -> u64 {
+        space / self.budget.in_tree(1024) * 1024
+    }
+
+    /// What a job may take in from runs.
+    pub fn run_bytes(&self) -> u64 {
+        self.items_in(self.budget.spare(Need::Merging) / 2)
+    }
+
+    /// The size of a middle level that the reserve can rewrite.
+    pub fn middle_bytes(&self) -> u64 {
+        self.items_in(self.budget.reserve() / 4)
+    }
+
+    /// For a job that writes items of so many bytes besides. A leaf may take its neighbour and its parent with it.
+    pub fn leaves(&self, item_bytes: u64) -> u64 {
+        let space = self.budget.spare(Need::Merging).saturating_sub(self.budget.in_tree(item_bytes));
+        (space / 2 / (self.budget.page_bytes + SECTOR)).min(self.max_record / RECORD_BYTES_PER_LEAF)
+    }
+}

@@ -1,0 +1,72 @@
+//! Keeps the checkpoints' areas at the size that the state needs. Extents of any length will do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_disk::Result;
+use shoal_format::ExtentSet;
+use shoal_format::limits::SECTOR;
+use shoal_format::record::{Record, Turnover};
+
+use super::{Allocator, Budget, Loan, Need};
+use crate::journal::checkpoint::{Areas, area_for};
+
+const LOOK: Duration = Duration::from_secs(1);
+
+/// The size beyond which an area is cut back, once space is short.
+fn ample(state_bytes: u64) -> u64 {
+    area_for(state_bytes + state_bytes / 2)
+}
+
+fn is_wanted_back(budget: &Budget, area_bytes: u64) -> bool {
+    budget.is_short() && area_bytes > ample(budget.sizes.state) + budget.reserve() / 16
+}
+
+impl Areas for Arc<Allocator> {
+    async fn fit(&self, area: usize, state_bytes: u64) -> Result<bool> {
+        let (old, budget) = (self.journal.ahead(|it| it.checkpoint_areas[area].clone()).0, self.budget());
+        // The record must fit the part of the journal that is kept for it.
+        let most_extents = (self.journal.max_record() / 64) as usize;
+        let (loan, mut space) = (Loan::new(self, Need::Checkpoint), Turnover::default());
+        if old.bytes() < area_for(state_bytes) {
+            let wanted = area_for(2 * state_bytes) - old.bytes();
+            let is_affordable = !budget.is_short() && wanted < budget.spare(Need::Data) / 4;
+            let wanted = if is_affordable { wanted } else { area_for(state_bytes) - old.bytes() };
+            space.used = loan.gather(wanted, SECTOR, most_extents).await.unwrap_or_default();
+            if space.used.bytes() < wanted {
+                // It can't wait for a settlement, but the next try may find more.
+                self.state.lock().starving = true;
+                self.wanted.raise();
+            }
+        } else if is_wanted_back(&budget, old.bytes()) {
+            let excess = old.bytes().saturating_sub(ample(budget.sizes.state.max(state_bytes)));
+            space.freed = smallest_of(&old, excess, most_extents);
+        }
+        let (used, is_changed) = (space.used.clone(), !space.used.is_empty() || !space.freed.is_empty());
+        if is_changed {
+            loan.spend(&used, Record::CheckpointResized { area, space }).await?;
+        }
+        Ok(is_changed)
+    }
+
+    async fn wanted_back(&self) {
+        loop {
+            self.env.sleep(LOOK).await;
+            let budget = self.budget();
+            if budget.sizes.checkpoint_areas.iter().any(|bytes| is_wanted_back(&budget, *bytes)) {
+                return;
+            }
+        }
+    }
+}
+
+fn smallest_of(area: &ExtentSet, mut bytes: u64, most_extents: usize) -> ExtentSet {
+    let mut extents = Vec::from_iter(area.iter());
+    extents.sort_by_key(|extent| extent.len);
+    let front = |mut extent: shoal_format::Extent| {
+        let front = extent.split_front(bytes);
+        bytes -= front.len;
+        front
+    };
+    extents.into_iter().take(most_extents).map(front).collect()
+}

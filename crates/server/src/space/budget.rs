@@ -1,0 +1,109 @@
+//! How much of the free space is spoken for.
+//!
+//! A commit is accepted long before its cost is paid: its items grow as they are merged, its tags are held twice while
+//! they are compacted, and its run is in both copies of both checkpoints. That much of the free space is *owed*. Whatever
+//! nodes are given leaves what is owed, and their part of the reserve besides. So the leader can always finish its work.
+//!
+//! A budget follows from the durable state alone, so a new leader or an added disk changes nobody's share.
+
+use shoal_format::limits::SECTOR;
+use shoal_format::wire::Room;
+
+use super::Need;
+use crate::journal::Sizes;
+use crate::journal::checkpoint::area_for;
+
+/// Enough for a few nodes to delete, and for that to be merged, on the smallest volume.
+pub const MIN_RESERVE: u64 = 8 << 20;
+const MAX_RESERVE: u64 = 512 << 20;
+/// What a node's commit may come to as long as there is any room at all.
+const LEAST_COMMIT: u64 = 256 << 10;
+/// Besides being merged, a byte of a commit can be in a chunk, and five times in the checkpoints' areas.
+const OTHER_COPIES: u64 = 6;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Budget {
+    pub sizes: Sizes,
+    pub page_bytes: u64,
+    /// Deleting waits for nothing, since no merge or compaction is about to make room for it.
+    pub is_stalled: bool,
+}
+
+/// What is kept from files, so that deleting, merging and compacting work on a full volume.
+pub fn reserve_of(volume_bytes: u64) -> u64 {
+    (volume_bytes / 12).clamp(MIN_RESERVE, MAX_RESERVE)
+}
+
+impl Budget {
+    pub fn reserve(&self) -> u64 {
+        reserve_of(self.sizes.volume)
+    }
+
+    /// What items of so many bytes take in a tree: pages are padded to sectors, and have others above them.
+    pub fn in_tree(&self, bytes: u64) -> u64 {
+        (bytes + bytes / 4).saturating_mul(self.page_bytes + SECTOR) / self.page_bytes
+    }
+
+    /// The most that one slice of a compaction should write. The smaller its segments, the less an index is owed.
+    pub fn segment_bytes(&self) -> u64 {
+        self.sizes.volume / 512
+    }
+
+    fn owed_to_checkpoints(&self) -> u64 {
+        self.sizes.checkpoint_areas.iter().map(|area| area_for(self.sizes.state).saturating_sub(*area)).sum()
+    }
+
+    fn owed_to_merges(&self) -> u64 {
+        self.in_tree(self.sizes.unmerged + self.sizes.middle)
+    }
+
+    pub fn owed(&self) -> u64 {
+        self.owed_to_checkpoints() + self.owed_to_merges() + self.sizes.index
+    }
+
+    /// What can be taken for `need`, and leave enough for all that gives space back to it.
+    pub fn spare(&self, need: Need) -> u64 {
+        let owed = match need {
+            Need::Data | Need::Log | Need::Helping | Need::Deleting => self.owed(),
+            Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
+            Need::Merging => self.owed_to_checkpoints(),
+            Need::Checkpoint | Need::FreeTree => 0,
+        };
+        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
+    }
+
+    /// Deleting has one more share, which no compaction can reach, for when nothing else would ever make room.
+    pub fn need_of_deleting(&self) -> Need {
+        if self.is_stalled && self.spare(Need::Deleting) < self.reserve() / 16 {
+            Need::DeletingLast
+        } else {
+            Need::Deleting
+        }
+    }
+
+    /// Whether files are about to be refused.
+    pub fn is_short(&self) -> bool {
+        self.spare(Need::Data) < self.reserve() / 2
+    }
+
+    /// Whether it would not be short, once the runs are merged.
+    pub fn is_room_coming(&self) -> bool {
+        let lasting = self.sizes.index.min(self.reserve() / 2);
+        self.sizes.free > self.reserve() + self.reserve() / 2 + lasting
+    }
+
+    /// A node may hold space from better times, and a run is smaller than what it comes to. So grants alone don't
+    /// keep commits within the budget.
+    pub fn room(&self) -> Room {
+        let weight = self.in_tree(1024) + OTHER_COPIES * 1024;
+        // A node has two sets of changes, and hears of the others' only later.
+        let share = |spare: u64| match spare {
+            0 => 0,
+            _ => (spare / 2 / self.sizes.members.max(1)).max(LEAST_COMMIT) / weight * 1024,
+        };
+        // Data can take all that is spare, and the items that point to it must still get in.
+        let adding =
+            Self { sizes: Sizes { free: self.sizes.free + self.reserve() / 8, ..self.sizes }, ..*self };
+        Room { adding: share(adding.spare(Need::Log)), deleting: share(self.spare(self.need_of_deleting())) }
+    }
+}

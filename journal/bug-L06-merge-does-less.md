@@ -1,0 +1,14 @@
+# L6: scattered deletions stopped merging, and the emptied volume stayed full
+
+**How it showed.** Three nodes deleted a full volume's small files in no order. The log said `can't be merged`, and the space never came back.
+
+**The cause.** A merge frees nothing until it is published. Which leaves it rewrote was left to chance, by the size of the *old* middle level. Once one merge had overshot that limit,
+each later one had to rewrite more leaves than the reserve held. Taking fewer runs didn't help. Each of a job's sixteen writers also took a mebibyte at a time.
+
+**The fix.** A job is told how many leaves there is space for, and the changes for the rest wait (`server/merge/affordable.rs`, `tree/deferral.rs`). One that fails anyway does a quarter as much.
+When space is short, jobs that take no runs drain the middle level, before it may grow any more. The space to rewrite that level is *owed*, so deletions wait for the draining.
+A writer takes a 128th of the pool at most.
+
+**Tests.** The trial `empty-a-volume-of-small-files`, and `filling::` in the simulation.
+
+**The cost.** Protocol 10: `MergeLimits::most_leaves`. Scattered deletions on a full volume go at the pace of those small merges.
