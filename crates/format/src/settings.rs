@@ -179,7 +179,7 @@ settings! {
     rest_time: Duration = ms(5000),
     /// The free space that the server keeps at hand, on a volume that can spare it.
     pool_bytes: u64 = 2048 * MIB,
-    /// The extents that the server keeps at hand, at most.
+    /// The extents that the server keeps at hand, at most. It keeps its large ones all the same.
     pool_extents: u64 = 64 * KIB,
 
     /// For fault tests only: what this server does wrong, on purpose, while it helps another.

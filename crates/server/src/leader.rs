@@ -312,6 +312,7 @@ impl Leader {
                 checkpoint::keep_up(checkpointer, superblock, rewrite_checkpoint, allocator.clone()),
             ),
             env.start(Lane::Bulk, space::settle(settler)),
+            env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),

@@ -1,6 +1,6 @@
 //! Gives small pieces of free space back to the disk, once it is clear that nobody wants them.
 //!
-//! Large extents are discarded as they are freed. Small ones are mostly written again within seconds,
+//! Large extents are [discarded](super::discards) as they are freed. Small ones are mostly written again within seconds,
 //! by merges, and punching them out would only cost. But files never take fragments while there is
 //! anything larger, so those that deleting and overwriting leave would fill a sparse disk in the end.
 //!
@@ -15,9 +15,8 @@ use shoal_env::{Instant, Mark};
 use shoal_format::{Extent, ExtentSet};
 
 use super::Settler;
+use super::discards::{DISCARD_BYTES, PIECE_BYTES};
 
-/// Freed extents this long are always discarded, and at once.
-pub const DISCARD_BYTES: u64 = 4 << 20;
 /// The time that a settlement gives to shorter ones, for the pool and again for the tree. A slow disk
 /// is thus asked for less, and a mass deletion doesn't wait for a hundred million holes to be punched.
 const ALLOWANCE: Duration = Duration::from_millis(20);
@@ -70,9 +69,9 @@ pub async fn sweep_pool(settler: &Settler) -> Result<()> {
             if fragments.old.is_empty() && began - fragments.turned > settings.rest_time * RESTS {
                 (fragments.old, fragments.turned) = (std::mem::take(&mut fragments.young), began);
             }
-            let mut borrowed = Vec::new();
+            let mut borrowed = Vec::<Extent>::new();
             // Never the last of the pool, for which some can't wait.
-            while borrowed.len() < AT_ONCE
+            while has_room(&borrowed)
                 && pool.large_bytes() >= pool.reserve + DISCARD_BYTES
                 && let Some(extent) = fragments.pop_old()
             {
@@ -90,21 +89,24 @@ pub async fn sweep_pool(settler: &Settler) -> Result<()> {
     Ok(())
 }
 
-/// Discards the `rested` space that is long, and the longest of what is `leaving` for the free tree.
-pub async fn sweep_settled(settler: &Settler, rested: &ExtentSet, leaving: &ExtentSet) -> Result<()> {
-    let mut long = Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES));
-    // Each disk gets a few at a time.
-    long.sort_by_key(|extent| extent.start.offset());
-    for some in long.chunks(4 * settler.volume.disks().count()) {
-        discard(settler, some).await?;
-    }
+/// Discards the longest of the short extents that are `leaving` for the free tree.
+pub async fn sweep_settled(settler: &Settler, leaving: &ExtentSet) -> Result<()> {
     let mut short = Vec::from_iter(leaving.iter().filter(|extent| extent.len < DISCARD_BYTES));
     short.sort_by_key(|extent| Reverse(extent.len));
-    let began = settler.env.now();
-    for some in short.chunks(AT_ONCE).take_while(|_| settler.env.now() - began < ALLOWANCE) {
-        discard(settler, some).await?;
+    let (began, mut short) = (settler.env.now(), short.into_iter().peekable());
+    while short.peek().is_some() && settler.env.now() - began < ALLOWANCE {
+        let mut some = Vec::new();
+        while let Some(extent) = short.next_if(|_| has_room(&some)) {
+            some.push(extent);
+        }
+        discard(settler, &some).await?;
     }
     Ok(())
+}
+
+/// Whether one more can be discarded along with these.
+fn has_room(extents: &[Extent]) -> bool {
+    extents.len() < AT_ONCE && extents.iter().map(|extent| extent.len).sum::<u64>() < PIECE_BYTES
 }
 
 async fn discard(settler: &Settler, extents: &[Extent]) -> Result<()> {

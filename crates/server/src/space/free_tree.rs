@@ -20,7 +20,9 @@ use shoal_format::{Extent, ExtentSet, Malformed, Ptr, Settings, free};
 use shoal_tree::Cursor;
 use tracing::{error, warn};
 
-use super::fragments::{self, DISCARD_BYTES};
+use super::discards::DISCARD_BYTES;
+use super::fragments;
+use super::patrol::Patrol;
 use super::rebuild::rebuild;
 use super::turns::Waiting;
 use super::{Allocator, Loan, Need};
@@ -62,7 +64,7 @@ fn most_at_once(allocator: &Allocator) -> usize {
 pub async fn settle(settler: Settler) -> Result<()> {
     let Settler { env, settings, allocator, .. } = &settler;
     let limit = most_at_once(allocator);
-    let (mut hurry, mut waiting) = (false, Waiting::default());
+    let (mut hurry, mut waiting, mut patrol) = (false, Waiting::default(), Patrol::default());
     loop {
         let (is_short, is_crowded) = {
             let accounts = &settler.published.read().state.accounts;
@@ -74,21 +76,32 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let state = &mut *allocator.state.lock();
             hurry |= std::mem::take(&mut state.starving);
             let (pinned, now) = (state.pinned, env.now());
+            let mut ripe = ExtentSet::default();
             while let Some((since, space)) = state.resting.front_mut() {
                 let may_be_cut_short = if pinned { hurry && is_short } else { hurry || is_crowded };
                 let most = match !pinned && now - *since >= settings.rest_time {
                     true => usize::MAX,
-                    false if may_be_cut_short => limit.saturating_sub(waiting.rested.len()),
+                    false if may_be_cut_short => limit.saturating_sub(waiting.rested.len() + ripe.len()),
                     false => break,
                 };
                 let piece: ExtentSet = space.iter().take(most).collect();
-                waiting.rested.insert_all(&piece);
+                ripe.insert_all(&piece);
                 if piece.len() < space.len() {
                     space.remove_all(&piece);
                     break;
                 }
                 state.resting.pop_front();
             }
+            state.discards.take_from(&mut ripe);
+            if is_short || state.pool.is_out_of_large {
+                // A disk that is nearly full will soon be written there again. If not, the pool is swept.
+                let lacking = allocator.target.saturating_sub(state.pool.large_bytes());
+                let spared = state.discards.spare(if hurry { lacking } else { 0 });
+                state.fragments.note(spared.iter());
+                ripe.insert_all(&spared);
+            }
+            waiting.rested.insert_all(&ripe);
+            waiting.rested.insert_all(&std::mem::take(&mut state.discards.done));
             let pool = &mut state.pool;
             let is_low = pool.is_out_of_large && pool.large_bytes() < 2 * pool.reserve;
             let fragments = if is_low { RESERVES_IN_FRAGMENTS * pool.reserve / SECTOR } else { 0 };
@@ -106,6 +119,8 @@ pub async fn settle(settler: Settler) -> Result<()> {
             }
         };
 
+        allocator.ripened.raise();
+
         let meter = Arc::<Meter>::default();
         let volume = &settler.volume.metered(&meter);
         let is_pressed = hurry || is_crowded || waiting.len() as u64 > settings.backlog_extents / 4;
@@ -118,8 +133,7 @@ pub async fn settle(settler: Settler) -> Result<()> {
         let mut settled = settle_once(&settler, volume, &loan, &rested, spilled, appetite).await;
         env.marks().add(Mark::FreeTreeWaits, meter.total().round_trips);
         if let Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) = &settled {
-            error!("the free tree is damaged: {why}; rebuilding it");
-            settled = rebuild(&settler, &loan).await.and(settled);
+            settled = rebuild(&settler, &loan, why).await.and(settled);
         }
         if settled.is_err() {
             settler.volume.flush().await?;
@@ -127,6 +141,9 @@ pub async fn settle(settler: Settler) -> Result<()> {
         drop(loan);
         if !hurry && !more_is_ripe {
             fragments::sweep_pool(&settler).await?;
+            if settled.is_ok() {
+                look_for_damage(&settler, &mut patrol).await?;
+            }
         }
         hurry = match settled {
             Ok(()) => false,
@@ -157,6 +174,21 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let _ = env.timeout(look_interval(settings.rest_time), wanted).await;
         }
     }
+}
+
+async fn look_for_damage(settler: &Settler, patrol: &mut Patrol) -> Result<()> {
+    let root = settler.published.read().state.accounts.free_root;
+    let why = match patrol.step(&settler.volume, root, settler.env.now()).await {
+        Err(why @ (Error::Mismatch(_) | Error::Malformed(_))) => why,
+        other => return other,
+    };
+    let loan = Arc::new(Loan::new(&settler.allocator, Need::FreeTree));
+    if let Err(why) = rebuild(settler, &loan, &why).await {
+        warn!("the free tree can't be rebuilt yet: {why}");
+        // This also ends our lead, if that is what went wrong.
+        settler.volume.flush().await?;
+    }
+    Ok(())
 }
 
 async fn settle_once(
@@ -203,7 +235,7 @@ async fn settle_once(
         writes.flush().await.map(|()| (updated, used))
     };
     // Each runs to its end. A discard that was abandoned could land on the space's next owner.
-    let (swept, rewritten) = join(fragments::sweep_settled(settler, &rested, &leaving), rewriting).await;
+    let (swept, rewritten) = join(fragments::sweep_settled(settler, &leaving), rewriting).await;
     let (updated, used) = swept.and(rewritten)?;
     let space = Turnover::from_pool(used, updated.freed);
 

@@ -6,11 +6,13 @@
 mod adding;
 mod areas;
 mod budget;
+mod discards;
 mod fragments;
 mod free_tree;
 mod grants;
 mod home;
 mod packed;
+mod patrol;
 mod pool;
 mod rebuild;
 mod turns;
@@ -31,6 +33,8 @@ use shoal_format::{Extent, ExtentSet, Settings};
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
 pub use self::budget::Budget;
 use self::budget::{MIN_RESERVE, reserve_of};
+use self::discards::Discards;
+pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
 pub use self::grants::{class_lengths, grant, restock, wait_for_room};
@@ -56,11 +60,14 @@ pub struct Allocator {
     /// Somebody wants a settlement, or one has finished.
     wanted: Signal,
     settled: Signal,
+    /// There may be more to discard.
+    ripened: Signal,
 }
 
 struct State {
     pool: Pool,
     fragments: Fragments,
+    discards: Discards,
     /// Durably freed space, and since when.
     resting: VecDeque<(Instant, ExtentSet)>,
     /// A borrower is waiting, so nothing may rest any longer.
@@ -90,6 +97,7 @@ impl Allocator {
         let state = State {
             pool: Pool::new(&accounts.pool, reserve),
             fragments: Fragments::new(&accounts.pool, now),
+            discards: Discards::default(),
             resting,
             starving: false,
             pinned: false,
@@ -107,6 +115,7 @@ impl Allocator {
             holds: holds.clone(),
             wanted: Signal::default(),
             settled: Signal::default(),
+            ripened: Signal::default(),
         }
     }
 

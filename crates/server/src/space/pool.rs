@@ -183,17 +183,15 @@ impl Pool {
     }
 
     /// Takes out the smallest extents beyond `most_extents`, and the ends of the largest beyond
-    /// `most_bytes`, in at most `limit` pieces.
+    /// `most_bytes`, in at most `limit` pieces. No large one goes for their number: the reserve is among them.
     pub fn take_excess(&mut self, most_extents: usize, most_bytes: u64, limit: usize) -> ExtentSet {
         let mut excess = ExtentSet::default();
         let each_disk = most_bytes / 2 / self.by_size.len().max(1) as u64 / SECTOR * SECTOR;
         for _ in 0..limit {
-            let piece = if self.extents() > most_extents {
-                self.by_size
-                    .iter()
-                    .filter_map(BTreeSet::first)
-                    .min()
-                    .map(|&(len, start)| Extent { start, len })
+            let smallest = self.by_size.iter().filter_map(BTreeSet::first).min();
+            let smallest = smallest.map(|&(len, start)| Extent { start, len }).filter(|it| !is_large(*it));
+            let piece = if self.extents() > most_extents && smallest.is_some() {
+                smallest
             } else if self.bytes() > most_bytes {
                 self.by_size.iter().filter_map(BTreeSet::last).max().map(|&(len, start)| {
                     let kept = if len > each_disk { each_disk } else { 0 };

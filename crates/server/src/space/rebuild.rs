@@ -7,18 +7,20 @@
 
 use std::sync::Arc;
 
-use shoal_disk::{BlockWriter, Caching, Packing, Result, Volume};
+use shoal_disk::{BlockWriter, Caching, Error, Packing, Result, Volume};
 use shoal_env::Mark;
 use shoal_format::item::Span;
 use shoal_format::record::Record;
 use shoal_format::state::State;
 use shoal_format::{DiskAddr, Extent, ExtentSet, Kind, Ptr, free};
 use shoal_tree::{Builder, Scan};
+use tracing::error;
 
 use super::packed::{Packed, merge};
 use super::{Loan, Settler};
 
-pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>) -> Result<()> {
+pub async fn rebuild(settler: &Settler, loan: &Arc<Loan>, damage: &Error) -> Result<()> {
+    error!("the free tree is damaged: {damage}; rebuilding it");
     let state = settler.published.read().state.clone();
     let claims = claims(&settler.volume, &state, settler.settings.pool_extents as usize).await?;
 

@@ -348,3 +348,23 @@ fn a_deletion_that_frees_many_pieces_is_slowed_and_checkpointed() {
         assert!(cluster.world.count(Mark::Checkpoint) > checkpoints);
     });
 }
+
+#[test]
+fn a_pool_of_the_fewest_extents_keeps_its_large_ones() {
+    for pool_extents in 0..=4 {
+        let settings = Settings { pool_extents, pool_bytes: 0, ..small().settings };
+        play(0..2, Shape { settings, disks: 3, ..small() }, async |cluster, [node, other]| {
+            let piece = Blob::noise(&mut cluster.world.random(), MIB as usize);
+            for round in 0..2 {
+                for i in 0..50 {
+                    tagged_file(&other, &format!("f{round}-{i}")).await;
+                    cluster.promptly("a sync", other.sync()).await.unwrap();
+                }
+                assert!(cluster.promptly("filling", fill(&node, "filler", &piece)).await > 140 * MIB);
+                node.call(Op::Unlink((Ino::ROOT, "filler".into()))).await.unwrap();
+                cluster.world.sleep(10 * SECOND).await;
+                node.sync().await.unwrap();
+            }
+        });
+    }
+}

@@ -1,0 +1,67 @@
+//! Gives large freed extents back to the disk, a small piece at a time and beside the settlements.
+//!
+//! A discard can take as long as writing did, and nothing interrupts it: not a refill of the pool, nor the fence of a
+//! new leader. So none is long, and nobody waits for more than one.
+//!
+//! Invariant: what is being discarded is resting in the accounts, and no settlement has it.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use shoal_disk::{Result, Volume};
+use shoal_env::Mark;
+use shoal_format::{DiskAddr, Extent, ExtentSet};
+
+use super::Allocator;
+
+/// Freed extents this long are always discarded, unless they are needed at once.
+pub const DISCARD_BYTES: u64 = 4 << 20;
+/// The most that one disk is asked to discard at a time.
+pub const PIECE_BYTES: u64 = 8 << 20;
+
+/// Space that has rested.
+#[derive(Default)]
+pub struct Discards {
+    to_do: ExtentSet,
+    pub done: ExtentSet,
+}
+
+impl Discards {
+    /// Takes the long extents out of `rested`.
+    pub fn take_from(&mut self, rested: &mut ExtentSet) {
+        for extent in Vec::from_iter(rested.iter().filter(|extent| extent.len >= DISCARD_BYTES)) {
+            rested.remove(extent);
+            self.to_do.insert(extent);
+        }
+    }
+
+    /// Gives up so many bytes as they are, for a volume that has nothing else.
+    pub fn spare(&mut self, bytes: u64) -> ExtentSet {
+        let mut spared = ExtentSet::default();
+        while spared.bytes() < bytes
+            && let Some(extent) = self.to_do.take_front(bytes - spared.bytes())
+        {
+            spared.insert(extent);
+        }
+        spared
+    }
+
+    fn next_pieces(&mut self, disks: usize) -> Option<Vec<Extent>> {
+        let whole = |disk| Extent { start: DiskAddr::new(disk, 0), len: DiskAddr::MAX_DISK_SIZE };
+        let first = |disk| Some(self.to_do.within(whole(disk)).next()?.split_front(PIECE_BYTES));
+        let pieces = Vec::from_iter((0..disks).filter_map(first));
+        pieces.iter().for_each(|piece| self.to_do.remove(*piece));
+        Some(pieces).filter(|pieces| !pieces.is_empty())
+    }
+}
+
+/// After a failure a discard may yet land, so its space must stay out of use until the next leader has fenced us.
+pub async fn discard_rested(allocator: Arc<Allocator>, volume: Volume) -> Result<()> {
+    loop {
+        let next = || allocator.state.lock().discards.next_pieces(volume.disks().count());
+        let pieces = allocator.ripened.until(next).await;
+        try_join_all(Vec::from_iter(pieces.iter().map(|piece| volume.discard(*piece)))).await?;
+        allocator.env.marks().add(Mark::Discard, pieces.len() as u64);
+        allocator.state.lock().discards.done.extend(pieces);
+    }
+}
