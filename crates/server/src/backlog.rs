@@ -130,7 +130,7 @@ impl Backlog {
             last_commit: catalog.last_commit,
             pressure: self.pressure(&published, self.env.now()),
             total_bytes: accounts.extent.bytes().saturating_sub(reserve),
-            free_bytes: (accounts.free_bytes() + accounts.granted.bytes())
+            free_bytes: (accounts.free_bytes() + accounts.granted.bytes() + budget.idle())
                 .saturating_sub(reserve + budget.owed()),
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),

@@ -4,6 +4,7 @@
 //! which the [`Budget`] has kept for it, and for the leaves that it rewrites, of which it does as many as fit the rest.
 
 use shoal_format::limits::SECTOR;
+use shoal_format::shard::Middle;
 
 use crate::space::{Budget, Need};
 
@@ -33,6 +34,20 @@ impl Affordable {
     /// The size of a middle level that the reserve can rewrite.
     pub fn middle_bytes(&self) -> u64 {
         self.items_in(self.budget.reserve() / 4)
+    }
+
+    /// Every merge rewrites a middle level whole, so one that is too large must shrink before it takes more.
+    pub fn is_outgrown_by(&self, middle: Middle) -> bool {
+        self.budget.is_short() && middle.bytes > self.middle_bytes()
+    }
+
+    pub fn holds_deleting_up(&self) -> bool {
+        self.budget.spare(Need::Deleting) < self.budget.reserve() / 8
+    }
+
+    /// Whether the leaves for which it may have deletions are much, beside the free space.
+    pub fn may_gain_by(&self, middle: Middle) -> bool {
+        middle.leaves * self.budget.page_bytes.max(SECTOR) > self.budget.spare(Need::Data) / 16
     }
 
     /// For a job that writes items of so many bytes besides. A leaf may take its neighbour and its parent with it.

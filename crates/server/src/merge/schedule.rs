@@ -41,6 +41,8 @@ struct Track {
     oldest: Option<CommitNo>,
     searched: CommitNo,
     changed: Instant,
+    /// When it last had runs to merge.
+    fed: Instant,
     server: Option<Arc<str>>,
     is_busy: bool,
     /// After a failure: how often its budget is halved, and when it may try again.
@@ -83,11 +85,6 @@ pub async fn run(merger: Arc<Merger>) -> Result<()> {
     }
 }
 
-/// Whether its middle level has changes that damage doesn't hold there.
-fn can_drain(shard: &Shard) -> bool {
-    shard.middle.is_some_and(|middle| middle.leaves > 0)
-}
-
 impl Scheduler {
     fn turn(&mut self) {
         let merger = self.merger.clone();
@@ -107,7 +104,7 @@ impl Scheduler {
             // Near the backlog's limits, the older half doesn't wait for its time.
             let runs = &self.backlog.runs;
             let early = runs.get(runs.len() / 2).map(|(number, _)| *number).filter(|_| is_hurried);
-            let mut due = Vec::new();
+            let (mut due, space) = (Vec::new(), self.affordable());
             for (place, (track, arrival)) in self.tracks.values().zip(&arrivals).enumerate() {
                 let is_old = arrival.is_some_and(|at| is_short || now - at >= settings.merge_delay);
                 let is_early = track.oldest.is_some_and(|oldest| Some(oldest) <= early);
@@ -115,7 +112,7 @@ impl Scheduler {
                     due.push((None, place));
                 } else if is_old || is_early {
                     due.push((track.oldest, place));
-                } else if is_short && can_drain(&self.backlog.main.shards[place]) {
+                } else if self.should_drain(place, &space, now) {
                     due.push((Some(self.backlog.last_commit.next()), place));
                 }
             }
@@ -152,6 +149,7 @@ impl Scheduler {
                     oldest: None,
                     searched: shard.through,
                     changed: now,
+                    fed: before.map_or(now, |(_, track)| track.fed),
                     server: before.and_then(|(_, track)| track.server.clone()),
                     is_busy: false,
                     halvings: before.map_or(0, |(_, track)| track.halvings.saturating_sub(1)),
@@ -160,6 +158,7 @@ impl Scheduler {
             };
             track.oldest = track.oldest.or_else(|| backlog.next_for(shard, track.searched));
             track.searched = backlog.last_commit;
+            track.fed = if track.oldest.is_some() { now } else { track.fed };
             track.is_busy = self.busy.iter().any(|keys| keys.contains(&shard.keys.start));
             self.tracks.insert(shard.keys.start.clone(), track);
         }
@@ -182,6 +181,23 @@ impl Scheduler {
         requests.examine.iter().any(|key| shard.keys.contains(key))
             || shard.damage.iter().any(|damage| !damage.is_given_up && requests.retry.contains(&damage.block))
             || !shoal_tree::able_to_catch_up(shard, &[]).is_empty()
+    }
+
+    fn affordable(&self) -> Affordable {
+        Affordable::new(self.merger.tools.allocator.budget(), self.merger.tools.journal.max_record())
+    }
+
+    /// Whether its next job should take no runs, and only move changes from the middle level into the leaves.
+    fn should_drain(&self, place: usize, space: &Affordable, now: Instant) -> bool {
+        let (shard, track) = (&self.backlog.main.shards[place], self.track(place));
+        // With no leaves to its name, it holds only what damage keeps there.
+        let Some(middle) = shard.middle.filter(|middle| middle.leaves > 0 && !self.has_errand(shard)) else {
+            return false;
+        };
+        let is_at_rest = now - track.fed >= self.merger.tools.settings.merge_delay;
+        space.is_outgrown_by(middle)
+            || track.oldest.is_none()
+                && (space.holds_deleting_up() || is_at_rest && space.may_gain_by(middle))
     }
 
     /// An order that finds its shard busy is dropped, and given again.
@@ -266,15 +282,14 @@ impl Scheduler {
 
     fn start_if_possible(&mut self, place: usize, now: Instant, is_short: bool) {
         let merger = self.merger.clone();
-        let Tools { env, settings, workers, allocator, journal, .. } = &merger.tools;
+        let Tools { env, settings, workers, .. } = &merger.tools;
         // On a full volume, the next job may need what this one frees.
         let must_wait = now < self.paid_until || is_short && !self.running.is_empty();
         if must_wait || !self.is_free(place, now) || !workers.has_room() {
             return;
         }
         let retry = merger.requests.lock().retry.clone();
-        let (space, halvings) =
-            (Affordable::new(allocator.budget(), journal.max_record()), self.track(place).halvings);
+        let (space, halvings) = (self.affordable(), self.track(place).halvings);
         let mut budget = (2 * settings.shard_bytes).min(space.run_bytes()) >> halvings;
         if settings.merge_bytes_per_s > 0 {
             budget = budget.min(settings.merge_bytes_per_s);
@@ -284,12 +299,7 @@ impl Scheduler {
             let plan = self.backlog.plan(places, budget, settings.page_bytes, &retry)?;
             plan.places.clone().all(|place| self.is_free(place, now)).then_some(plan)
         });
-        // A middle level is rewritten whole by every merge, so it must not outgrow the space there is for that.
-        let shard = &self.backlog.main.shards[place];
-        let is_draining = is_short
-            && can_drain(shard)
-            && !self.has_errand(shard)
-            && (self.track(place).oldest.is_none() || middle_bytes(shard) > space.middle_bytes());
+        let (shard, is_draining) = (&self.backlog.main.shards[place], self.should_drain(place, &space, now));
         let draining = || Plan { places: place..place + 1, runs: Vec::new(), upto: shard.through, bytes: 0 };
         let Some(Plan { places, runs, upto, bytes }) = is_draining.then(draining).or(plan) else { return };
         let shards = self.backlog.main.shards[places.clone()].to_vec();

@@ -8,18 +8,14 @@ use shoal_format::ExtentSet;
 use shoal_format::limits::SECTOR;
 use shoal_format::record::{Record, Turnover};
 
+use super::budget::ample;
 use super::{Allocator, Budget, Loan, Need};
 use crate::journal::checkpoint::{Areas, area_for};
 
 const LOOK: Duration = Duration::from_secs(1);
 
-/// The size beyond which an area is cut back, once space is short.
-fn ample(state_bytes: u64) -> u64 {
-    area_for(state_bytes + state_bytes / 2)
-}
-
 fn is_wanted_back(budget: &Budget, area_bytes: u64) -> bool {
-    budget.is_short() && area_bytes > ample(budget.sizes.state) + budget.reserve() / 16
+    budget.is_short() && budget.idle_in(area_bytes) > 0
 }
 
 impl Areas for Arc<Allocator> {

@@ -34,6 +34,11 @@ pub fn reserve_of(volume_bytes: u64) -> u64 {
     (volume_bytes / 12).clamp(MIN_RESERVE, MAX_RESERVE)
 }
 
+/// The size to which a checkpoint's area is cut back.
+pub fn ample(state_bytes: u64) -> u64 {
+    area_for(state_bytes + state_bytes / 2)
+}
+
 impl Budget {
     pub fn reserve(&self) -> u64 {
         reserve_of(self.sizes.volume)
@@ -59,6 +64,17 @@ impl Budget {
 
     pub fn owed(&self) -> u64 {
         self.owed_to_checkpoints() + self.owed_to_merges() + self.sizes.index
+    }
+
+    /// What a checkpoint's area gives back once space is short. A little isn't worth two checkpoints.
+    pub fn idle_in(&self, area_bytes: u64) -> u64 {
+        Some(area_bytes.saturating_sub(ample(self.sizes.state)))
+            .filter(|idle| *idle > self.reserve() / 16)
+            .unwrap_or(0)
+    }
+
+    pub fn idle(&self) -> u64 {
+        self.sizes.checkpoint_areas.iter().map(|area| self.idle_in(*area)).sum()
     }
 
     /// What can be taken for `need`, and leave enough for all that gives space back to it.
@@ -89,7 +105,7 @@ impl Budget {
     /// Whether it would not be short, once the runs are merged.
     pub fn is_room_coming(&self) -> bool {
         let lasting = self.sizes.index.min(self.reserve() / 2);
-        self.sizes.free > self.reserve() + self.reserve() / 2 + lasting
+        self.sizes.free + self.idle() > self.reserve() + self.reserve() / 2 + lasting
     }
 
     /// A node may hold space from better times, and a run is smaller than what it comes to. So grants alone don't

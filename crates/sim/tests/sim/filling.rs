@@ -53,10 +53,9 @@ impl Story {
             Vec::from_iter([Work::Merging, Work::Compacting].into_iter().filter(|_| random.random_bool(0.3)));
         // Or they would never fill it.
         held.extend(fillers.contains(&Renames).then_some(Work::Merging));
-        let is_in_fragments = random.random_bool(0.25);
         Self {
-            ballast: if is_in_fragments { 0 } else { pick(random, &[0, 25, 40]) * MIB },
-            is_in_fragments,
+            ballast: pick(random, &[25, 35, 40]) * MIB,
+            is_in_fragments: random.random_bool(0.25),
             fillers,
             held,
             adds_disk: random.random_bool(0.2),
@@ -139,14 +138,14 @@ async fn fill_and_empty(cluster: &Arc<Cluster>) {
     for offset in (0..story.ballast).step_by(MIB as usize) {
         first.write(ballast, offset, piece.clone()).await.unwrap();
     }
-    if story.is_in_fragments {
-        fragments::leave_single_sectors(cluster, first).await;
-    }
     if story.adds_disk {
         cluster.add_disk(cluster.new_store(64 * MIB)).await.unwrap();
-        for offset in (0..50 * MIB).step_by(MIB as usize).filter(|_| !story.is_in_fragments) {
+        for offset in (0..58 * MIB).step_by(MIB as usize) {
             first.write(ballast, story.ballast + offset, piece.clone()).await.unwrap();
         }
+    }
+    if story.is_in_fragments {
+        fragments::leave_single_sectors(cluster, first).await;
     }
 
     story.held.iter().for_each(|work| cluster.hold(*work, true));
