@@ -64,8 +64,9 @@ pub struct Pool {
     pub reserve: u64,
     /// Whoever fills the pool has no more large extents to put in it.
     pub is_out_of_large: bool,
-    /// Disks take turns.
+    /// Disks take turns. Files' data has its own, or the server's blocks could keep it off a disk.
     turn: usize,
+    data_turn: usize,
     /// What came back from rest and hasn't been used since. Only for counting.
     recycled: ExtentSet,
 }
@@ -80,6 +81,7 @@ impl Pool {
             reserve,
             is_out_of_large: false,
             turn: 0,
+            data_turn: 0,
             recycled,
         };
         space.iter().for_each(|extent| pool.insert(extent));
@@ -131,10 +133,11 @@ impl Pool {
             |have: u64, sixteenths| have.saturating_sub(self.reserve / 16 * sixteenths) / SECTOR * SECTOR;
         let most = most.min(spare(self.bytes(), in_all));
         let most_of_large = most.min(spare(self.large_bytes, in_large));
+        let turn = if need == Need::Data { self.data_turn } else { self.turn };
         let smallest = |pool: &Self, least: u64| {
             let disks = pool.by_size.len();
             let fits = (0..disks)
-                .filter_map(|i| pool.by_size[(pool.turn + i) % disks].range((least, DiskAddr(0))..).next());
+                .filter_map(|i| pool.by_size[(turn + i) % disks].range((least, DiskAddr(0))..).next());
             let mut fits = fits.map(|&(len, start)| Extent { start, len });
             fits.find(|&extent| least <= if is_large(extent) { most_of_large } else { most })
         };
@@ -144,7 +147,7 @@ impl Pool {
             .then(|| smallest(self, least.max(MIN_LOG_EXTENT)))
             .flatten();
         let whole = in_one_piece.or_else(|| smallest(self, least))?;
-        self.turn = whole.start.disk() + 1;
+        *(if need == Need::Data { &mut self.data_turn } else { &mut self.turn }) = whole.start.disk() + 1;
         let taken =
             Extent { len: whole.len.min(if is_large(whole) { most_of_large } else { most }), ..whole };
         self.remove(taken);

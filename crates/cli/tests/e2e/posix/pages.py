@@ -181,6 +181,19 @@ def fill(mount):
             filler.write(os.urandom(4096))
 
 
+def fill_for_good(mounts):
+    """Space comes back as the filler's own commits are merged. So this goes on until a volume at rest takes no more."""
+    sizes = []
+    while len(sizes) < 3 or len(set(sizes[-3:])) > 1:
+        for mount in mounts:
+            fill(mount)
+            with open(f"{mount}/filler", "rb") as filler:
+                os.fsync(filler.fileno())
+                size = os.fstat(filler.fileno()).st_size
+        eventually(lambda: status()["backlog"]["runs"] == 0)
+        sizes.append(size)
+
+
 def stores_that_were_held_on_a_full_volume_are_kept():
     node, pages = pid_of("node-0"), Pages(2000)
     fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, 1000 * mmap.PAGESIZE), os.fsync(pages.theirs)
@@ -196,7 +209,7 @@ def stores_that_were_held_on_a_full_volume_are_kept():
 def on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept():
     pages = Pages(5000)
     fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, mmap.PAGESIZE), os.fsync(pages.theirs)
-    fill(M[1]), fill(M[0])
+    fill_for_good([M[1], M[0]])
     if (child := os.fork()) == 0:
         pages.store([0]), os._exit(0)
     same(os.WTERMSIG(os.waitpid(child, 0)[1]), signal.SIGBUS)

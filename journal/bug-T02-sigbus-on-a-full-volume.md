@@ -1,0 +1,9 @@
+# T2: the test of `SIGBUS` on a full volume failed once
+
+**How it showed.** `on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept` failed once under heavy load. With a sleep after its filling it failed in 3 runs of 15: the store to the hole was kept, and not refused.
+
+**The cause.** The test's own. It took the first `ENOSPC` for a volume that stays full. But the filler's runs, and a helping server's grant, come back moments later, and then there rightly is a sector for the hole.
+
+**The fix.** The test syncs, waits for the backlog to drain and fills again, until two rounds in a row add nothing. What it demands afterwards is unchanged.
+
+**The cost.** None.
