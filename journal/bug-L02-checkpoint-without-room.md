@@ -8,7 +8,7 @@ and the records that would have made room (`Merged`, `Settled`, `Joined`, `DiskA
 **The fix.**
 - What the two areas lack for the present state is *owed*, and no grant or commit may take it (`server/space/budget.rs`; [L5](bug-L05-merged-size.md) says how commits are held to that).
 - An area is extended rather than replaced, by extents of any length, and is cut back when space is short (`server/space/areas.rs`). Blocks shrink to a sector where they must.
-- A checkpoint is tried even in an area that is too small by the rule, since most states compress.
+- On a full volume an area grows only once a checkpoint has failed to fit it, since most states compress.
 - Commits and grants leave a quarter of the ring, and other records only a sixteenth.
 
 **Tests.** The trials `checkpoint-without-room` and `tags-fill-the-fragments`, and `filling::` in the simulation.

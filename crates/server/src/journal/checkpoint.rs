@@ -31,7 +31,13 @@ pub fn area_for(state_bytes: u64) -> u64 {
 /// Where the areas get their space.
 pub trait Areas {
     /// Brings an area nearer to the size that suits `state_bytes`, if it can. True if it has changed.
-    fn fit(&self, area: usize, state_bytes: u64) -> impl Future<Output = Result<bool>> + Send;
+    /// On a full volume it grows only once it `has_overflowed`.
+    fn fit(
+        &self,
+        area: usize,
+        state_bytes: u64,
+        has_overflowed: bool,
+    ) -> impl Future<Output = Result<bool>> + Send;
 
     /// Returns once an area is far too large, and its space is wanted.
     fn wanted_back(&self) -> impl Future<Output = ()> + Send;
@@ -70,12 +76,13 @@ pub async fn keep_up(
             (published.state.clone(), published.journal_end)
         };
         let (encoded, space) = (Bytes::from(codec::encode(&state)), &state.accounts.checkpoint_areas[area]);
-        if areas.fit(area, encoded.len() as u64).await? {
+        if areas.fit(area, encoded.len() as u64, false).await? {
             continue;
         }
         env.mark(Mark::CheckpointBegun);
         // Most states compress, so an area that is too small by the rule is worth a try.
-        current = match write(volume, encoded, space, area, current.generation + 1, journal).await {
+        current = match write(volume, encoded.clone(), space, area, current.generation + 1, journal).await {
+            Err(Error::NoSpace) if areas.fit(area, encoded.len() as u64, true).await? => continue,
             Err(Error::NoSpace) => {
                 warn!(
                     "no room for a larger checkpoint; commits may stall until more is merged or a disk is added"

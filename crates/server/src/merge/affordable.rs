@@ -21,6 +21,11 @@ impl Affordable {
         Self { budget, max_record }
     }
 
+    /// Even if a checkpoint is owed more than there is: merging is what makes the state smaller.
+    fn spare(&self) -> u64 {
+        self.budget.spare(Need::Merging).max(self.budget.reserve() / 8)
+    }
+
     /// The bytes of items that would take `space` in a tree.
     fn items_in(&self, space: u64) -> u64 {
         space / self.budget.in_tree(1024) * 1024
@@ -28,7 +33,7 @@ impl Affordable {
 
     /// What a job may take in from runs.
     pub fn run_bytes(&self) -> u64 {
-        self.items_in(self.budget.spare(Need::Merging) / 2)
+        self.items_in(self.spare() / 2)
     }
 
     /// The size of a middle level that the reserve can rewrite.
@@ -52,7 +57,7 @@ impl Affordable {
 
     /// For a job that writes items of so many bytes besides. A leaf may take its neighbour and its parent with it.
     pub fn leaves(&self, item_bytes: u64) -> u64 {
-        let space = self.budget.spare(Need::Merging).saturating_sub(self.budget.in_tree(item_bytes));
+        let space = self.spare().saturating_sub(self.budget.in_tree(item_bytes));
         (space / 2 / (self.budget.page_bytes + SECTOR)).min(self.max_record / RECORD_BYTES_PER_LEAF)
     }
 }

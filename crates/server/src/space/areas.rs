@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_disk::Result;
 use shoal_format::ExtentSet;
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Turnover};
 
 use super::budget::ample;
@@ -19,15 +19,20 @@ fn is_wanted_back(budget: &Budget, area_bytes: u64) -> bool {
 }
 
 impl Areas for Arc<Allocator> {
-    async fn fit(&self, area: usize, state_bytes: u64) -> Result<bool> {
+    async fn fit(&self, area: usize, state_bytes: u64, has_overflowed: bool) -> Result<bool> {
         let (old, budget) = (self.journal.ahead(|it| it.checkpoint_areas[area].clone()).0, self.budget());
         // The record must fit the part of the journal that is kept for it.
         let most_extents = (self.journal.max_record() / 64) as usize;
         let (loan, mut space) = (Loan::new(self, Need::Checkpoint), Turnover::default());
-        if old.bytes() < area_for(state_bytes) {
-            let wanted = area_for(2 * state_bytes) - old.bytes();
-            let is_affordable = !budget.is_short() && wanted < budget.spare(Need::Data) / 4;
-            let wanted = if is_affordable { wanted } else { area_for(state_bytes) - old.bytes() };
+        if old.bytes() < area_for(state_bytes) || has_overflowed {
+            let lacking = |state_bytes| area_for(state_bytes).saturating_sub(old.bytes());
+            let wanted = match budget.spare(Need::Data) {
+                _ if has_overflowed => (old.bytes() / 8).max(MIN_LOG_EXTENT),
+                spare if lacking(2 * state_bytes) < spare / 4 => lacking(2 * state_bytes),
+                1.. => lacking(state_bytes),
+                // What it is owed may not be there, and merges need some of the rest.
+                0 => return Ok(false),
+            };
             space.used = loan.gather(wanted, SECTOR, most_extents).await.unwrap_or_default();
             if space.used.bytes() < wanted {
                 // It can't wait for a settlement, but the next try may find more.
