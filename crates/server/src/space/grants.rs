@@ -15,6 +15,8 @@ use super::{Allocator, Loan, Need};
 
 /// The most extents in one grant to a node.
 const GRANT_EXTENTS: usize = 256;
+/// Enough for a commit that deletes a few ordinary files.
+const LEAST_FOR_DELETING: u64 = 8 * SECTOR;
 /// How long a grant waits for the space that merges and compactions have borrowed.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK: Duration = Duration::from_millis(50);
@@ -59,7 +61,10 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
             SpaceUse::Data => Need::Data,
             _ => Need::Log,
         };
-        let bytes = bytes.min(largest_grant(allocator)).max(if is_loan { SECTOR } else { MIN_LOG_EXTENT });
+        let bytes = match purpose {
+            SpaceUse::Deleting => share_for_deleting(allocator, need).max(least),
+            _ => bytes.min(largest_grant(allocator)).max(if is_loan { SECTOR } else { MIN_LOG_EXTENT }),
+        };
         let loan = Loan::new(allocator, need);
         let is_within_budget = match gather(&loan, purpose, bytes, least).await {
             Ok(space) => {
@@ -126,6 +131,14 @@ fn largest_grant(allocator: &Allocator) -> u64 {
     let budget = allocator.budget();
     let share = budget.spare(Need::Data) / (8 * budget.sizes.members.max(1));
     share.min(allocator.target / 8).max(MIN_LOG_EXTENT)
+}
+
+/// A node keeps what it doesn't use, so the reserve must go round them all.
+fn share_for_deleting(allocator: &Allocator, need: Need) -> u64 {
+    let budget = allocator.budget();
+    (budget.spare(need) / (4 * budget.sizes.members.max(1))).clamp(LEAST_FOR_DELETING, MIN_LOG_EXTENT)
+        / SECTOR
+        * SECTOR
 }
 
 /// The lengths of the extents in one of the [`SPACE_CLASSES`].

@@ -208,3 +208,23 @@ fn a_volume_that_was_filled_in_any_way_can_be_emptied_and_filled_again() {
     let (from, to) = seeds.split_once("..").expect("a range");
     pass(from.parse().unwrap()..to.parse().unwrap(), run);
 }
+
+/// Each keeps what it was granted out of the reserve, and its deletion frees nothing.
+#[test]
+fn a_hundred_nodes_can_each_delete_a_file_on_the_smallest_volume() {
+    const NODES: usize = 100;
+    play(0..1, Shape { settings: Settings::default(), ..small() }, async |cluster, [first]| {
+        for index in 0..NODES {
+            first.create(Ino::ROOT, &format!("f{index}"), FileType::Regular).await.unwrap();
+        }
+        fill(&first, "ballast", &Blob::noise(&mut cluster.world.random(), 1 << 18)).await;
+        let mut nodes = Vec::new();
+        for index in 0..NODES {
+            nodes.push(cluster.join(100 + index).await.unwrap());
+        }
+        for (index, node) in nodes.iter().enumerate() {
+            node.call(Op::Unlink((Ino::ROOT, format!("f{index}")))).await.unwrap();
+            node.sync().await.unwrap();
+        }
+    });
+}
