@@ -6,7 +6,7 @@
 
 **The fix.** An index that is too long is itself cut into blocks and indexed, to any depth. The encoded size of the unmerged runs is a backlog limit, `backlog_state_bytes` (128 MiB), which also hurries merging.
 
-Other things that had to fit one piece: a merge's record, which one scattered run could outgrow, is now bounded by the number of leaves ([L6](bug-L06-merge-does-less.md)); a checkpoint area grows by as many records as it takes.
+Other things that had to fit one piece: a merge's record, which one scattered run could outgrow, is now bounded by the number of leaves ([L6](bug-L06-merge-does-less.md)); a checkpoint area grows by as many records as it takes; and the state that a standby is sent, to answer searches or grant locks, may be longer than other messages.
 
 **Tests.** The trial `long-backlog-checkpoint`; and `checkpoints::an_index_that_outgrows_its_block_has_another_above_it` and `backlog::the_size_of_the_state_stops_writers` in the simulation.
 

@@ -10,6 +10,7 @@ Besides, deleting a tagged file frees nothing by itself: its removal is an entry
 - The largest segment of each sorted file is *owed* (`server/space/budget.rs`). That is enough for all compactions at once, and nothing that a node does can take it.
 - A compaction begins only if there is space to finish it. That of chunks takes fewer.
 - When space is short, deleted tags are purged at once, and deletions wait for that.
+- Grants for deleting shrink to 32 KiB, so that a hundred nodes can each keep one on the smallest volume.
 - Deleting has a last share, below anything that compaction can reach, for when no work is left that could make room.
 
 **Tests.** The trials `fill-with-tagged-files`, `compact-on-full-volume` and `delete-on-volume-full-of-tags`, and `filling::` in the simulation.

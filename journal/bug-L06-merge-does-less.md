@@ -6,7 +6,7 @@
 each later one had to rewrite more leaves than the reserve held. Taking fewer runs didn't help. Each of a job's sixteen writers also took a mebibyte at a time.
 
 **The fix.** A job is told how many leaves there is space for, and the changes for the rest wait (`server/merge/affordable.rs`, `tree/deferral.rs`). One that fails anyway does a quarter as much.
-When space is short, jobs that take no runs drain the middle level, before it may grow any more. The space to rewrite that level is *owed*, so deletions wait for the draining.
+Jobs that take no runs drain the middle level: when it has outgrown its limit on a full volume, when deletions wait for it, and at rest if its leaves are much beside the free space. The space to rewrite that level is *owed*, so deletions wait for the draining.
 A writer takes a 128th of the pool at most.
 
 **Tests.** The trial `empty-a-volume-of-small-files`, and `filling::` in the simulation.

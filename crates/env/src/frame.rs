@@ -24,8 +24,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     pub async fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
+        self.read_up_to(MAX_MESSAGE).await
+    }
+
+    async fn read_up_to(&mut self, most: usize) -> io::Result<Vec<u8>> {
         let len = self.0.read_u32_le().await? as usize;
-        if len > MAX_MESSAGE {
+        if len > most {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a message of {len} bytes")));
         }
         // The buffer grows as bytes arrive, so announcing a long message costs us nothing.
@@ -39,6 +43,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Not safe to cancel: the stream is useless afterwards.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         codec::decode(&self.read_bytes().await?, "message")
+            .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
+    }
+
+    /// The same for a standby that reads the leader's state, which grows with the backlog.
+    pub async fn read_long<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        codec::decode(&self.read_up_to(usize::MAX).await?, "message")
             .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
     }
 }

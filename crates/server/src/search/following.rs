@@ -159,7 +159,7 @@ impl Follower {
         let mut ask = async |question: CatchUp| {
             outbox.queue(&question);
             outbox.write_here();
-            env.timeout(settings.lease, reader.read::<Update>()).await?
+            env.timeout(settings.lease, reader.read_long::<Update>()).await?
         };
         let Update::Whole { term, state, directories_after } =
             ask(CatchUp { has_state: false, searches: 0 }).await?

@@ -58,7 +58,7 @@ impl Offer {
             let purpose = Purpose::ServeLocks { address: self.address.clone() };
             outbox.send(&self.observer.hello(purpose));
             // Nothing is sent until we are needed, so a connection that has died would never show it.
-            let Word::State(state) = env.timeout(settings.absence_timeout, reader.read()).await?? else {
+            let Word::State(state) = env.timeout(settings.absence_timeout, reader.read_long()).await?? else {
                 return Err(broken("the state must come first"));
             };
             self.serve(*state, &mut reader, &outbox).await
