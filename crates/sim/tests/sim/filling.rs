@@ -201,12 +201,20 @@ fn run(seed: u64) -> Outcome {
     Cluster::run(seed, Shape { settings, servers: 2, ..small() }, fill_and_empty)
 }
 
+/// A seed takes many seconds, so they run a few at a time, and with no limit on the wall's clock.
 #[test]
 fn a_volume_that_was_filled_in_any_way_can_be_emptied_and_filled_again() {
+    const THREADS: usize = 6;
     shoal_sim::show_logs("off");
     let seeds = std::env::var("FILL_SEEDS").unwrap_or("0..24".into());
     let (from, to) = seeds.split_once("..").expect("a range");
-    pass(from.parse().unwrap()..to.parse().unwrap(), run);
+    let seeds: Range<u64> = from.parse().unwrap()..to.parse().unwrap();
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            let seeds = seeds.clone().skip(first).step_by(THREADS);
+            scope.spawn(|| seeds.for_each(|seed| assert_eq!(run(seed).failure, None, "under seed {seed}")));
+        }
+    });
 }
 
 /// Each keeps what it was granted out of the reserve, and its deletion frees nothing.
