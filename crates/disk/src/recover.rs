@@ -15,7 +15,7 @@ use shoal_format::state::State;
 use shoal_format::superblock::{
     self, CheckpointIndex, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
 };
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId, codec};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId};
 
 use crate::notes::{self, Notes};
 use crate::{Access, Caching, Error, Result, Volume};
