@@ -8,6 +8,6 @@ The limit was also one for the whole node, so one user could refuse locks to all
 **The fix.** `node/lock_budget.rs`. Every call that may add a range needs room, and holds that room until it is over. An unlock that would split a range gets `ENOLCK`, as POSIX allows; any other unlock always succeeds.
 Ranges count against the user who took their owner's first. A user may have the 262,144 that a node had, but never more than it leaves free of 524,288. Root has 65,536 besides.
 
-**Tests.** The trial, and a unit test of the shares.
+**Tests.** The trial, and a unit test of the shares. By hand, three users and root took all 589,824 ranges, and the node outlasted a failover.
 
 **Cost.** A hello can be a little over twice as long. Somebody with twenty user numbers can still use up what users other than root share.

@@ -42,7 +42,7 @@ impl Entrance {
     /// Only within an [`outside::call`].
     pub fn open_each(&self, inos: &[Ino], mut look: impl FnMut(&OwnedFd)) -> bool {
         let mut left = BTreeSet::from_iter(inos.iter().copied());
-        let mut try_way = |way: &Path| {
+        self.try_ways(|way| {
             let Some((found, ino, file_type)) = self.open_if_ours(way) else { return false };
             if left.remove(&ino) {
                 look(&found);
@@ -58,7 +58,11 @@ impl Entrance {
                 outside::within(&found, || left.retain(is_left));
             }
             left.is_empty()
-        };
+        })
+    }
+
+    /// Tries each path that may lead into the mount, until one has served. Only within an [`outside::call`].
+    pub fn try_ways(&self, mut try_way: impl FnMut(&Path) -> bool) -> bool {
         let last = || self.borrowed.lock().clone();
         if try_way(&self.at) || last().is_some_and(|way| try_way(&way)) {
             return true;

@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -24,6 +23,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Family, FileLock, LockOwner, Node, Result};
 
 use crate::background::Background;
+use crate::entrance::Entrance;
 use crate::outside;
 
 /// Resolves once the locks of a closed description have ended.
@@ -32,7 +32,7 @@ type Ended = Shared<oneshot::Receiver<()>>;
 pub struct Locks {
     pub background: Arc<Background>,
     env: Env,
-    at: PathBuf,
+    entrance: Arc<Entrance>,
     handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
     /// By file and handle.
     ending: Mutex<BTreeMap<(Ino, u64), Ended>>,
@@ -68,11 +68,10 @@ pub fn send_conflict(reply: ReplyLock, found: Option<FileLock>, asked: RangeIncl
 }
 
 impl Locks {
-    /// For the mount at `at`.
-    pub fn attach(node: &Node, at: &Path) -> Arc<Self> {
+    pub fn attach(node: &Node, entrance: Arc<Entrance>) -> Arc<Self> {
         let (background, handles, ending, waits, probing) = Default::default();
-        let (env, at) = (node.env().clone(), at.to_owned());
-        let locks = Arc::new(Self { background, env, at, handles, ending, waits, probing });
+        let env = node.env().clone();
+        let locks = Arc::new(Self { background, env, entrance, handles, ending, waits, probing });
         let ours = locks.clone();
         node.attach_lock_owners(move |ino| {
             let locks = ours.clone();
@@ -86,8 +85,8 @@ impl Locks {
 
     async fn read_earlier_closes(&self) {
         let probe = || {
-            let at = self.at.clone();
-            self.env.blocking(move || outside::catch_up(&at))
+            let entrance = self.entrance.clone();
+            self.env.blocking(move || outside::catch_up(&entrance))
         };
         self.background.catch_up(probe).await;
     }

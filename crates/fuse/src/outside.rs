@@ -5,9 +5,8 @@
 //! So such calls are made by a thread that has let go of all the process's descriptors.
 
 use std::collections::BTreeSet;
-use std::ffi::CString;
+use std::os::fd::AsRawFd;
 use std::os::fd::{FromRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -43,12 +42,16 @@ pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
     std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, detached).ok()?.join().ok()?)
 }
 
-/// Returns once every request that the kernel has queued for the mount at `at` has been read, by
+/// Returns once every ordinary request that the kernel has queued for the mount has been read, by
 /// sending one more after them. Reading this attribute takes no permission, and so no lock.
-pub fn catch_up(at: &Path) {
-    let Ok(at) = CString::new(at.as_os_str().as_bytes()) else { return };
-    // SAFETY: both strings end in NUL, and a size of zero asks for no value.
-    call(|| unsafe { libc::getxattr(at.as_ptr(), c"system.shoal".as_ptr(), std::ptr::null_mut(), 0) });
+pub fn catch_up(entrance: &Entrance) {
+    let probe = |way: &Path| {
+        let Some((file, ..)) = entrance.open_if_ours(way) else { return false };
+        let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+        let _ = rustix::fs::getxattr(path, "system.shoal", &mut [0u8; 0]);
+        true
+    };
+    call(|| entrance.try_ways(probe));
 }
 
 /// Whether this process may open a file by its number, which all looks but those of `reach` need.

@@ -76,7 +76,7 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
-        let (locks, at) = (Locks::attach(&node, at), at.to_owned());
+        let (locks, at) = (Locks::attach(&node, revoker.entrance.clone()), at.to_owned());
         let appenders = Arc::default();
         let holding_back =
             Appenders::hold_back_in_lapses(Arc::downgrade(&appenders), node.clone(), revoker.clone());

@@ -155,10 +155,11 @@ def no_lock_call_overtakes_a_close_that_the_kernel_has_held_back():
 
     write(f"{M[0]}/other")
     takes = [lambda fd: flock(fd, LOCK_EX | LOCK_NB), lambda fd: lock(fd, F_OFD_SETLK, F_WRLCK)]
-    for node, take in enumerate(takes):
+    for node, take, is_covered in (0, takes[0], False), (1, takes[1], False), (1, takes[0], True):
         crowd = [holding(lambda: keep(most // 4 + 1000)) for _ in range(4)]
         take(here := opened(0))
         last_close, again = kept_by_a_mapping(here), opened(node)
+        is_covered and checked(libc.mount(b"none", M[0].encode(), b"tmpfs", 0, None))
         pause(holder)
         for child in crowd:
             child.kill()
@@ -167,7 +168,9 @@ def no_lock_call_overtakes_a_close_that_the_kernel_has_held_back():
             thread, attempt = pool.submit(threading.get_native_id).result(), pool.submit(take, again)
             eventually(lambda: read(f"/proc/self/task/{thread}/wchan") == b"request_wait_answer")
             os.kill(holder, signal.SIGCONT)
-            attempt.result()
+            error = attempt.exception()
+        is_covered and checked(libc.umount2(M[0].encode(), 2))  # MNT_DETACH
+        same(error, None)
         os.close(again)
 
 
