@@ -240,6 +240,9 @@ fn judge(
             continue;
         } else if members.has_evicted(*who) {
             "an operator has evicted it"
+        } else if members.notices.has_untold_size(*who) && silence(seat) <= settings.absence_timeout {
+            // Or the next holder could show an end that a later call elsewhere would miss.
+            continue;
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"
         } else if is_needed && is_to_blame {

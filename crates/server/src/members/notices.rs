@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_env::Signal;
+use shoal_env::{Lane, Signal};
 use shoal_format::wire::{Neighbours, Notice, Reply, Ticket, ToNode};
 use shoal_format::{Incarnation, Ino};
 use tokio::sync::oneshot;
@@ -29,6 +29,8 @@ pub struct Notices {
 /// Each notice has its own, so that an answer wakes no other.
 #[derive(Default)]
 struct Answers {
+    /// Who sent it, if it is of a larger size.
+    grown_by: Option<Incarnation>,
     /// Who has answered, and whether they heeded it.
     noted: Mutex<BTreeMap<Incarnation, bool>>,
     /// The file's neighbours that their kernels have. Each answer is added here first.
@@ -37,6 +39,11 @@ struct Answers {
 }
 
 impl Notices {
+    /// Whether some kernel may still lack a size that this node has given a file. Its locks must stay until then.
+    pub fn has_untold_size(&self, of: Incarnation) -> bool {
+        self.posted.lock().values().any(|answers| answers.grown_by == Some(of))
+    }
+
     pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool, kept: Neighbours) {
         let Some(answers) = self.posted.lock().get(&ticket.number).cloned() else { return };
         let mut all_kept = answers.kept.lock();
@@ -72,11 +79,6 @@ enum Openers {
 
 impl Drop for Posted {
     fn drop(&mut self) {
-        // The sender has gone, but the commit that followed its notice may well be in.
-        if let Openers::Asked(_) = self.openers {
-            self.openers = Openers::All;
-            self.members.clone().with_roster(|roster| self.tell(roster));
-        }
         self.members.notices.posted.lock().remove(&self.ticket.number);
     }
 }
@@ -85,7 +87,8 @@ impl Posted {
     pub fn new(members: &Arc<Members>, roster: &Roster, by: Incarnation, ino: Ino, notice: Notice) -> Self {
         let (ticket, (told, awaited, lapsed)) =
             (Ticket { ino, number: members.env.random() }, Default::default());
-        let answers = Arc::<Answers>::default();
+        let grown_by = matches!(notice, Notice::Size(_)).then_some(by);
+        let answers = Arc::new(Answers { grown_by, ..Answers::default() });
         members.notices.posted.lock().insert(ticket.number, answers.clone());
         let openers = match &roster.lock_map {
             _ if notice == Notice::Owner => Openers::All,
@@ -119,9 +122,16 @@ impl Posted {
         }
     }
 
+    /// Sees it through, even if its sender goes: the commit that followed it may well be in.
+    pub fn see_through(self) -> oneshot::Receiver<Reply> {
+        let (env, (finish, reply)) = (self.members.env.clone(), oneshot::channel());
+        env.detach(Lane::Prompt, async move { drop(finish.send(self.answered().await)) });
+        reply
+    }
+
     /// Returns once each node that it may concern has answered, or has lost its lease. Such a node isn't fenced
     /// for this: it gets the notice when it wakes, or looks at all its files again when it reconnects.
-    pub async fn answered(mut self) -> Reply {
+    async fn answered(mut self) -> Reply {
         let members = self.members.clone();
         if let Openers::Asked(answer) = &mut self.openers {
             self.openers = answer.await.map_or(Openers::All, Openers::These);

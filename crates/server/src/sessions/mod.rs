@@ -106,7 +106,7 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
 /// What a message leaves to be done.
 enum Errand {
     Call(Call),
-    Notice(Box<Posted>),
+    Notice(tokio::sync::oneshot::Receiver<Reply>),
     Locks(Request),
 }
 
@@ -150,7 +150,7 @@ impl Session<'_> {
     async fn reply(&self, id: u64, errand: Errand) -> io::Result<()> {
         let reply = match errand {
             Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
-            Errand::Notice(posted) => Some(Box::pin(posted.answered()).await),
+            Errand::Notice(reply) => reply.await.ok(),
             Errand::Locks(request) => {
                 let confirm = async { _ = self.parts.heartbeat.confirm().await };
                 Some(self.parts.locks.answer(self.holder, id, request, confirm).await?)
@@ -193,7 +193,7 @@ impl Session<'_> {
             ToServer::Call { id, call: Call::Announce(ino, notice) } => {
                 let posted = self
                     .with_roster(|roster| Posted::new(&self.parts.members, roster, self.who, ino, notice))?;
-                return Ok(Some((id, Errand::Notice(posted.into()))));
+                return Ok(Some((id, Errand::Notice(posted.see_through()))));
             }
             ToServer::Withdraw { id } => locks.withdraw_file_lock(holder, id)?,
             ToServer::CaughtUp(doubt) => locks.caught_up(holder, doubt)?,

@@ -12,7 +12,7 @@ use super::*;
 
 /// Is slow to take a size in, and looks at the root directory first, as a mount may.
 #[derive(Clone)]
-struct Kernel(Node, Arc<AtomicU64>);
+struct Kernel(Node, Arc<AtomicU64>, Duration);
 
 impl OuterCache for Kernel {
     fn revoke(&self, revocation: Revocation) {
@@ -26,9 +26,9 @@ impl OuterCache for Kernel {
     }
 
     fn raise_size(&self, _: Ino, size: u64) -> BoxFuture<'static, ()> {
-        let Kernel(node, kept) = self.clone();
+        let Kernel(node, kept, delay) = self.clone();
         let raising = async move {
-            node.env().sleep(SECOND / 5).await;
+            node.env().sleep(delay).await;
             let _ = node.glance(Ino::ROOT).await;
             kept.fetch_max(size, Ordering::Relaxed);
         };
@@ -37,8 +37,12 @@ impl OuterCache for Kernel {
 }
 
 pub async fn followed_file(writer: &Client, follower: &Client) -> (Ino, Arc<AtomicU64>) {
+    slowly_followed_file(writer, follower, SECOND / 5).await
+}
+
+async fn slowly_followed_file(writer: &Client, follower: &Client, delay: Duration) -> (Ino, Arc<AtomicU64>) {
     let (ino, kept) = (writer.create(Ino::ROOT, "log", FileType::Regular).await.unwrap(), Arc::default());
-    follower.node.attach_cache(Kernel(follower.node.clone(), Arc::clone(&kept)));
+    follower.node.attach_cache(Kernel(follower.node.clone(), Arc::clone(&kept), delay));
     follower.node.find(ino).await.unwrap();
     follower.node.open(ino).await.unwrap();
     (ino, kept)
@@ -81,6 +85,19 @@ fn a_follower_gets_the_root_from_a_node_that_pins_it_while_it_waits_for_the_file
         writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
         let linking = other.call(Op::Link { ino, at: (Ino::ROOT, "other".into()) });
         other.node.env().timeout(20 * SECOND, linking).await.unwrap().unwrap();
+        assert_eq!(kept.load(Ordering::Relaxed), 4);
+    });
+}
+
+#[test]
+fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_is_gone() {
+    play(0..4, small(), async |cluster, [writer, follower, other]| {
+        let (ino, kept) = slowly_followed_file(&writer, &follower, 4 * writer.node.lease().1).await;
+        writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
+        writer.node.commit_now().await.unwrap();
+        cluster.servers().for_each(|server| cluster.world.cut(writer.process.machine, server, LONG));
+        sever(cluster, writer.process.machine, cluster.servers());
+        assert_eq!(other.node.stat(ino).await.unwrap().size, 4);
         assert_eq!(kept.load(Ordering::Relaxed), 4);
     });
 }
