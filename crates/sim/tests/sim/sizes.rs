@@ -93,6 +93,8 @@ fn a_follower_gets_the_root_from_a_node_that_pins_it_while_it_waits_for_the_file
 fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_is_gone() {
     play(0..4, small(), async |cluster, [writer, follower, other]| {
         let (ino, kept) = slowly_followed_file(&writer, &follower, 4 * writer.node.lease().1).await;
+        // So that the follower needs none of the writer's locks. It would get those only after `absence_timeout`.
+        follower.node.stat(Ino::ROOT).await.unwrap();
         writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
         writer.node.commit_now().await.unwrap();
         cluster.servers().for_each(|server| cluster.world.cut(writer.process.machine, server, LONG));
