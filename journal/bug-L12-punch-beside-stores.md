@@ -9,6 +9,6 @@ The note is now made only if the transaction succeeds. Before, a write that fail
 
 The other changes of data were read through. A copy is a series of writes. During a truncation the kernel writes nothing back, and afterwards it drops every page.
 
-**Test.** The trial `punch-beside-stores`, and `posix::mappings::a_store_to_bytes_that_were_punched_is_kept` for the second half.
+**Test.** The trial `punch-beside-stores`, and `posix::mappings::a_store_to_bytes_that_were_punched_is_kept` for the second half, which guards against that new bug.
 
 **Cost.** A punch in a mapped file takes one more call into the kernel.

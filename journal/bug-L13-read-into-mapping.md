@@ -9,8 +9,8 @@ Another node's access did the same, and so did any `open` of the file.
 
 Never dropping pages that may be pinned was ruled out by reasoning. No daemon can tell which are, so that would be all pages of all writable mappings, and the bounds would have to refuse faults instead. Holding drops back for reads can't work either: a page is pinned before we hear of the read.
 
-**What is left.** A direct read from *another* file system or mount, or one whose call the node can't see, is still lost if another node, an `mmap` or a bound drops the pages meanwhile. Only the kernel knows of those pins.
+**What is left.** A direct read from *another* file system or mount, or one whose call the node can't see, is still lost if another node, an `mmap` or a bound drops the pages meanwhile. Only the kernel knows of those pins. The trial `read-into-mapping-from-elsewhere` shows it.
 
 **Test.** The trial `read-into-own-mapping`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
 
-**Cost.** While any file on a mount has pages of a writable mapping, as with SQLite in WAL mode, every `read` there takes three looks into `/proc`, on another thread.
+**Cost.** While any file on a mount has pages of a writable mapping, as with SQLite in WAL mode, every `read` there takes three looks into `/proc`, on another thread. On a very busy machine, in three alternate runs, the median cached read of 4 KiB went from 12 to 22 µs to 63 to 173 µs.

@@ -6,7 +6,7 @@
 
 **Fix.** For AIO the node reads the flags of what is being submitted from the caller's memory. If none has `RWF_NOAPPEND`, it appends as before. Otherwise, and for `io_uring`, whose flags are gone by then, it sets the kernel right and refuses with `EAGAIN`. Made again, an append has the true end in it, and the other write gets `EOPNOTSUPP`.
 
-**What is left.** A caller whose call can't be seen at all, as from another process namespace, still appends. Refusing there would fail the plain `write` of every shared log in a container, each time that another node had appended.
+**What is left.** A caller whose call can't be seen at all, as from another process namespace, still appends. Refusing there would fail the plain `write` of every shared log in a container, each time that another node had appended. The trial `hidden-noappend` shows it.
 
 **Test.** `posix::ends::an_asynchronous_write_that_must_not_append_never_does`, which was a case in `limits.py`.
 

@@ -1,7 +1,7 @@
 //! Keeps a copy from costing a mapping its stores.
 //!
 //! After our answer to `copy_file_range` the kernel discards every page that the copy touched, dirty or not. So where
-//! the target could be mapped for writing, we copy only into pages that hold no other bytes. The kernel does the rest by
+//! the target could be mapped for writing, we copy only into pages that hold no other bytes. The kernel makes other copies by
 //! plain writes. Elsewhere we copy anything, and an `open` that could map the target waits until those pages have gone.
 
 use std::collections::HashMap;

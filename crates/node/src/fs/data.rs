@@ -223,24 +223,32 @@ impl Node {
         self.copy_pages((from, from_offset), (to, to_offset), len, 1).await
     }
 
-    /// The same, but only into pages of this size that will hold no other bytes of the file. `Unsupported` if the first would.
+    /// The same, but only into pages of this size that will hold no other bytes of the file. `Unsupported` if one would.
     pub async fn copy_pages(
         &self,
         (from, from_offset): (Ino, u64),
         (to, to_offset): (Ino, u64),
-        len: u64,
+        mut len: u64,
         page: u64,
     ) -> Result<u64> {
+        let shares_last_page = async |count: u64| {
+            let end = to_offset.saturating_add(count);
+            Ok::<_, Error>(!end.is_multiple_of(page) && end < self.stat(to).await?.size)
+        };
+        // All or nothing, since programs take a short copy for the source's end.
+        if page > 1 {
+            len = len.min(COPY_STEP).min(self.stat(from).await?.size.saturating_sub(from_offset));
+            if len > 0 && (!to_offset.is_multiple_of(page) || shares_last_page(len).await?) {
+                return Err(Error::Unsupported);
+            }
+        }
         let mut copied = 0;
         while copied < len.min(COPY_STEP) {
             let mut data =
                 self.read(from, from_offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
-            let (start, end) = (to_offset + copied, to_offset + copied + data.len() as u64);
-            if !data.is_empty() && !to_offset.is_multiple_of(page) {
-                return Err(Error::Unsupported);
-            }
-            if !data.is_empty() && !end.is_multiple_of(page) && end < self.stat(to).await?.size {
-                data.truncate((end / page * page).saturating_sub(start) as usize);
+            // Only if the source has been truncated meanwhile, or the target has grown.
+            if !data.is_empty() && shares_last_page(copied + data.len() as u64).await? {
+                data.truncate(data.len() / page as usize * page as usize);
                 if data.is_empty() && copied == 0 {
                     return Err(Error::Unsupported);
                 }

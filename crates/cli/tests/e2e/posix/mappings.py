@@ -179,3 +179,12 @@ def reads_into_a_mapping_outlast_another_nodes_reads():
         reader.kill()
     found = read(f"{M[1]}/file")
     same([at for at in range(0, size, 4096) if found[at : at + 4096] != data[at : at + 4096]], [])
+
+
+def a_copy_that_ends_within_a_page_is_whole():
+    write(f"{M[0]}/source", data := os.urandom(2 * MiB + 100))
+    source, target = os.open(f"{M[0]}/source", os.O_RDONLY), os.open(f"{M[0]}/target", os.O_RDWR | os.O_CREAT)
+    for size, offset in (0, 0), (3 * MiB, 0), (3 * MiB, 7):
+        os.ftruncate(target, 0), os.ftruncate(target, size)
+        same(os.copy_file_range(source, target, 4 * MiB, 0, offset), len(data))
+        assert read(f"{M[1]}/target") == (bytes(offset) + data).ljust(size, b"\0")

@@ -105,6 +105,7 @@ scenarios! {
         files_with_dirty_pages_are_made_longer_from_all_nodes: "--nodes 3",
         sqlite_in_wal_mode_keeps_every_row: "--nodes 2",
         many_stores_outlast_six_seconds_with_no_leader: "--nodes 2",
+        a_copy_that_ends_within_a_page_is_whole: "--nodes 2 --servers 1",
         a_store_to_bytes_that_were_punched_is_kept: "--nodes 2 --servers 1",
         a_read_into_a_mapping_outlasts_an_open: "--nodes 2 --servers 1 --set lease=60s",
         reads_into_a_mapping_outlast_another_nodes_reads: "--nodes 2 --servers 1",
