@@ -12,6 +12,7 @@ A `flock` belonged to the kernel's number for its description, which is an addre
 - That alone leaves the queue: one exit can end more descriptions than the kernel will send at once, and slow write-backs take up the same places. `fcntl` locks of a description also have no handle of their own to go by.
   So `fuse/background.rs` counts background requests. If the queue may have filled since it was last known to be empty, a lock call first sends probes through the mount until one has passed with room to spare.
   A probe used to go by the mount's path, and so missed a mount that was covered or detached. It now takes any way in that some process has (`fuse/entrance.rs`).
+  After the last close there may be none, which the test found in one run of five. The node then waits until its thread sleeps for want of requests.
 - The allowance is now as much as the kernel gives a user (`max_user_bgreq`), so that probes are rare.
 
 **Tests.** The trial; `posix::locks::no_lock_call_overtakes_a_close_that_the_kernel_has_held_back`, which overfills the new allowance; a unit test of the count.

@@ -11,7 +11,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo, LockType, ReplyLock, RequestId};
 use futures::FutureExt;
@@ -26,6 +27,8 @@ use crate::background::Background;
 use crate::entrance::Entrance;
 use crate::outside;
 
+const NAP: Duration = Duration::from_millis(5);
+
 /// Resolves once the locks of a closed description have ended.
 type Ended = Shared<oneshot::Receiver<()>>;
 
@@ -33,6 +36,8 @@ pub struct Locks {
     pub background: Arc<Background>,
     env: Env,
     entrance: Arc<Entrance>,
+    /// The thread that reads requests, once there has been a lock.
+    reader: OnceLock<i32>,
     handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
     /// By file and handle.
     ending: Mutex<BTreeMap<(Ino, u64), Ended>>,
@@ -67,11 +72,21 @@ pub fn send_conflict(reply: ReplyLock, found: Option<FileLock>, asked: RangeIncl
     }
 }
 
+/// Whether one of our threads is doing anything but sleep in a `read` of the FUSE device. False if it has ended.
+fn is_busy(thread: i32) -> bool {
+    let own = format!("/proc/self/task/{thread}");
+    let Ok(call) = std::fs::read_to_string(format!("{own}/syscall")) else { return false };
+    let fd = call.strip_prefix(&format!("{} 0x", libc::SYS_read)).and_then(|rest| rest.split(' ').next());
+    let fd = fd.and_then(|fd| u32::from_str_radix(fd, 16).ok());
+    let file = fd.and_then(|fd| std::fs::read_link(format!("{own}/fd/{fd}")).ok());
+    !file.is_some_and(|file| file.ends_with("fuse"))
+}
+
 impl Locks {
     pub fn attach(node: &Node, entrance: Arc<Entrance>) -> Arc<Self> {
-        let (background, handles, ending, waits, probing) = Default::default();
+        let (background, reader, handles, ending, waits, probing) = Default::default();
         let env = node.env().clone();
-        let locks = Arc::new(Self { background, env, entrance, handles, ending, waits, probing });
+        let locks = Arc::new(Self { background, env, entrance, reader, handles, ending, waits, probing });
         let ours = locks.clone();
         node.attach_lock_owners(move |ino| {
             let locks = ours.clone();
@@ -85,8 +100,13 @@ impl Locks {
 
     async fn read_earlier_closes(&self) {
         let probe = || {
-            let entrance = self.entrance.clone();
-            self.env.blocking(move || outside::catch_up(&entrance))
+            let (entrance, reader) = (self.entrance.clone(), self.reader.get().copied());
+            self.env.blocking(move || {
+                // With no way in, as after the last close on a covered mount, the requests soon run out.
+                while !outside::catch_up(&entrance) && reader.is_some_and(is_busy) {
+                    std::thread::sleep(NAP);
+                }
+            })
         };
         self.background.catch_up(probe).await;
     }
@@ -127,6 +147,7 @@ impl Locks {
             self.settle(owner.ino).await;
             return node.unlock(owner, lock.bytes).await;
         }
+        self.reader.get_or_init(|| nix::unistd::gettid().as_raw());
         // A wait must be known from the start, or its interrupt could be missed.
         let (waiting, mut interrupted) = oneshot::channel();
         wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));

@@ -44,14 +44,15 @@ pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
 
 /// Returns once every ordinary request that the kernel has queued for the mount has been read, by
 /// sending one more after them. Reading this attribute takes no permission, and so no lock.
-pub fn catch_up(entrance: &Entrance) {
+/// False if there is no way in.
+pub fn catch_up(entrance: &Entrance) -> bool {
     let probe = |way: &Path| {
         let Some((file, ..)) = entrance.open_if_ours(way) else { return false };
         let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
         let _ = rustix::fs::getxattr(path, "system.shoal", &mut [0u8; 0]);
         true
     };
-    call(|| entrance.try_ways(probe));
+    call(|| entrance.try_ways(probe)) == Some(true)
 }
 
 /// Whether this process may open a file by its number, which all looks but those of `reach` need.

@@ -170,7 +170,7 @@ def no_lock_call_overtakes_a_close_that_the_kernel_has_held_back():
             os.kill(holder, signal.SIGCONT)
             error = attempt.exception()
         is_covered and checked(libc.umount2(M[0].encode(), 2))  # MNT_DETACH
-        same(error, None)
+        same((node, is_covered, error), (node, is_covered, None))
         os.close(again)
 
 
