@@ -13,4 +13,5 @@ A filter also outlasts `exec`, so the library now stands aside if it starts unde
 
 **Cost.** A call still takes a few KiB of the program's stack, for a path. Every program reads `/proc/self/status` as it starts, and one in a sandbox is no faster than on the mount.
 
-**What remains.** A filter that root has set without that flag, as for a container, can't be told from a harsh one. It must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing.
+**What remains.** A filter that root has set without that flag, as for a container, can't be told from a harsh one. It must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing. The trial `run-under-roots-filter` shows that.
+Standing aside under any filter would mend it, and end `shoal run` in containers.
