@@ -6,6 +6,6 @@
 
 **Fix.** After a thousand numbers with no hit, the search asks the tree where the next inode is, and leaps there (`node/search/gaps.rs`).
 
-**Test.** `searches::not_by_itself_leaps_over_the_numbers_of_deleted_files` in the simulation.
+**Test.** `searches::not_by_itself_leaps_over_the_numbers_of_deleted_files` in the simulation, which fails without the fix.
 
 **Cost.** Such a search first has its own node commit, and makes one more call for each batch that has few hits.

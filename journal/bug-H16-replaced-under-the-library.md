@@ -8,4 +8,6 @@
 
 **Test.** The trials `node-reads-replaced-file` and `replaced-under-the-library`.
 
+The one `ESTALE` from a mount's `readlink` wasn't seen again in 25,000 racing calls, and nothing was changed for it.
+
 **Cost.** None.

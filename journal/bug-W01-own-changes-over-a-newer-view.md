@@ -9,6 +9,6 @@ and its directory; or a fence just after a commit that was saved but not acknowl
 once the view is there, we are the same incarnation, have a lease, and have frozen or finished no commit since we asked. In any doubt the search has its node commit, and lays nothing over any later view.
 Always committing first would be simpler, but would cost every search on a writing node a commit.
 
-**Test.** `sim/own_changes.rs` has both cases. The trials are `stale-own-inode` and `search-across-a-fence`.
+**Test.** `sim/own_changes.rs` has both cases, and each was seen to fail without its part of the fix. The trials are `stale-own-inode` and `search-across-a-fence`.
 
 **Cost.** A search that crosses one of its node's commits reads a batch twice, and may wait for a commit. So does one on a node that has unsynced changes and no lease.

@@ -6,6 +6,6 @@
 
 **Fix.** A page is blamed only if its shards had the same versions in both views, so that it was in use all the while. A block of the index is read once more, after the new snapshot, before it is blamed.
 
-**Test.** `searches::a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between` in the simulation.
+**Test.** `searches::a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between` in the simulation, which fails without the fix. The second read of an index block has no test.
 
 **Cost.** Real damage in a shard that is merged between every two attempts gives 75, and not 1, until one pair agrees.
