@@ -188,6 +188,9 @@ impl Accounts {
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
             Record::LongestLease { length } => self.longest_lease = *length,
             Record::IndexFrozen { .. } => {}
+            Record::OpenFiles { files, .. } => {
+                require!(files.iter().all(|ino| *ino < self.next_ino), "a file that nobody has made is open")
+            }
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");
                 self.extent.insert(*space);

@@ -120,6 +120,11 @@ pub enum Record {
         area: usize,
         space: Turnover,
     },
+    /// The files that a silent node had open, for the next leader to keep. An empty list ends that.
+    OpenFiles {
+        who: Incarnation,
+        files: Vec<Ino>,
+    },
 }
 
 impl Record {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::Accounts;
 use crate::catalog::Catalog;
 use crate::record::{Record, Refusal, require};
-use crate::{ExtentSet, Incarnation, Malformed, codec};
+use crate::{ExtentSet, Incarnation, Ino, Malformed, codec};
 
 /// All that the server knows. A checkpoint is this, encoded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -16,16 +16,24 @@ pub struct State {
     pub catalog: Catalog,
     /// By their tokens, the nodes that are members or were evicted. A node may not have heard its number.
     pub joins: BTreeMap<u64, Incarnation>,
+    /// See [`Record::OpenFiles`].
+    pub open_files: BTreeMap<Incarnation, Vec<Ino>>,
 }
 
 impl State {
     pub fn new(extent: ExtentSet) -> Self {
-        Self { accounts: Accounts::new(extent), catalog: Catalog::default(), joins: BTreeMap::new() }
+        Self {
+            accounts: Accounts::new(extent),
+            catalog: Catalog::default(),
+            joins: BTreeMap::new(),
+            open_files: BTreeMap::new(),
+        }
     }
 
     pub fn from_checkpoint(bytes: &[u8]) -> Result<Self, Malformed> {
         // One of format 7 ends before `joins`.
-        codec::decode(bytes, "checkpoint").or_else(|_| codec::decode(&[bytes, &[0]].concat(), "checkpoint"))
+        codec::decode(bytes, "checkpoint")
+            .or_else(|_| codec::decode(&[bytes, &[0, 0]].concat(), "checkpoint"))
     }
 
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
@@ -52,6 +60,8 @@ impl State {
             {
                 self.joins.retain(|_, joined| joined != who)
             }
+            Record::OpenFiles { who, files } if files.is_empty() => _ = self.open_files.remove(who),
+            Record::OpenFiles { who, files } => _ = self.open_files.insert(*who, files.clone()),
             _ => {}
         }
         Ok(runs)

@@ -155,12 +155,12 @@ impl Locks {
         self.with(|state| state.table.enter())
     }
 
-    /// Has `stand_in` hold these files open as `holder` does. One that has been closed since may be another's by now.
-    pub fn keep_open(&self, stand_in: Holder, holder: Holder, files: &[Ino]) {
+    /// Has `stand_in` hold these files open, if `holder` does. One that has been closed since may be another's by now.
+    pub fn keep_open(&self, stand_in: Holder, holder: Option<Holder>, files: &[Ino]) {
         let keys = Vec::from_iter(files.iter().map(|ino| Key::open(*ino)));
         self.with(|State { table, .. }| {
             for key in keys {
-                if table.serves(holder, &key, Intent::Read) {
+                if holder.is_none_or(|holder| table.serves(holder, &key, Intent::Read)) {
                     table.declare(stand_in, &[(key.only(), Mode::Shared)], |_| false, self.env.now());
                 }
             }

@@ -36,6 +36,7 @@ use self::outages::Outages;
 pub use self::roster::Roster;
 use self::roster::Seat;
 use self::stand_ins::StandIns;
+pub use self::stand_ins::record_open_files;
 use crate::events::{Accused, Events};
 use crate::journal::Journal;
 use crate::locks::{Awaited, Locks};
@@ -93,6 +94,7 @@ impl Members {
             stand_ins,
             closed,
         };
+        members.inherit_stand_ins(took_lead);
         members.announce_closed();
         members
     }
@@ -255,7 +257,7 @@ fn judge(
         };
         seat.closing = true;
         let left = settings.absence_timeout.checked_sub(silence(seat)).filter(|_| !members.has_evicted(*who));
-        seat.may_return_until = left.map(|left| now + left.min(Duration::from_hours(24 * 365)));
+        seat.may_return_until = left.map(|left| stand_ins::after(now, left));
         silent.push(members.accuse(*who, why, now - seat.last_heard));
     }
     Verdict::Close(silent, in_touch)

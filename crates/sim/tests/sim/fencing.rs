@@ -214,7 +214,11 @@ fn a_node_that_is_fenced_with_only_chores_uncommitted_joins_again() {
 /// Files with no name: one that never had any, and those unlinked by the sleeper, by another before the pause, and during it.
 #[test]
 fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
-    for comes_back in [true, false] {
+    // The leader may die before the fence, or after it.
+    let failovers = [None, Some(false), Some(true)];
+    for (comes_back, failover) in
+        [true, false].into_iter().flat_map(|back| failovers.map(|when| (back, when)))
+    {
         let mut shape = small();
         shape.settings.commit_interval = SECOND;
         play(0..5, shape, async |cluster, [sleeper, other]| {
@@ -235,7 +239,15 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             sleeper.sync().await.unwrap();
 
             sleeper.process.strike(Blow::Pause(LONG));
+            let fail_over = async |is_fenced| {
+                cluster.world.sleep(2 * SECOND).await;
+                if failover == Some(is_fenced) {
+                    restart(cluster, cluster.leader().await.machine);
+                }
+            };
+            fail_over(false).await;
             other.call(unlink("during")).await.unwrap();
+            fail_over(true).await;
             cluster.world.sleep(10 * SECOND).await;
             assert_eq!(cluster.world.count(Mark::NodeFenced), 1);
             if comes_back {
@@ -249,6 +261,7 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             } else {
                 cluster.world.sleep(25 * SECOND).await;
                 assert_eq!(cluster.status().await.unwrap().inodes, 1);
+                assert!(state(cluster).await.open_files.is_empty());
             }
         });
     }
