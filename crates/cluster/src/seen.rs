@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,10 +67,10 @@ impl Seen {
             return Ok(None);
         }
         let claim = || {
-            crate::dirs().recursive(true).create(dir)?;
+            crate::dirs().mode(0o700).recursive(true).create(dir)?;
             for number in 0.. {
                 let path = dir.join(format!("{}{number}", prefix(&**first, first.name())));
-                let file = crate::files().write(true).create(true).truncate(false).open(path)?;
+                let file = crate::files().mode(0o600).write(true).create(true).truncate(false).open(path)?;
                 match file.try_lock().map_err(io::Error::from) {
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                     locked => return locked.map(|()| file),
