@@ -13,4 +13,6 @@ and the records that would have made room (`Merged`, `Settled`, `Joined`, `DiskA
 
 **Tests.** The trials `checkpoint-without-room` and `tags-fill-the-fragments`, and `filling::` in the simulation.
 
+Volumes that either trial had left stuck under the older build opened, emptied and filled again.
+
 **The cost.** A new record, `CheckpointResized`, in format 8. On a small volume, renames under a backlog can get `ENOSPC` after ten seconds.

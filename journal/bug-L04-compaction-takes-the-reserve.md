@@ -15,4 +15,7 @@ Besides, deleting a tagged file frees nothing by itself: its removal is an entry
 
 **Tests.** The trials `fill-with-tagged-files`, `compact-on-full-volume` and `delete-on-volume-full-of-tags`, and `filling::` in the simulation.
 
+**Volumes that the older build left stuck.** Those from `fill-with-tagged-files` and `compact-on-full-volume` opened, emptied and filled again. That from `delete-on-volume-full-of-tags` opened and checked clean,
+but could neither merge nor delete. The way out that is left is `shoal add-disk`, which we haven't tried there.
+
 **The cost.** Up to a 512th of the volume for each sorted file is kept from files. Volumes under 32 GiB compact in smaller slices. An index at rest is looked at each heartbeat.

@@ -8,6 +8,8 @@
 That alone isn't enough, since a node may hold space from better times. So the leader's news also says how much *room* there is for uncommitted changes, for adding and for deleting.
 A node commits when it gets there, and with no room left the call fails, before anything has changed (`node/space/room.rs`).
 
+The simulation then found that an emptied volume could give `ENOSPC` at three quarters, while a helping server held the rest. A call now waits for that space to be taken back.
+
 We considered having each commit give back part of its grant. But a node doesn't know the leader's page size, and would have paid on every volume, full or not.
 
 **Tests.** The trial `full-volume-with-backlog`, and `filling::` in the simulation.

@@ -102,10 +102,10 @@ impl Budget {
         self.spare(Need::Data) < self.reserve() / 2
     }
 
-    /// Whether it would not be short, once the runs are merged.
-    pub fn is_room_coming(&self) -> bool {
+    /// Whether it would not be short, once the runs are merged and the helping servers have given back what is `lent`.
+    pub fn is_room_coming(&self, lent: u64) -> bool {
         let lasting = self.sizes.index.min(self.reserve() / 2);
-        self.sizes.free + self.idle() > self.reserve() + self.reserve() / 2 + lasting
+        self.sizes.free + self.idle() + lent > self.reserve() + self.reserve() / 2 + lasting
     }
 
     /// A node may hold space from better times, and a run is smaller than what it comes to. So grants alone don't

@@ -122,8 +122,11 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
 /// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
 /// A deletion waits for as long as any work is being done, since it has no other way out.
 fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, since: Instant) -> bool {
+    let (lent, _) = allocator.journal.ahead(|accounts| {
+        accounts.members.values().filter(|member| member.is_helper).map(|member| member.grant.bytes()).sum()
+    });
     is_deleting && allocator.is_at_work()
-        || allocator.budget().is_room_coming() && allocator.env.now() < since + PATIENCE
+        || allocator.budget().is_room_coming(lent) && allocator.env.now() < since + PATIENCE
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.
