@@ -7,8 +7,8 @@
 **Fix.** Root's mounts all go beneath the dead one, or on top where the kernel can't do that (`fuse/attach.rs`). `restart` aborts the connection and leaves the mount.
 
 For a user neither way is open. `fusermount3` refuses a dead mount as its place, and also a directory that the user can't write, so making the directory unwritable isn't enough by itself.
-Now the directory loses its owner's right to write as soon as it is first covered. A replacement unmounts, mounts on a new directory beside it, and renames that into place.
-Linux allows that rename from a mount namespace that lacks the mount, so a child makes one beforehand (`fuse/fusermount.rs`). Meanwhile writes get `EACCES`.
+Now the directory loses its owner's rights as soon as it is first covered. A replacement unmounts, mounts on a new directory beside it, and renames that into place.
+Linux allows that rename from a mount namespace that lacks the mount, so a child makes one beforehand (`fuse/fusermount.rs`). Meanwhile calls get `EACCES`.
 
 **Tests.** The trial `remount-uncovers-directory`; `a_users_dead_mount_is_replaced_safely_or_left_alone`. Mounting on top is untested, since this kernel doesn't need it.
 

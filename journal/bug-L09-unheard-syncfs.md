@@ -8,9 +8,12 @@
 `--only-fsync-saves` turns it off. The benchmarks other than `faults` save by `fsync`, and give that flag to a cluster that they start.
 
 **What is left.** The kernel starts writing back a mapping's dirty pages at `syncfs`, but needn't wait for them. A write-back is committed before its answer, so `munmap` and `close` save. It isn't if a recall
-or a closing lease is waiting for it, since pages are then dropped one at a time. The commit follows at once.
+or a closing lease is waiting for it, since pages are then dropped one at a time. The commit follows at once, and a `close` waits for it.
 
 **Tests.** The trials `syncfs-unheard` and `umount-without-loop`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
 `without_a_loop_device_syncfs_saves` no longer accepts a warning in place of the data.
+
+`shoal bench faults` took any successful sync as proof that its mount was alive. An unheard `syncfs` succeeds on a dead mount, which no daemon can change, and truthfully, since all that was answered is saved.
+On such a mount the judge now still holds it to every earlier change, but takes only the other forms as proof of life.
 
 **Cost.** On those mounts each change takes as long as an `fsync`, and `shoal run` gains nothing.

@@ -76,6 +76,7 @@ impl Helper {
             return shoal_fuse::remount(&self.at, restrictions)
                 .with_context(|| format!("can't set the options of {}", self.at.display()));
         }
+        let _ = shoal_fuse::abort_if_abandoned(&self.at);
         // `mount -a` can't tell, since the kernel has our source as a loop device.
         if shoal_cluster::is_mounted(&self.at)? {
             return self.check_present(restrictions);

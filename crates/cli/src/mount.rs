@@ -70,6 +70,7 @@ impl Mount {
         }
         shoal_cluster::ensure_fuse()?;
         let at = self.at.display();
+        let _ = shoal_fuse::abort_if_abandoned(&self.at);
         // It gives other errors if a dead mount is there.
         let absent = self
             .at

@@ -1,8 +1,8 @@
 //! Mounts for an ordinary user, through `fusermount3`.
 //!
 //! That can't mount on a dead mount, nor on a directory that its user may not write. Yet nothing must land on the
-//! bare directory while a dead mount is replaced. So the directory is *sealed*, by taking away its owner's right to
-//! write, as soon as it is covered. The next mount is made on a new directory beside it, which is then renamed into its place.
+//! bare directory while a dead mount is replaced. So the directory is *sealed*, by taking away its owner's
+//! rights, as soon as it is covered. The next mount is made on a new directory beside it, which is then renamed into its place.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSliceMut, Read, Write};
@@ -41,13 +41,13 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
         while is_dead(at) {
             force_unmount(at)?;
         }
-        set_sealed(&File::open(at)?, true)?;
+        set_sealed(at, true)?;
         return beside.mount_and_rename(at, restrictions).map_err(|why| {
             io::Error::other(format!("{why}; stop the programs that write there, and mount again"))
         });
     }
     // A sealed one has lost its dead mount to somebody else, and programs may still be trying it.
-    let was_sealed = at.metadata().is_ok_and(|dir| is_ours(&dir) && dir.mode() & libc::S_IWUSR == 0);
+    let was_sealed = at.metadata().is_ok_and(|dir| is_ours(&dir) && dir.mode() & libc::S_IRWXU == 0);
     let moved = was_sealed.then(|| Beside::new(at)?.mount_and_rename(at, restrictions));
     moved.and_then(Result::ok).map_or_else(|| mount_and_seal(at, restrictions), Ok)
 }
@@ -55,8 +55,8 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
 /// For once the mount has gone, and no other has come.
 pub fn unseal(at: &Path) {
     let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
-    if is_bare && let Ok(dir) = File::open(at) {
-        let _ = set_sealed(&dir, false);
+    if is_bare {
+        let _ = set_sealed(at, false);
     }
 }
 
@@ -64,11 +64,11 @@ fn is_ours(dir: &fs::Metadata) -> bool {
     dir.uid() == geteuid().as_raw()
 }
 
-/// Only its owner can use such a mount, so only the owner's right matters.
-fn set_sealed(dir: &File, is_sealed: bool) -> io::Result<()> {
+/// Only its owner can use such a mount, so only the owner's rights matter. A reader would take it for an empty volume.
+fn set_sealed(dir: &Path, is_sealed: bool) -> io::Result<()> {
     let mode = dir.metadata()?.mode();
-    let mode = if is_sealed { mode & !libc::S_IWUSR } else { mode | libc::S_IWUSR };
-    dir.set_permissions(Permissions::from_mode(mode))
+    let mode = if is_sealed { mode & !libc::S_IRWXU } else { mode | libc::S_IRWXU };
+    fs::set_permissions(dir, Permissions::from_mode(mode))
 }
 
 fn check_sealed(at: &Path) -> io::Result<()> {
@@ -83,10 +83,12 @@ fn check_sealed(at: &Path) -> io::Result<()> {
 }
 
 fn mount_and_seal(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
-    let sealable = |dir: &File| dir.metadata().is_ok_and(|it| is_ours(&it)) && set_sealed(dir, false).is_ok();
-    let Some(dir) = File::open(at).ok().filter(sealable) else { return run(at, UNSEALED, restrictions) };
+    if !is_ours(&at.metadata()?) || set_sealed(at, false).is_err() {
+        return run(at, UNSEALED, restrictions);
+    }
+    let beneath = File::open(at)?;
     let connection = run(at, "shoal", restrictions)?;
-    set_sealed(&dir, true)?;
+    set_sealed(format!("/proc/self/fd/{}", beneath.as_raw_fd()).as_ref(), true)?;
     Ok(connection)
 }
 

@@ -39,8 +39,11 @@ pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) 
 /// Without the right to set priorities, this only waits.
 fn make_run(thread: u32, until: Instant) {
     RealHost::put_first(HIGHEST);
-    let own = scheduling_of(thread)
-        .filter(|own| own.sched_policy != libc::SCHED_DEADLINE as u32 && own.sched_priority < LENT);
+    // Another mount's loan must not be taken for its own.
+    let own = scheduling_of(thread).filter(|own| {
+        own.sched_policy != libc::SCHED_DEADLINE as u32 && own.sched_priority < LENT && !is_lent(own)
+    });
+    let process = process_of(thread);
     if let Some(own) = own {
         let sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
         schedule(
@@ -54,10 +57,27 @@ fn make_run(thread: u32, until: Instant) {
         );
     }
     callers::wait_until_it_has_run(thread, || RealHost::now() < until);
-    // It may have chosen another priority meanwhile.
-    if let Some(own) = own.filter(|_| scheduling_of(thread).is_some_and(|now| now.sched_priority == LENT)) {
-        schedule(thread, own);
+    let Some(own) = own else { return };
+    let take_back = |thread| scheduling_of(thread).filter(is_lent).map(|_| schedule(thread, own));
+    take_back(thread);
+    // A thread that runs another program takes its process's number.
+    if let Some(process) = process.filter(|_| process_of(thread).is_none()) {
+        take_back(process);
     }
+}
+
+/// Any thread may lower a real-time priority, so that says nothing. But only with privilege can it clear this flag.
+fn is_lent(how: &libc::sched_attr) -> bool {
+    how.sched_priority > 0 && how.sched_flags & libc::SCHED_FLAG_RESET_ON_FORK as u64 != 0
+}
+
+/// `None` if the thread has ended.
+fn process_of(thread: u32) -> Option<u32> {
+    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    field("State:\t").filter(|state| !state.starts_with(['Z', 'X']))?;
+    field("Tgid:\t")?.parse().ok()
 }
 
 fn scheduling_of(thread: u32) -> Option<libc::sched_attr> {

@@ -9,6 +9,7 @@
 mod appenders;
 mod attach;
 mod background;
+mod budget;
 mod callers;
 mod control;
 mod convert;
@@ -44,7 +45,9 @@ mod retries;
 mod revoker;
 mod rings;
 mod seekers;
+mod sentinel;
 mod setters;
+mod shares;
 mod sightings;
 mod staggered;
 mod sweep;
@@ -75,6 +78,7 @@ pub use crate::requests::negotiate;
 use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
 use crate::rings::Rings;
+pub use crate::sentinel::abort_if_abandoned;
 use crate::warden::Warden;
 pub use crate::warden::run as run_warden;
 

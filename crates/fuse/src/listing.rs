@@ -7,6 +7,8 @@
 //!
 //! A read from the very start must show new names, and so begins a new *round* with numbers of its own. It may be a
 //! `seekdir` and not a `rewinddir`, though, after which earlier places still count. So we keep some earlier rounds.
+//!
+//! All that counts against the budget of the user who opened the directory.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -15,10 +17,16 @@ use fuser::{INodeNo, ReplyDirectory};
 use shoal_format::Ino;
 use shoal_node::{Entry, Error, Node, Result};
 
+use crate::budget::{Budget, Taken};
 use crate::convert;
 
 const RECENT: usize = 64 << 10;
 const MILESTONES: usize = 4096;
+/// Once a user's listings hold this much, each keeps only enough recent names for a reply that is read again.
+const AMPLE_BYTES: usize = 128 << 20;
+const FEWEST_RECENT: usize = 2 * BATCH;
+/// Beyond this they are refused.
+const MOST_BYTES: usize = 512 << 20;
 /// `.` and `..` come first.
 const DOTS: u64 = 2;
 /// The least room that an entry takes in a reply.
@@ -38,24 +46,35 @@ struct Place {
     name: Vec<u8>,
     /// Of the hashes of all names up to here.
     sum: u64,
+    taken: Taken,
 }
 
 impl Place {
-    const START: Place = Place { at: DOTS, name: Vec::new(), sum: 0 };
+    fn new(budget: &Budget, at: u64, name: Vec<u8>, sum: u64) -> Place {
+        // A queue or a map can be half empty.
+        Place { at, taken: budget.take(2 * size_of::<Place>() + name.capacity()), name, sum }
+    }
+
+    fn start(budget: &Budget) -> Place {
+        Place::new(budget, DOTS, Vec::new(), 0)
+    }
 
     fn next(&self, name: Vec<u8>) -> Place {
         let hash = foldhash::quality::FixedState::default().hash_one(&name);
-        Place { at: self.at + 1, name, sum: self.sum.wrapping_add(hash) }
+        Place::new(self.taken.budget(), self.at + 1, name, self.sum.wrapping_add(hash))
     }
 }
 
 /// Places that follow one another. There is at least one.
 type Places = VecDeque<Place>;
 
-#[derive(Default)]
-pub struct Listing(Vec<Round>);
+pub struct Listing(Vec<Round>, Budget);
 
 impl Listing {
+    pub fn new(budget: Budget) -> Self {
+        Self(Vec::new(), budget)
+    }
+
     pub async fn read(
         &mut self,
         node: &Node,
@@ -65,11 +84,11 @@ impl Listing {
     ) -> Result<()> {
         if offset == 0 || self.0.is_empty() {
             let number = self.0.last().map_or(0, |last| (last.base >> ROUND_SHIFT) % LAST_ROUND + 1);
-            self.0.iter_mut().for_each(|earlier| earlier.pass = Default::default());
+            self.0.iter_mut().for_each(Round::end_pass);
             if self.0.len() == ROUNDS {
                 self.0.remove(1);
             }
-            self.0.push(Round::new(number << ROUND_SHIFT));
+            self.0.push(Round::new(number << ROUND_SHIFT, &self.1));
         }
         let is_it = |round: &&mut Round| offset == 0 || round.base >> ROUND_SHIFT == offset >> ROUND_SHIFT;
         let round = self.0.iter_mut().rev().find(is_it);
@@ -89,12 +108,26 @@ struct Round {
     /// From one milestone to the next, where a seek last went back so far.
     recalled: Places,
     pass: shoal_node::Listing,
+    /// For what `pass` has read ahead.
+    taken: Taken,
 }
 
 impl Round {
-    fn new(base: u64) -> Self {
-        let (milestones, spacing, pass) = Default::default();
-        Self { base, recent: [Place::START].into(), milestones, spacing, recalled: Places::new(), pass }
+    fn new(base: u64, budget: &Budget) -> Self {
+        let (milestones, spacing, recalled, pass) = Default::default();
+        Self {
+            base,
+            recent: [Place::start(budget)].into(),
+            milestones,
+            spacing,
+            recalled,
+            pass,
+            taken: budget.take(0),
+        }
+    }
+
+    fn end_pass(&mut self) {
+        (self.pass, self.taken) = (Default::default(), self.taken.budget().take(0));
     }
 
     async fn read(&mut self, node: &Node, dir: Ino, offset: u64, reply: &mut ReplyDirectory) -> Result<()> {
@@ -178,7 +211,12 @@ impl Round {
         after: &[u8],
         most: usize,
     ) -> Result<Vec<(Vec<u8>, Entry)>> {
-        match node.list(&mut self.pass, dir, Some(after).filter(|name| !name.is_empty()), most).await {
+        if self.taken.budget().used() > MOST_BYTES {
+            return Err(Error::TooMuchMemory);
+        }
+        let names = node.list(&mut self.pass, dir, Some(after).filter(|name| !name.is_empty()), most).await;
+        self.taken = self.taken.budget().take(self.pass.bytes());
+        match names {
             Err(Error::NotFound) => Ok(Vec::new()),
             names => names,
         }
@@ -190,7 +228,8 @@ impl Round {
         if self.recalled.front().is_some_and(|first| (first.at..last(&self.recalled).at).contains(&offset)) {
             return Ok(());
         }
-        let from = self.milestones.range(..=offset).next_back().map_or(Place::START, |(_, it)| it.clone());
+        let from = self.milestones.range(..=offset).next_back().map(|(_, it)| it.clone());
+        let from = from.unwrap_or_else(|| Place::start(self.taken.budget()));
         let to = self.milestones.range(offset + 1..).next().map_or(&self.recent[0], |(_, it)| it).clone();
         let mut places = Places::from([from]);
         while let missing @ 1.. = to.at - 1 - last(&places).at {
@@ -210,7 +249,8 @@ impl Round {
 
     fn remember(&mut self, name: Vec<u8>) {
         self.recent.push_back(last(&self.recent).next(name));
-        if self.recent.len() > RECENT
+        let most = if self.taken.budget().used() < AMPLE_BYTES { RECENT } else { FEWEST_RECENT };
+        if self.recent.len() > most
             && let Some(place) = self.recent.pop_front()
             && place.at.trailing_zeros() >= self.spacing
         {

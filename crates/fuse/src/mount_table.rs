@@ -1,10 +1,22 @@
 //! A process's table of mounts, as proc_pid_mountinfo(5) gives it.
+//!
+//! In a namespace of its own, any user can make that gigabytes long. So it is read a line at a time, against that user's budget.
 
 use std::ffi::OsString;
-use std::io;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use crate::budget::{Budget, Budgets, Taken};
+
+/// For all the tables of one user's processes that are held at once. An ordinary mount takes about 250 bytes.
+const MOST_BYTES: usize = 64 << 20;
+const LONGEST_LINE: u64 = 1 << 20;
+const LONGEST_TABLE: u64 = 64 << 20;
+
+static BUDGETS: Budgets = Budgets::new();
 
 pub struct Entry {
     pub id: u64,
@@ -16,15 +28,37 @@ pub struct Entry {
     pub is_shoal: bool,
     /// The mount, or its whole file system.
     pub is_read_only: bool,
+    _taken: Taken,
 }
 
 /// `process` is a number, or `self`. Mounts that aren't beneath its root are left out.
 pub fn read(process: impl std::fmt::Display) -> io::Result<Vec<Entry>> {
-    let table = std::fs::read(format!("/proc/{process}/mountinfo"))?;
-    Ok(table.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    let budget = BUDGETS.of(user_of(&process)?);
+    let mut text = BufReader::new(File::open(format!("/proc/{process}/mountinfo"))?);
+    let (mut table, mut length) = (Vec::new(), 0);
+    loop {
+        let mut line = Vec::new();
+        let read = text.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut line)? as u64;
+        length += read;
+        if read == 0 {
+            return Ok(table);
+        } else if read == LONGEST_LINE || length > LONGEST_TABLE || budget.used() > MOST_BYTES {
+            return Err(io::Error::new(io::ErrorKind::OutOfMemory, "its table of mounts is too long"));
+        }
+        table.extend(parse(line.trim_ascii_end(), &budget));
+    }
 }
 
-fn parse(line: &[u8]) -> Option<Entry> {
+/// Not the owner of its directory in `/proc`, which a process can make root.
+fn user_of(process: &impl std::fmt::Display) -> io::Result<u32> {
+    let status = std::fs::read(format!("/proc/{process}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    let real =
+        status.lines().find_map(|line| line.strip_prefix("Uid:")?.split_whitespace().next()?.parse().ok());
+    real.ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn parse(line: &[u8], budget: &Budget) -> Option<Entry> {
     let mut fields = line.split(|&byte| byte == b' ');
     let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
     let (id, parent) = (number()?, number()?);
@@ -34,7 +68,8 @@ fn parse(line: &[u8]) -> Option<Entry> {
     let mut rest = fields.skip_while(|field| field != b"-");
     let is_shoal = rest.nth(1)?.ends_with(b".shoal");
     let is_read_only = is_read_only(options) || rest.nth(1).is_some_and(is_read_only);
-    Some(Entry { id, parent, device, at, is_shoal, is_read_only })
+    let _taken = budget.take(size_of::<Entry>() + at.capacity());
+    Some(Entry { id, parent, device, at, is_shoal, is_read_only, _taken })
 }
 
 /// Spaces and backslashes are written as a backslash and three octal digits.

@@ -6,7 +6,7 @@
 //! call then has to ask the node, and waits or fails. No file is spared. Whatever would go wrong at that size is refused
 //! instead (`mounted/ends.rs`).
 //!
-//! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused.
+//! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
 //! word is the warden's, and the rest are entries of three: an inode's number or zero, and its last setter's thread and request.
@@ -68,12 +68,20 @@ impl OpenFiles {
     }
 
     /// Whether this file, or a new one, may be listed. Only the opens that are under way can overstep the bound.
-    pub fn has_room(&self, ino: Option<Ino>, lease: impl FnOnce() -> Duration) -> bool {
+    /// At the bound it is for `may_use_reserve` to say, which is told how many are listed, and the bound.
+    pub fn has_room(
+        &self,
+        ino: Option<Ino>,
+        lease: impl FnOnce() -> Duration,
+        may_use_reserve: impl FnOnce(usize, usize) -> bool,
+    ) -> bool {
         let others = match &self.handles.lock().of_files {
+            files if files.len() < FILES_PER_SECOND => return true,
             files if ino.is_some_and(|ino| files.contains_key(&ino)) => return true,
             files => files.len(),
         };
-        others < FILES_PER_SECOND || others < lease().as_secs_f64().ceil() as usize * FILES_PER_SECOND
+        let bound = lease().as_secs_f64().ceil() as usize * FILES_PER_SECOND;
+        others < bound || may_use_reserve(others, bound)
     }
 
     pub fn add_reader(&self, ino: Ino) {

@@ -8,7 +8,7 @@
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
-//!   errors. So the warden, having dropped what it must, ends the mount's connection.
+//!   errors. So the warden, having dropped what it must, ends the mount's connection. If it is killed too, its `sentinel` does.
 //!
 //! It never asks whether the node runs. One that does keeps its mount by keeping the sweep from waiting:
 //! it says which pages it has been asked for and won't fill, and answers write-backs at once (`held`).
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
 use std::process::{Child, Command, Stdio};
@@ -42,6 +42,7 @@ use crate::hurry::hurry;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
 use crate::revoker::Revoker;
+use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
@@ -49,6 +50,8 @@ use crate::sweep::{Progress, Sweep, Unfilled};
 const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
 const OUTBOX: RawFd = 5;
+/// The two ends of the sentinel's pipe. The warden only holds the second.
+const LIFELINE: [RawFd; 2] = [6, 7];
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
@@ -191,12 +194,16 @@ impl Warden {
         revoker: &Revoker,
     ) -> io::Result<()> {
         let open_files = revoker.open_files.clone();
-        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, OUTBOX + 1);
+        let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, LIFELINE[1] + 1);
+        let (watched_end, held_end) = io::pipe()?;
         let handed = [
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
+            (above(watched_end.as_fd())?, LIFELINE[0]),
+            (above(held_end.as_fd())?, LIFELINE[1]),
         ];
+        sentinel::hold(held_end)?;
         let (moves, died) =
             (handed.each_ref().map(|(fd, to)| (fd.as_raw_fd(), *to)), SigSet::from(NODE_DIED));
         let abort = open_abort(device).inspect_err(
@@ -347,6 +354,8 @@ pub fn run() -> io::Result<()> {
     let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
     // SAFETY: likewise.
     let outbox = unsafe { File::from_raw_fd(OUTBOX) };
+    // SAFETY: likewise.
+    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) });
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));

@@ -56,6 +56,8 @@ pub enum Error {
     TooManyLocks,
     #[error("too many files are open for reading on this mount; close some, or raise the lease")]
     TooManyOpen,
+    #[error("this user's open directories hold too much of the mount's memory; close some")]
+    TooMuchMemory,
     #[error("the wait was interrupted")]
     Interrupted,
     #[error("the search was refused or cut short; try again")]
@@ -128,6 +130,7 @@ impl Error {
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,
+            Error::TooMuchMemory => libc::ENOMEM,
             Error::Interrupted => libc::EINTR,
             Error::Locked | Error::Retry | Error::EndMoved | Error::NoLeader(_) => libc::EAGAIN,
             Error::Evicted

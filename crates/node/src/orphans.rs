@@ -156,22 +156,51 @@ impl Node {
     }
 }
 
+/// Tells whoever is finishing a truncation that another node is at it too. If both went on, the lock would
+/// pass to and fro for each step, with a commit each time.
+#[derive(Default, Clone, Copy)]
+pub struct Trimmer {
+    /// The sectors that our last step left.
+    left: Option<u64>,
+}
+
+impl Trimmer {
+    /// One step. Gives what to take the next with, and whether another node has taken any since our last.
+    pub fn step(self, txn: &mut Txn, file: &mut File) -> Step<(Self, bool)> {
+        let has_rival = txn.has_waited_for_lock() && self.left.is_some_and(|left| file.sectors < left);
+        file.trim(txn)?;
+        Ok((Self { left: Some(file.sectors) }, has_rival))
+    }
+
+    /// For so long that the other's work dwarfs the cost of asking for the lock again.
+    pub async fn stand_back(&mut self, core: &Core) {
+        self.left = None;
+        core.env.sleep(core.settings.heartbeat.mul_f64(1.0 + (core.env.random() % 64) as f64 / 64.0)).await;
+    }
+}
+
 enum Progress {
     More,
+    /// What [`Trimmer::step`] gave.
+    Trimmed(Trimmer, bool),
     /// It is open here, and its last close will bring us back.
     Later,
     Done,
 }
 
 async fn reap(core: &Core, ino: Ino) -> Result<()> {
+    let mut trimmer = Trimmer::default();
     loop {
         // What is decided here is noted in the same transaction. Otherwise a close or a new orphan
         // item could slip in between, find us at work, and be forgotten.
         let progress = core.transact(Effect::Tidies, |txn| {
-            let progress =
-                if txn.state.orphans.kept.contains_key(&ino) { reap_step(txn, ino)? } else { Progress::Done };
+            let progress = if txn.state.orphans.kept.contains_key(&ino) {
+                reap_step(txn, ino, trimmer)?
+            } else {
+                Progress::Done
+            };
             match progress {
-                Progress::More => {}
+                Progress::More | Progress::Trimmed(..) => {}
                 Progress::Later => {
                     txn.afterwards(|state, ino| _ = state.orphans.kept.insert(ino, false), ino)
                 }
@@ -181,6 +210,11 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
         });
         match progress.await? {
             Progress::More => shoal_env::yield_now().await,
+            Progress::Trimmed(_, true) => trimmer.stand_back(core).await,
+            Progress::Trimmed(next, false) => {
+                trimmer = next;
+                shoal_env::yield_now().await;
+            }
             Progress::Later => return Ok(()),
             Progress::Done => {
                 core.env.mark(Mark::OrphanReaped);
@@ -190,15 +224,15 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
     }
 }
 
-fn reap_step(txn: &mut Txn, ino: Ino) -> Step<Progress> {
+fn reap_step(txn: &mut Txn, ino: Ino, trimmer: Trimmer) -> Step<Progress> {
     // A first look, under a weaker lock, leaves the file to those who still have it open.
     let seen = File::find(txn, ino, Intent::Read)?;
     if let Some(file) = seen.filter(|file| file.trimming || file.nlink == 0) {
         if file.trimming && !file.is_dying() {
             let mut file = File::load(txn, ino, Intent::Write)?;
-            file.trim(txn)?;
+            let (next, has_rival) = trimmer.step(txn, &mut file)?;
             file.store(txn)?;
-            return Ok(Progress::More);
+            return Ok(Progress::Trimmed(next, has_rival));
         }
         if !file.is_dying() {
             if txn.state.opens.contains_key(&ino) {

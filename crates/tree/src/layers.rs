@@ -30,6 +30,8 @@ impl Reach {
     /// For one key. Its neighbours are in the same leaf, and are often wanted next.
     pub const POINT: Reach = Reach { items: 24, runs: 2 };
     pub const SCAN: Reach = Reach { items: 1024, runs: 256 };
+    /// For items of up to 64 KiB. A few such reads must fit in a node's cache, or trimming that would void each next one.
+    pub const LARGE_ITEMS: Reach = Reach { items: 32, ..Reach::SCAN };
 
     /// Some dozens of leaves, which a cursor reads in a few round trips.
     pub fn listing(settings: &Settings) -> Reach {

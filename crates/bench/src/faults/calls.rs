@@ -43,13 +43,17 @@ pub struct Place {
     run: String,
     node: u32,
     may_fill: bool,
+    /// Which `syncfs` is here.
+    pub syncfs: Sync,
     mappings: Mutex<HashMap<Register, Arc<(File, MmapRaw)>>>,
 }
 
 impl Place {
     pub fn open(mount: &Path, job: &Job, node: u32) -> io::Result<Self> {
         let root = File::open(mount.join(&job.run))?;
-        Ok(Self { root, run: job.run.clone(), node, may_fill: job.fill, mappings: Mutex::default() })
+        let is_on_block_device = fs::major(fs::fstat(&root)?.st_dev) != 0;
+        let syncfs = if is_on_block_device { Sync::Mount } else { Sync::UnheardMount };
+        Ok(Self { root, syncfs, run: job.run.clone(), node, may_fill: job.fill, mappings: Mutex::default() })
     }
 
     /// Makes the run's directory, which appears whole and synced.
@@ -140,7 +144,7 @@ impl Place {
             Sync::Data => own(OFlags::empty())?.sync_data(),
             Sync::Directory => self.file("own", OFlags::DIRECTORY)?.sync_all(),
             Sync::Write => own(OFlags::SYNC)?.write_all(b"x"),
-            Sync::Mount => Ok(fs::syncfs(&self.root)?),
+            Sync::Mount | Sync::UnheardMount => Ok(fs::syncfs(&self.root)?),
         }
     }
 

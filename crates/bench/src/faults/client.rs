@@ -83,13 +83,15 @@ impl<'a> Client<'a> {
     }
 
     pub fn sync(&mut self) -> bool {
-        let form = self.pick(&[Sync::File, Sync::Data, Sync::Directory, Sync::Write, Sync::Mount]);
+        let form =
+            self.pick(&[Sync::File, Sync::Data, Sync::Directory, Sync::Write, self.session.place.syncfs]);
         let start = self.session.job.now();
         let synced = match self.call(Call::Sync(form)) {
             // The write under `O_SYNC` found no space.
             Answer::Full => self.call(Call::Sync(Sync::File)) == Answer::Done,
             answer => answer == Answer::Done,
         };
+        let synced = synced && (form != Sync::UnheardMount || !self.session.place.is_dead());
         if synced {
             tell(&Event::Synced(start));
         }

@@ -76,6 +76,8 @@ pub enum Sync {
     Directory,
     Write,
     Mount,
+    /// The same `syncfs`, where the kernel answers by itself. It vouches for as much, but succeeds on a dead mount too.
+    UnheardMount,
 }
 
 /// Whatever takes effect does so in a single system call.

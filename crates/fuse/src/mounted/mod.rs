@@ -22,6 +22,7 @@ use shoal_node::{Actor, Node};
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::appenders::Appenders;
+use crate::budget::Budgets;
 use crate::control::Seats;
 use crate::copiers::Copiers;
 use crate::held::Held;
@@ -36,6 +37,7 @@ use crate::requests::Terms;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
 use crate::rings::Rings;
+use crate::shares::Shares;
 use crate::sightings::Sightings;
 use crate::warden::Warden;
 use crate::whole_paths::WholePaths;
@@ -51,6 +53,8 @@ pub struct Mounted {
     rings: Arc<Rings>,
     pub terms: Terms,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
+    listings: Budgets,
+    shares: Shares,
     at: PathBuf,
     known: Known,
     moves: Moves,
@@ -92,6 +96,8 @@ impl Mounted {
             rings,
             terms,
             dirs,
+            listings: Budgets::new(),
+            shares: Shares::default(),
             at,
             known,
             moves,

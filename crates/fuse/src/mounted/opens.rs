@@ -26,7 +26,6 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
-#[derive(Default)]
 pub struct OpenDir {
     pub listing: Listing,
     pub conversation: Conversation,
@@ -38,7 +37,7 @@ impl Mounted {
     }
 
     /// Also says whether this is the moment to find out what size the kernel has.
-    pub(super) fn new_handle(&self, ino: Ino, flags: i32) -> (FileHandle, bool) {
+    pub(super) fn new_handle(&self, uid: u32, ino: Ino, flags: i32) -> (FileHandle, bool) {
         let mode = flags & libc::O_ACCMODE;
         let bits = [
             // `O_SYNC` includes this bit.
@@ -61,27 +60,29 @@ impl Mounted {
         }
         if reads {
             self.revoker.setters.add_reader(ino);
+            self.shares.add(uid, ino, handle.0);
         }
         (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
 
     /// Comes before an `open` has done anything. A file that it will make has no number yet.
-    fn check_room(&self, ino: Option<Ino>, flags: i32) -> Result<()> {
+    fn check_room(&self, uid: u32, ino: Option<Ino>, flags: i32) -> Result<()> {
+        let may_use_reserve = |listed, bound| self.shares.may_use_reserve(uid, listed, bound);
         let has_room = flags & libc::O_ACCMODE == libc::O_WRONLY
-            || self.revoker.open_files.has_room(ino, || self.node.lease().1);
+            || self.revoker.open_files.has_room(ino, || self.node.lease().1, may_use_reserve);
         if has_room { Ok(()) } else { Err(Error::TooManyOpen) }
     }
 
     pub async fn create_unnamed(&self, asker: Asker, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
-        self.check_room(None, flags)?;
+        self.check_room(new.owner.uid, None, flags)?;
         self.node.create_unnamed_as(&self.actor(asker, [dir]), dir, new).await
     }
 
     pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
-        self.check_room(Some(ino), flags)?;
+        self.check_room(asker.uid, Some(ino), flags)?;
         self.node.open(ino).await?;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
-        let (FileHandle(handle), needs_recount) = self.new_handle(ino, flags);
+        let (FileHandle(handle), needs_recount) = self.new_handle(asker.uid, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
@@ -114,6 +115,7 @@ impl Mounted {
         self.use_handle(ino, handle);
         if reads {
             self.revoker.open_files.remove_reader(ino);
+            self.shares.remove(ino, handle.0 & !KEEPS_PAGES);
             if !self.revoker.open_files.has_readers(ino) {
                 self.revoker.page_readers.forget(ino);
             }
@@ -141,7 +143,7 @@ impl Mounted {
         new: New<'_>,
         flags: i32,
     ) -> Result<Attr> {
-        self.check_room(None, flags)?;
+        self.check_room(new.owner.uid, None, flags)?;
         if is_ticket(dir) {
             return Box::pin(self.rings.redeem(asker, dir)).await;
         }
@@ -175,9 +177,10 @@ impl Mounted {
         })
     }
 
-    pub fn open_dir(&self) -> FileHandle {
+    pub fn open_dir(&self, uid: u32) -> FileHandle {
         let handle = FileHandle(self.next_handle());
-        self.dirs.lock().insert(handle.0, Arc::default());
+        let (listing, conversation) = (Listing::new(self.listings.of(uid)), Conversation::default());
+        self.dirs.lock().insert(handle.0, Arc::new(OpenDir { listing, conversation }.into()));
         handle
     }
 

@@ -58,7 +58,7 @@ impl Mounted {
 
     /// No other node can change such a file yet.
     pub fn created_unnamed(&self, reply: ReplyCreate, attr: &Attr, flags: i32) {
-        let (handle, _) = self.new_handle(attr.ino, flags);
+        let (handle, _) = self.new_handle(attr.uid, attr.ino, flags);
         self.created_as(reply, attr, &convert::attr(attr), (handle, flags));
     }
 

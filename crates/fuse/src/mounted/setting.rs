@@ -79,8 +79,8 @@ impl Mounted {
         Box::pin(self.linked(reply, turn, (dir, name), attr)).await
     }
 
-    pub async fn created(&self, reply: ReplyCreate, setter: Setter, attr: Attr, flags: i32) {
-        let (ino, (handle, _)) = (attr.ino, self.new_handle(attr.ino, flags));
+    pub async fn created(&self, reply: ReplyCreate, setter: Setter, uid: u32, attr: Attr, flags: i32) {
+        let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, attr.ino, flags));
         self.appenders.note_thread(ino, setter.thread);
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.

@@ -155,7 +155,7 @@ impl Filesystem for Requests {
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
         change!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
-            |attr| fs.created(reply, setter, attr, flags).await);
+            |attr| fs.created(reply, setter, asker.uid, attr, flags).await);
     }
 
     fn tmpfile(
@@ -216,7 +216,8 @@ impl Filesystem for Requests {
 
     fn flush(&self, _: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
         let process = locks::fcntl_owner(file, process);
-        answer!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),
+        // The write-backs before it may not have waited for their commit.
+        change!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),
             |()| reply.ok());
     }
 
@@ -326,8 +327,8 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.node.sync().await.and(fs.held.check_all()), |()| reply.ok());
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(self.mounted.open_dir(), FopenFlags::empty());
+    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(self.mounted.open_dir(Asker::of(request).uid), FopenFlags::empty());
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

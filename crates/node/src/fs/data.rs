@@ -1,5 +1,6 @@
 //! The calls that change a file's contents. A large one is a series of transactions (`contents`).
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use shoal_format::{Ino, Key, Kind};
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, streak};
 use crate::locks::{BusyPages, PageUse};
+use crate::orphans::Trimmer;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -74,23 +76,31 @@ impl Node {
         effect: Effect,
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
+        let mut trimmer = Trimmer::default();
         loop {
             let changing = self.core.transact_for(pages_of, effect, |txn| {
                 txn.join_turn(ino);
                 let mut file = File::load(txn, ino, Intent::Write)?;
                 let size = file.size;
                 let output = if file.trimming {
-                    file.trim(txn).map(|()| None)?
+                    Continue(trimmer.step(txn, &mut file)?)
                 } else {
-                    Some(change(txn, &mut file)?)
+                    Break(change(txn, &mut file)?)
                 };
                 file.store(txn)?;
                 txn.resize(ino, size, file.size)?;
                 Ok(output)
             });
             match changing.await? {
-                Some(output) => return Ok(output),
-                None => shoal_env::yield_now().await,
+                Break(output) => return Ok(output),
+                // A reaper always stands back. Of two writers one should, and a recall may be waiting for pages.
+                Continue((_, true)) if pages_of.is_none() && self.core.env.random().is_multiple_of(8) => {
+                    Box::pin(trimmer.stand_back(&self.core)).await
+                }
+                Continue((next, _)) => {
+                    trimmer = next;
+                    shoal_env::yield_now().await
+                }
             }
         }
     }

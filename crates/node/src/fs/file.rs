@@ -12,7 +12,7 @@ use crate::Error;
 use crate::txn::{Step, Txn};
 
 /// Spilled attributes that one step of a deletion removes.
-const DESTROY_STEP: usize = 256;
+const DESTROY_STEP: usize = 32;
 
 pub struct File {
     pub ino: Ino,

@@ -40,6 +40,14 @@ pub struct Listing {
     batch: Option<(KeyRange, Vec<(Key, Value)>)>,
 }
 
+impl Listing {
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        let items = self.batch.as_ref().map_or(0, |(_, items)| items.capacity());
+        items * (size_of::<(Key, Value)>() + shoal_format::limits::MAX_NAME)
+    }
+}
+
 fn keys_after(dir: Ino, after: Option<&[u8]>) -> KeyRange {
     let all = range::kind(dir, Kind::Entry);
     after.map_or(all.start, |name| Key::entry(dir, name).next())..all.end

@@ -22,6 +22,9 @@ pub enum Existing {
     Forbidden,
 }
 
+/// The attributes with items of their own that a listing needs at once.
+const LIST_STEP: usize = 8;
+
 const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 impl File {
@@ -113,19 +116,38 @@ impl Node {
         found.await?.ok_or(Error::NoAttribute)
     }
 
+    /// The values come with the names, and may be far more than the cache holds. So once they are many, the names that
+    /// have been passed are kept from one run of the transaction to the next. The lock stays pinned in between.
     pub async fn list_xattrs(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
+        let (mut kept, mut left) = (Vec::new(), range::kind(ino, Kind::Xattr));
         let listing = self.core.transact(Effect::Reads, |txn| {
             let file = File::load(txn, ino, Intent::Pass)?;
-            let spilled = if file.spilled_names > 0 {
-                txn.scan(&range::kind(ino, Kind::Xattr), usize::MAX)?
-            } else {
-                Vec::new()
-            };
-            let names =
-                file.xattrs.iter().map(|(name, _)| name).chain(spilled.iter().map(|(key, _)| &key.rest[..]));
-            Ok(names.map(<[u8]>::to_vec).collect())
+            let mut names = Vec::from_iter(file.xattrs.iter().map(|(name, _)| name.to_vec()));
+            let (mut keys, mut bytes) = (left.clone(), 0);
+            if file.spilled_names == 0 {
+                return Ok(names);
+            }
+            loop {
+                let some = txn.scan(&keys, LIST_STEP)?;
+                names.extend(some.iter().map(|(key, _)| key.rest.to_vec()));
+                let Some((last, _)) = some.get(LIST_STEP - 1) else { break };
+                keys.start = last.next();
+                bytes += some.iter().map(|(_, value)| value.len() as u64).sum::<u64>();
+                if !kept.is_empty() || bytes > txn.state.settings.item_cache_bytes / 8 {
+                    kept.append(&mut names);
+                    left = keys.clone();
+                }
+            }
+            Ok(names)
         });
-        listing.await
+        let mut names = listing.await?;
+        if !kept.is_empty() {
+            // Each run has added those in the inode.
+            names.append(&mut kept);
+            names.sort();
+            names.dedup();
+        }
+        Ok(names)
     }
 
     pub async fn set_xattr(&self, ino: Ino, name: &[u8], value: &[u8], existing: Existing) -> Result<()> {

@@ -17,7 +17,7 @@ use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::tag::Change;
-use shoal_format::{Ino, Key, KeyRange, Malformed, Ptr, Tag, Timestamp};
+use shoal_format::{Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
 use smallvec::SmallVec;
 
@@ -165,10 +165,11 @@ impl Txn<'_> {
             self.used.iter().any(|(locked, _)| range::covers(locked, keys)),
             "{keys:?} are read without a lock"
         );
+        let reach = if keys.start.kind == Kind::Xattr { Reach::LARGE_ITEMS } else { Reach::SCAN };
         self.state
             .items
             .scan(keys, most)
-            .or_else(|Unknown(from)| Miss::Items(from..keys.end.clone(), Reach::SCAN).stop())
+            .or_else(|Unknown(from)| Miss::Items(from..keys.end.clone(), reach).stop())
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) -> Step<()> {

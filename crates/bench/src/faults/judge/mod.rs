@@ -69,7 +69,7 @@ pub fn judge(ops: &[Op], skew: Time) -> Verdict {
     }
 
     let ops = &*ops;
-    let mut lives = Lives::new(ops, skew);
+    let mut lives = Lives::new(ops.iter(), skew);
     let (mut items, registers, logs) = (items::Items::new(ops), registers::gather(ops), logs::gather(ops));
     items.note_what_was_seen(ops, &mut lives);
     registers.values().for_each(|register| register.note_what_was_seen(&mut lives));
@@ -78,13 +78,14 @@ pub fn judge(ops: &[Op], skew: Time) -> Verdict {
     items.check(ops, &lives, &mut verdict);
     registers.values().for_each(|register| register.check(&lives, &mut verdict));
     logs.values().for_each(|log| log.check(&lives, &mut verdict));
+    let heard = Lives::new(ops.iter().filter(|op| op.call != Call::Sync(Sync::UnheardMount)), skew);
     for op in ops {
         match op.answer {
             Answer::Garbled(_) => verdict.add(Offence::Invented, || op.to_string()),
             Answer::Failed(errno) => {
                 let deaths = [Errno::IO, Errno::NOTCONN, Errno::CONNABORTED];
                 if !deaths.contains(&Errno::from_raw_os_error(errno))
-                    || lives.synced_at(op.life, op.end) < NEVER
+                    || heard.synced_at(op.life, op.end) < NEVER
                 {
                     verdict.add(Offence::Error, || format!("{op}, and not because its mount was dead"));
                 }
@@ -112,9 +113,9 @@ struct Lives {
 }
 
 impl Lives {
-    fn new(ops: &[Op], skew: Time) -> Self {
+    fn new<'a>(ops: impl DoubleEndedIterator<Item = &'a Op>, skew: Time) -> Self {
         let mut syncs: HashMap<Life, Vec<_>> = HashMap::default();
-        for op in ops.iter().rev().filter(|op| matches!(op.call, Call::Sync(_)) && op.is_answered()) {
+        for op in ops.rev().filter(|op| matches!(op.call, Call::Sync(_)) && op.is_answered()) {
             let later = syncs.entry(op.life).or_default();
             later.push((op.start, later.last().map_or(op.end, |&(_, end)| op.end.min(end))));
         }

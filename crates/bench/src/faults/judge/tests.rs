@@ -205,6 +205,14 @@ fn a_call_fails_only_if_its_mount_is_dead() {
 }
 
 #[test]
+fn an_unheard_syncfs_vouches_for_changes_but_not_for_its_mount() {
+    let unheard = |story: Story| story.call(A, Call::Sync(Sync::UnheardMount), Answer::Done);
+    unheard(story().write(A1)).read(B, FIRST).is(LostSynced);
+    unheard(story().read(A, FIRST).failing(Errno::IO)).is_fine();
+    story().read(A, FIRST).failing(Errno::IO).call(A, Call::Sync(Sync::Mount), Answer::Done).is(Error);
+}
+
+#[test]
 fn a_lock_admits_one_writer_unless_the_first_was_lost() {
     story().count(FIRST, A1).sync(A).count(A1, B1).sync(B).is_fine();
     story().count(FIRST, A1).count(FIRST, B1).sync(B).is_fine();

@@ -1,0 +1,92 @@
+//! Ends the connection of a node that was killed together with its warden.
+//!
+//! Such a node may never finish dying: a thread that notifies the kernel can be waiting, unkillably, for a page
+//! that now nobody will read. That thread keeps the connection open, so every call on the mount hangs.
+//!
+//! The *sentinel* is a shell, which `pkill shoal` doesn't hit. It waits for the end of a pipe that the node and the
+//! warden both hold, and then aborts the connection. If it was killed too, the next `shoal mount` does that.
+
+use std::fs;
+use std::io::{self, PipeWriter, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::mpsc;
+
+use crate::attach::{identify, open_abort, resolve};
+use crate::mount_table;
+
+/// Keeps `pipe` open until this process is killed or exits. A stuck thread keeps open all that is in the
+/// process's table of descriptors, so it goes to a thread that has a table of its own.
+pub fn hold(pipe: PipeWriter) -> io::Result<()> {
+    let (number, (tell, told)) = (pipe.as_raw_fd() as u32, mpsc::channel());
+    std::thread::Builder::new().name("lifeline".into()).spawn(move || {
+        // SAFETY: with this flag the thread gets a table of its own first, and it uses no descriptor.
+        let is_apart = unsafe {
+            libc::syscall(libc::SYS_close_range, number + 1, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0
+                && libc::syscall(libc::SYS_close_range, 0, number - 1, 0) == 0
+        };
+        let _ = tell.send(is_apart);
+        loop {
+            std::thread::park();
+        }
+    })?;
+    if told.recv() != Ok(true) {
+        // Otherwise the warden's death alone would end the connection.
+        std::mem::forget(pipe);
+    }
+    Ok(())
+}
+
+/// It is stopped when dropped.
+pub struct Sentinel(Child);
+
+impl Sentinel {
+    /// For the warden, whose standard output aborts the connection.
+    pub fn start(pipe: OwnedFd) -> io::Result<Self> {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", "trap '' HUP INT TERM; read _; echo 1", "sentinel"]).stdin(pipe).env_clear();
+        // SAFETY: a bare system call is allowed between `fork` and `exec`.
+        unsafe {
+            shell.pre_exec(|| {
+                let closed = libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+                if closed == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+            })
+        };
+        shell.spawn().map(Self)
+    }
+}
+
+impl Drop for Sentinel {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Aborts the connection of a mount at `at`, if all who hold that have been killed. Linux says who does since 6.16.
+pub fn abort_if_abandoned(at: &Path) -> io::Result<()> {
+    let at = resolve(at)?;
+    if !mount_table::read("self")?.iter().any(|mount| mount.is_shoal && mount.at == at) {
+        return Ok(());
+    }
+    let (major, minor) = identify(&at)?.device;
+    let line = format!("fuse_connection:\t{}\n", major << 20 | minor);
+    let has_line = |file: PathBuf| fs::read_to_string(file).is_ok_and(|text| text.contains(&line));
+    let holds = |task: &Path| listed(&task.join("fdinfo")).any(has_line);
+    let (killed, live): (Vec<_>, Vec<_>) = listed(Path::new("/proc")).partition(|it| is_killed(it));
+    let is_held_by_killed = killed.iter().flat_map(|it| listed(&it.join("task"))).any(|task| holds(&task));
+    if is_held_by_killed && !live.iter().any(|process| holds(process)) {
+        open_abort((major, minor))?.write_all(b"1")?;
+    }
+    Ok(())
+}
+
+/// Its first thread has ended, whatever the others are doing.
+fn is_killed(process: &Path) -> bool {
+    fs::read(process.join("status")).is_ok_and(|it| String::from_utf8_lossy(&it).contains("\nState:\tZ"))
+}
+
+fn listed(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+}
