@@ -4,8 +4,8 @@
 
 **Cause.** On success the kernel marks as dead the directory that it had looked up, and we had removed whichever had the name.
 
-**Fix.** The mount remembers each thread's last lookups (`fuse/sightings.rs`), and gives `rmdir` and `rename` the directories that the kernel has. If the name leads elsewhere and
-such a directory still exists, nothing changes. The answer is `ESTALE`, on which the kernel makes the call again.
+**Fix.** The mount remembers each thread's last lookups (`fuse/sightings.rs`), and gives `rmdir` and `rename` the directory that the kernel would mark. If the name leads elsewhere and
+that directory still exists, nothing changes. The answer is `ESTALE`, on which the kernel makes the call again.
 
 **Tests.** The trial `rmdir-spares-the-other-directory`, and `posix::races`.
 

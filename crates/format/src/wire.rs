@@ -292,6 +292,23 @@ pub enum Notice {
     Size(u64),
     /// The file has been made shorter. For the same nodes, which take the lock to have their kernels look.
     Shorter,
+    /// The directory has a new name or parent. For every node.
+    Moved,
+    /// A question, for the nodes that may have the file open. One heeds it if it has the other use.
+    Wanted(Use),
+}
+
+/// A file can't have both at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Use {
+    Running,
+    Writing,
+}
+
+impl Notice {
+    pub fn is_for_all(&self) -> bool {
+        matches!(self, Notice::Owner | Notice::Moved)
+    }
 }
 
 /// Some of the 64 files whose numbers differ from a given file's only in their last six bits.

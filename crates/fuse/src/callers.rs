@@ -88,6 +88,16 @@ pub fn truncates(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))
 }
 
+/// False if it is seen to be in some other call.
+pub fn may_be_renaming(thread: u32) -> bool {
+    match own_call_of(thread) {
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_rename | libc::SYS_renameat, _)) => true,
+        Some((libc::SYS_renameat2, _)) | None => true,
+        Some(_) => false,
+    }
+}
+
 /// The first argument of a call that takes a descriptor.
 pub fn descriptor(thread: u32) -> Option<u32> {
     // The kernel ignores the upper half.
@@ -100,7 +110,11 @@ pub fn path(thread: u32) -> Option<(Vec<u8>, Aim)> {
     let call = call_of(thread)?;
     let (number, arguments) = call.split_once(' ')?;
     let (place, aim) = place_of_path(number.parse().ok()?)?;
-    let mut from = u64::from_str_radix(arguments.split(' ').nth(place)?.strip_prefix("0x")?, 16).ok()?;
+    let from = u64::from_str_radix(arguments.split(' ').nth(place)?.strip_prefix("0x")?, 16).ok()?;
+    Some((string_at(thread, from)?, aim))
+}
+
+fn string_at(thread: u32, mut from: u64) -> Option<Vec<u8>> {
     let (memory, mut path) = (std::fs::File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
     // A page at a time, since the one after the path's end may have to be fetched.
     for _ in 0..2 {
@@ -109,11 +123,28 @@ pub fn path(thread: u32) -> Option<(Vec<u8>, Aim)> {
         memory.read_exact_at(&mut path[known..], from).ok()?;
         if let Some(end) = path.iter().position(|&byte| byte == 0) {
             path.truncate(end);
-            return Some((path, aim));
+            return Some(path);
         }
         from = from.checked_add(more)?;
     }
     None
+}
+
+/// False if it is seen to be looking at or changing a name, by paths that have no `..`. Like [`path`], it is only a guess.
+pub fn may_climb(thread: u32) -> bool {
+    let Some((call, arguments)) = own_call_of(thread) else { return true };
+    let places = match call {
+        libc::SYS_renameat2 | libc::SYS_linkat => vec![1, 3],
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_renameat => vec![1, 3],
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => vec![0, 1],
+        libc::SYS_mknodat => vec![1],
+        libc::SYS_symlinkat => vec![2],
+        _ => Vec::from_iter(place_of_path(call).map(|(place, _)| place)),
+    };
+    let climbs = |path: Vec<u8>| path.split(|&byte| byte == b'/').any(|name| name == b"..");
+    places.is_empty() || places.iter().any(|&place| string_at(thread, arguments[place]).is_none_or(climbs))
 }
 
 /// Which of a call's arguments is its first path.

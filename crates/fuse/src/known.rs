@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, FileType, SetAttr, SetTime};
+use shoal_node::{Attr, FileType, SetAttr, SetTime, Whereabouts};
 
 /// A directory, and a name in it.
 pub type Place = (Ino, Vec<u8>);
@@ -26,10 +26,18 @@ struct Tables {
 struct File {
     attr: Attr,
     lookups: u64,
-    /// Where the kernel believes a directory to be.
+    /// Where the kernel believes a directory to be, unless it has given that name to another.
     place: Option<Place>,
-    /// It was told of that place, but may have failed to move the directory there.
-    is_unsettled: bool,
+    /// Where `..` leads even then.
+    parent: Option<Ino>,
+    /// It was told of that place, but may have failed to move the directory there from one of these.
+    former_parents: Vec<Ino>,
+}
+
+impl File {
+    fn is_at(&self, dir: &Whereabouts) -> bool {
+        self.place.as_ref().is_some_and(|place| place.0 == dir.parent && place.1 == dir.name)
+    }
 }
 
 fn is_kept(attr: &Attr) -> bool {
@@ -46,6 +54,7 @@ impl Tables {
     fn put(&mut self, ino: Ino, place: Place) {
         self.take_from(&place);
         let Some(file) = self.files.get_mut(&ino) else { return };
+        file.parent = Some(place.0);
         file.place.replace(place.clone()).map(|earlier| self.directories.remove(&earlier));
         self.directories.insert(place, ino);
     }
@@ -60,7 +69,8 @@ impl Known {
                 attr: attr.clone(),
                 lookups: 0,
                 place: None,
-                is_unsettled: false,
+                parent: None,
+                former_parents: Vec::new(),
             });
             (file.attr, file.lookups) = (attr.clone(), file.lookups + 1);
             let is_in_place = file.place.as_ref().is_some_and(|place| place.0 == dir && place.1 == name);
@@ -96,19 +106,42 @@ impl Known {
     pub fn has_moved(&self, attr: &Attr, dir: Ino) -> bool {
         attr.file_type == FileType::Directory
             && self.0.lock().files.get_mut(&attr.ino).is_some_and(|file| {
-                file.is_unsettled |= file.place.as_ref().is_some_and(|place| place.0 != dir);
-                file.is_unsettled
+                let former =
+                    file.parent.filter(|parent| *parent != dir && !file.former_parents.contains(parent));
+                file.former_parents.extend(former);
+                !file.former_parents.is_empty()
             })
     }
 
-    pub fn settled(&self, moved: Ino) {
-        self.0.lock().files.entry(moved).and_modify(|file| file.is_unsettled = false);
+    /// Whether it is a directory to which the kernel has given a parent.
+    pub fn has_parent(&self, ino: Ino) -> bool {
+        self.0.lock().files.get(&ino).is_some_and(|file| file.parent.is_some())
+    }
+
+    pub fn former_parents(&self, ino: Ino) -> Vec<Ino> {
+        self.0.lock().files.get(&ino).map(|file| file.former_parents.clone()).unwrap_or_default()
+    }
+
+    /// Whether the kernel may have a directory anywhere but where it is.
+    pub fn is_astray(&self, dir: &Whereabouts) -> bool {
+        let is_astray = |file: &File| !file.is_at(dir) || !file.former_parents.is_empty();
+        self.0.lock().files.get(&dir.ino).is_some_and(|file| file.parent.is_some() && is_astray(file))
+    }
+
+    /// A lookup of that name has succeeded. False if it found something else.
+    pub fn settled(&self, dir: &Whereabouts) -> bool {
+        let files = &mut self.0.lock().files;
+        files
+            .get_mut(&dir.ino)
+            .filter(|file| file.is_at(dir))
+            .map(|file| file.former_parents.clear())
+            .is_some()
     }
 
     /// Whether the kernel has `dir` somewhere beneath `top`.
     pub fn is_beneath(&self, dir: Ino, top: Ino) -> bool {
         let files = &self.0.lock().files;
-        let parent = |dir: &Ino| Some(files.get(dir)?.place.as_ref()?.0);
+        let parent = |dir: &Ino| files.get(dir)?.parent;
         // We aren't told when the kernel fails to move a name, so our picture can have a loop.
         std::iter::successors(parent(&dir), parent).take(files.len()).any(|above| above == top)
     }

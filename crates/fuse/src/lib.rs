@@ -134,15 +134,8 @@ impl Mount {
         let rings = Rings::new(node.clone(), revoker.clone(), &at);
         let (connection, placed) = attach::attach(&at, options.restrictions)?;
         let terms = Terms::new(options, placed.on_block_device);
-        let mounted = Mounted::new(
-            node.clone(),
-            revoker.clone(),
-            warden.clone(),
-            linger.clone(),
-            rings.clone(),
-            &at,
-            terms,
-        );
+        let mounted =
+            Mounted::new(node.clone(), revoker.clone(), warden.clone(), linger.clone(), rings.clone(), terms);
         let session = serve(Requests::new(mounted), connection)?;
         revoker.start(&session)?;
         linger.start(session.as_fd())?;

@@ -84,12 +84,4 @@ impl Asker {
     pub fn keeps_privileges(self) -> bool {
         self.has(Capabilities::FSETID)
     }
-
-    /// For a change of contents that is neither a write nor a truncation.
-    pub async fn drop_privileges(self, node: &shoal_node::Node, ino: shoal_format::Ino) -> Result<()> {
-        if !self.keeps_privileges() && node.glance(ino).await?.mode & 0o6000 != 0 {
-            node.set_attr(ino, shoal_node::SetAttr { drop_privileges: true, ..Default::default() }).await?;
-        }
-        Ok(())
-    }
 }

@@ -8,11 +8,11 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use fuser::{INodeNo, Notifier, Session};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_env::Env;
@@ -22,6 +22,7 @@ use shoal_node::{Cached, OuterCache, Revocation};
 
 use crate::entrance::Entrance;
 use crate::kept_sizes::KeptSizes;
+use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 use crate::page_readers::PageReaders;
 use crate::requests::Requests;
@@ -44,6 +45,7 @@ pub struct Revoker {
     pub page_readers: Arc<PageReaders>,
     drops: Arc<Staggered>,
     looks: Arc<Staggered>,
+    pub mounted: Arc<OnceLock<Weak<Mounted>>>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
     notifier: Arc<Mutex<Option<Notifier>>>,
     queue: Arc<Mutex<Option<mpsc::Sender<Revocation>>>>,
@@ -63,6 +65,7 @@ impl Revoker {
             page_readers: Arc::default(),
             drops: Arc::default(),
             looks: Arc::default(),
+            mounted: Arc::default(),
             connection: Arc::default(),
             notifier: Arc::default(),
             queue: Arc::default(),
@@ -187,6 +190,11 @@ impl OuterCache for Revoker {
             }
         };
         looking.boxed()
+    }
+
+    fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(|mounted| mounted.follow_move(ino))).map(drop).boxed()
     }
 
     fn can_refresh(&self) -> bool {

@@ -40,6 +40,10 @@ struct Thread {
     found: VecDeque<(Place, Option<Entry>)>,
     /// How many of those have come since it last asked for attributes.
     in_a_row: usize,
+    /// Its last two came so, and we haven't yet had the rename.
+    is_renaming: bool,
+    /// The files whose attributes it last asked for, the latest first, since it changed a name.
+    asked_about: [Option<Ino>; 2],
     last: Instant,
 }
 
@@ -51,25 +55,60 @@ fn is(place: &Place, dir: Ino, name: &[u8]) -> bool {
     place.0 == dir && place.1 == name
 }
 
+impl Tables {
+    fn thread(&mut self, asker: Asker, now: Instant) -> &mut Thread {
+        if self.threads.len() >= MANY.max(2 * self.left_by_sweep) {
+            self.threads.retain(|_, thread| now - thread.last < MEMORY);
+            self.left_by_sweep = self.threads.len();
+        }
+        let thread = self.threads.entry(key(asker)).or_default();
+        thread.last = now;
+        thread
+    }
+}
+
 impl Sightings {
     pub fn note_lookup(&self, asker: Asker, dir: Ino, name: &[u8], found: Option<Entry>, now: Instant) {
-        let Tables { threads, left_by_sweep } = &mut *self.0.lock();
-        if threads.len() >= MANY.max(2 * *left_by_sweep) {
-            threads.retain(|_, thread| now - thread.last < MEMORY);
-            *left_by_sweep = threads.len();
-        }
-        let thread = threads.entry(key(asker)).or_default();
+        let tables = &mut *self.0.lock();
+        let thread = tables.thread(asker, now);
         // The kernel asks twice for a name that has changed.
         let is_repeated =
             thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, _)| is(at, dir, name));
         thread.found.retain(|(place, _)| !is(place, dir, name));
         thread.found.push_front(((dir, name.to_vec()), found));
         thread.found.truncate(if asker.thread == 0 { KEPT_OF_UNSEEN } else { KEPT });
-        (thread.in_a_row, thread.last) = (thread.in_a_row + usize::from(!is_repeated), now);
+        thread.in_a_row += usize::from(!is_repeated);
+        // The kernel goes no further after an error, or with one file under both names.
+        let is_pair =
+            thread.in_a_row > 1 && asker.thread != 0 && thread.found[1].1.is_some_and(|it| Some(it) != found);
+        thread.is_renaming = is_pair;
     }
 
-    pub fn note_attributes(&self, asker: Asker) {
-        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.in_a_row = 0);
+    pub fn note_attributes(&self, asker: Asker, ino: Ino, now: Instant) {
+        let tables = &mut *self.0.lock();
+        let thread = tables.thread(asker, now);
+        (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
+    }
+
+    pub fn is_renaming(&self, asker: Asker) -> bool {
+        self.0.lock().threads.get(&key(asker)).is_some_and(|thread| thread.is_renaming)
+    }
+
+    /// Its call has failed, or will.
+    pub fn note_failure(&self, asker: Asker) {
+        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.is_renaming = false);
+    }
+
+    /// Whether it may have locked `dir`, or else any directory, in order to change a name. It has then looked that name up,
+    /// or is asking about the directory for the second time.
+    pub fn may_hold_lock(&self, asker: Asker, dir: Option<Ino>) -> bool {
+        let has_looked =
+            |thread: &Thread| thread.found.iter().any(|(at, _)| dir.is_none_or(|dir| dir == at.0));
+        self.0
+            .lock()
+            .threads
+            .get(&key(asker))
+            .is_some_and(|it| has_looked(it) || it.asked_about[0] == it.asked_about[1])
     }
 
     /// If this lookup is of a rename's new name: the old name, and what the kernel has for it.
@@ -84,7 +123,7 @@ impl Sightings {
     pub fn take(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Entry> {
         let threads = &mut self.0.lock().threads;
         let thread = threads.get_mut(&key(asker))?;
-        thread.in_a_row = 0;
+        (thread.in_a_row, thread.is_renaming, thread.asked_about) = (0, false, [None; 2]);
         thread.found.remove(thread.found.iter().position(|(place, _)| is(place, dir, name))?)?.1
     }
 }

@@ -40,6 +40,8 @@ pub enum Error {
     NotPermitted,
     #[error("permission denied")]
     Denied,
+    #[error("a file can't be both a running program and open for writing")]
+    TextBusy,
     #[error("not supported")]
     Unsupported,
     #[error("invalid argument: {0}")]
@@ -123,6 +125,7 @@ impl Error {
             Error::PastEnd => libc::ENXIO,
             Error::NotPermitted => libc::EPERM,
             Error::Denied => libc::EACCES,
+            Error::TextBusy => libc::ETXTBSY,
             Error::Unsupported => libc::EOPNOTSUPP,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,

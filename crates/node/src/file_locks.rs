@@ -28,6 +28,11 @@ pub struct FileLocks {
 }
 
 impl FileLocks {
+    /// Resolves once we have heard of every close of this file that is over.
+    pub fn catch_up_with(&self, ino: Ino) -> Option<BoxFuture<'static, ()>> {
+        self.catch_up.as_ref().map(|start| start(ino))
+    }
+
     /// For a call that the server has carried out, or may have.
     pub fn apply(&mut self, call: &LockCall) {
         let before = self.held.ranges();
@@ -59,7 +64,7 @@ impl State {
 
     /// Somebody is about to be refused because of a lock of ours.
     pub fn answer_doubt(&mut self, doubt: Ticket) {
-        let catching_up = self.file_locks.catch_up.as_ref().map(|start| start(doubt.ino));
+        let catching_up = self.file_locks.catch_up_with(doubt.ino);
         let core = self.core.clone();
         self.env.detach(Lane::Prompt, async move {
             futures::future::OptionFuture::from(catching_up).await;

@@ -46,7 +46,7 @@ pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
     Actor, Attr, Caller, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag, SetAttr,
-    SetTime, Tagger, Told, Turn, Usage, Whence, WriteBack, Written,
+    SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};
@@ -58,7 +58,7 @@ pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
 pub use shoal_format::inode::FileType;
 pub use shoal_format::item::Entry;
-pub use shoal_format::wire::Aim;
+pub use shoal_format::wire::{Aim, Use};
 
 /// Cheap to clone. Dropping the last clone without [`Node::leave`] is a crash, as far as the cluster can tell.
 #[derive(Clone)]

@@ -289,7 +289,7 @@ impl State {
             }
             (ToServer::Call { call: Call::Claim(_), .. }, _) => self.ask_for_inos(),
             (ToServer::Call { call: Call::Space(call), .. }, _) => self.receive_space(call, &reply),
-            (ToServer::Call { call: Call::Announce(ino, Notice::Owner), .. }, _) => {
+            (ToServer::Call { call: Call::Announce(ino, Notice::Owner | Notice::Moved), .. }, _) => {
                 self.owner_announced(ino, &reply)
             }
             (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {

@@ -20,7 +20,7 @@ use crate::file_locks::FileLocks;
 use crate::fs::{Descent, Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
-use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Promises, Sizes, Tails};
+use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Programs, Promises, Sizes, Tails};
 use crate::meters::{Meters, Troubles};
 use crate::orphans::Orphans;
 use crate::pacing::Pacer;
@@ -93,7 +93,10 @@ pub struct State {
 
     pub locks: Locks,
     pub file_locks: FileLocks,
+    pub programs: Programs,
     pub promises: Promises,
+    /// Rises whenever a directory may have got a new parent (`fs/ancestors.rs`).
+    pub moves: u64,
     pub notices: Notices,
     pub sizes: Sizes,
     pub tails: Tails,
@@ -146,7 +149,9 @@ impl Core {
                 news: News::default(),
                 locks: Locks::default(),
                 file_locks: FileLocks::default(),
+                programs: Programs::default(),
                 promises: Promises::default(),
+                moves: 0,
                 notices: Notices::default(),
                 sizes: Sizes::default(),
                 tails: Tails::default(),
@@ -267,6 +272,7 @@ impl State {
         self.link.abandon_calls();
         self.locks.forget_all();
         self.owners = Owners::default();
+        self.let_moves_go(&range::all());
         self.let_sizes_go(&range::inodes(Ino(0)..Ino(u64::MAX)), false);
         self.items.forget_all();
         self.own_runs.clear();

@@ -5,7 +5,7 @@
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
+use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, Use};
 
 use super::Mounted;
 use crate::outside;
@@ -17,13 +17,13 @@ impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
     /// wants the times or only the permissions. So a busy directory gets a glance.
     pub async fn get_attr(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        self.sightings.note_attributes(asker);
+        self.sightings.note_attributes(asker, ino, self.node.env().now());
         if is_ticket(ino) {
             return Ok(Rings::ticket(asker, ino));
         }
         self.spare_mark(ino).await;
         self.node.note_caller(ino, asker.thread);
-        self.settle_moves(asker).await;
+        self.before_passing(asker, ino).await?;
         self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
     }
 
@@ -72,6 +72,9 @@ impl Mounted {
             if let Some(unchanged) = Box::pin(checking).await? {
                 return Ok(unchanged);
             }
+        }
+        if set.size.is_some() && by.is_none() {
+            Box::pin(self.node.while_truncating(ino, self.check_use(ino, Use::Writing))).await?;
         }
         let setting = self.set_and_tell(asker, ino, set);
         let outcome = if set.size.is_some() {

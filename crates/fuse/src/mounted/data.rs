@@ -134,8 +134,7 @@ impl Mounted {
         // We couldn't wait for a thread that we can't see.
         let may_be_mapped = asker.thread == 0 || self.node.is_writable(to.0);
         let page = if may_be_mapped { rustix::param::page_size() as u64 } else { 1 };
-        asker.drop_privileges(&self.node, to.0).await?;
-        let copied = self.node.copy_pages(from, to, len, page).await?;
+        let copied = self.node.copy_pages(from, to, len, page, !asker.keeps_privileges()).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
         if copied > 0 {
@@ -153,13 +152,21 @@ impl Mounted {
         how: FallocateFlags,
         by: FileHandle,
     ) -> Result<()> {
-        asker.drop_privileges(&self.node, ino).await?;
+        let drop_privileges = !asker.keeps_privileges();
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            self.node.allocate(ino, offset, len, !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).await?;
+            self.node
+                .allocate(
+                    ino,
+                    offset,
+                    len,
+                    !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+                    drop_privileges,
+                )
+                .await?;
         }
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         if how.intersects(zeroing) {
-            self.node.punch_hole(ino, offset, len).await?;
+            self.node.punch_hole_as(ino, offset, len, drop_privileges).await?;
         }
         self.size_known(ino).await?;
         self.sync_if_asked(by).await?;

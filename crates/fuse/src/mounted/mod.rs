@@ -4,13 +4,13 @@ mod attrs;
 mod data;
 mod ends;
 mod modes;
+mod moves;
 mod names;
 mod opens;
 mod replies;
 mod setting;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -55,7 +55,6 @@ pub struct Mounted {
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     listings: Budgets,
     shares: Shares,
-    at: PathBuf,
     known: Known,
     moves: Moves,
     sightings: Sightings,
@@ -76,11 +75,10 @@ impl Mounted {
         warden: Arc<Warden>,
         linger: Arc<Linger>,
         rings: Arc<Rings>,
-        at: &Path,
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
-        let (locks, at) = (Locks::attach(&node, revoker.entrance.clone()), at.to_owned());
+        let locks = Locks::attach(&node, revoker.entrance.clone());
         let appenders = Arc::default();
         let holding_back =
             Appenders::hold_back_in_lapses(Arc::downgrade(&appenders), node.clone(), revoker.clone());
@@ -98,7 +96,6 @@ impl Mounted {
             dirs,
             listings: Budgets::new(),
             shares: Shares::default(),
-            at,
             known,
             moves,
             sightings: Sightings::default(),
@@ -116,6 +113,12 @@ impl Mounted {
     /// After a change, and before its answer.
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
         if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
+    }
+
+    pub fn share(self) -> Arc<Self> {
+        let shared = Arc::new(self);
+        shared.revoker.mounted.get_or_init(|| Arc::downgrade(&shared));
+        shared
     }
 
     /// `checked` are the files whose permissions the kernel has checked for this request.

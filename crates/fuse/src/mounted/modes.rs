@@ -73,14 +73,7 @@ impl Mounted {
     }
 
     /// Empty if the directory has been deleted.
-    async fn trail(&self, mut dir: Ino) -> Trail {
-        let (path, mut trail) = (self.node.path(dir).await.unwrap_or_default(), Trail::new());
-        for name in path.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-            let Ok(above) = self.node.parent(dir).await else { break };
-            trail.push((above, name.to_vec()));
-            dir = above;
-        }
-        trail.reverse();
-        trail
+    async fn trail(&self, dir: Ino) -> Trail {
+        self.node.trail(dir).await.unwrap_or_default().into_iter().map(|dir| (dir.parent, dir.name)).collect()
     }
 }

@@ -1,20 +1,16 @@
 //! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
 
+use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Entry, Error, FileType, New, Rename, Result};
+use shoal_node::{Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
 
 use super::Mounted;
+use crate::moves::Work;
 use crate::outside;
 use crate::owners::Asker;
 use crate::reach;
 
 impl Mounted {
-    pub(super) async fn settle_moves(&self, asker: Asker) {
-        if let Some(moved) = self.moves.settle(&self.node, &self.at, asker.thread).await {
-            self.known.settled(moved);
-        }
-    }
-
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
         if let Some(ticket) = self.rings.look_up_ticket(asker, dir, name) {
             return ticket;
@@ -29,6 +25,10 @@ impl Mounted {
         let entry = found.as_ref().ok().map(|found| Entry { ino: found.ino, file_type: found.file_type });
         if !matches!(name, b"." | b"..") {
             self.sightings.note_lookup(asker, dir, name, entry, self.node.env().now());
+        }
+        // A rename's own lookup can't move a directory.
+        if found.as_ref().is_err_and(|error| *error != Error::NotFound) || self.moves.has_met(asker.thread) {
+            self.sightings.note_failure(asker);
         }
         if found.as_ref().is_ok_and(|found| found.file_type == FileType::Directory) {
             self.whole_paths.note_passage(dir);
@@ -46,8 +46,7 @@ impl Mounted {
     }
 
     async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
-        self.settle_moves(asker).await;
-        let _under_way = self.moves.begin_lookup(self.node.env().now());
+        let _under_way = self.moves.begin(Work::Request(self.node.env().now()));
         let found = match name {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
             b"." => return self.node.find(dir).await,
@@ -63,7 +62,9 @@ impl Mounted {
             return Err(Error::Stale);
         }
         if self.known.has_moved(&found, dir) {
-            self.moves.note(asker.thread, found.ino, self.node.env().now());
+            if !outside::is_calling(asker.thread) {
+                self.moves.note(asker.thread, found.ino, self.node.env().now());
+            }
             self.revoker.make_way(found.ino);
             if self.known.is_beneath(dir, found.ino) {
                 self.withhold(found.ino);
@@ -75,17 +76,21 @@ impl Mounted {
 
     /// Makes a file of any type.
     pub async fn make(&self, asker: Asker, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
+        let _under_way = self.moves.begin_change(self.node.env().now());
+        self.sightings.take(asker, dir, name);
         let attr = self.node.create_as(&self.actor(asker, [dir]), dir, name, new).await?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
     }
 
     pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
+        let _under_way = self.moves.begin_change(self.node.env().now());
         let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
         self.node.unlink_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name).await
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
+        let _under_way = self.moves.begin_change(self.node.env().now());
         let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
         self.node.rmdir_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name, seen).await
     }
@@ -97,13 +102,22 @@ impl Mounted {
         (new_dir, new): (Ino, &[u8]),
         how: Rename,
     ) -> Result<()> {
-        let under_way = (dir != new_dir).then(|| self.moves.begin_rename(self.node.env().now()));
+        let under_way = self.moves.begin_change(self.node.env().now());
         let seen = [(dir, old), (new_dir, new)].map(|(dir, name)| self.sightings.take(asker, dir, name));
         let actor = self.actor(asker, seen.iter().flatten().map(|seen| seen.ino).chain([dir, new_dir]));
         let directories = seen.map(|seen| Some(seen.filter(|it| it.file_type == FileType::Directory)?.ino));
-        self.node.rename_as(&actor, (dir, old), (new_dir, new), how, directories).await?;
+        // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
+        let doomed = directories[1].filter(|_| how != Rename::Exchange);
+        let moved = self.node.rename_as(&actor, (dir, old), (new_dir, new), how, doomed).await?;
         drop(under_way);
         self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
+        for other in directories.into_iter().flatten().filter(|seen| !moved.contains(seen)) {
+            self.node.env().detach(Lane::Prompt, self.revoker.follow_move(other));
+        }
+        for directory in moved {
+            let _announcing = self.moves.begin(Work::Announcement);
+            self.node.owner_known(directory).await?;
+        }
         Ok(())
     }
 

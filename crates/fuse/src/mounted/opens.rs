@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, New, Result, SetAttr};
+use shoal_node::{Attr, Error, New, Result, SetAttr, Use};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -19,11 +19,21 @@ const SYNCS: u64 = 1 << 63;
 const APPENDS: u64 = 1 << 62;
 const READS: u64 = 1 << 61;
 const WRITES: u64 = 1 << 60;
+const RUNS: u64 = 1 << 59;
+/// Among the flags of an `open` that the kernel makes in order to run a program.
+const FOR_RUNNING: i32 = 0x20;
 /// In a handle: its `open` left the file's pages alone. They are up to date, and a direct read may have them pinned.
 pub(super) const KEEPS_PAGES: u64 = 1 << 56;
 
 fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
+}
+
+fn use_of(handle: FileHandle) -> Option<Use> {
+    [(RUNS, Use::Running), (WRITES, Use::Writing)]
+        .into_iter()
+        .find(|(bit, _)| has(handle, *bit))
+        .map(|it| it.1)
 }
 
 pub struct OpenDir {
@@ -45,6 +55,7 @@ impl Mounted {
             (APPENDS, flags & libc::O_APPEND != 0),
             (READS, mode != libc::O_WRONLY),
             (WRITES, mode != libc::O_RDONLY),
+            (RUNS, flags & FOR_RUNNING != 0),
         ];
         let bits: u64 = bits.into_iter().filter_map(|(bit, is_set)| is_set.then_some(bit)).sum();
         let handle = FileHandle(self.next_handle() | bits);
@@ -52,6 +63,7 @@ impl Mounted {
         if appends {
             self.appenders.add(ino);
         }
+        use_of(handle).inspect(|how| self.node.add_use(ino, *how));
         if appends && !reads {
             self.node.add_appender(ino);
         }
@@ -87,6 +99,9 @@ impl Mounted {
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
         }
+        if let Some(wanted) = use_of(handle) {
+            Box::pin(self.check_use(ino, wanted)).await.inspect_err(|_| self.close(ino, handle))?;
+        }
         self.node.follow(ino).await;
         if has(handle, APPENDS) {
             self.appenders.note_thread(ino, asker.thread);
@@ -98,11 +113,18 @@ impl Mounted {
         Ok(handle)
     }
 
+    /// The kernel has just checked the file's mode. One that nobody may run isn't asked about, which spares most writers a round trip.
+    pub(super) async fn check_use(&self, ino: Ino, wanted: Use) -> Result<()> {
+        let is_data = self.kept_modes.told([ino]).iter().any(|told| told.last.0 & 0o111 == 0);
+        if is_data && wanted == Use::Writing { Ok(()) } else { self.node.check_use(ino, wanted).await }
+    }
+
     pub fn close(&self, ino: Ino, handle: FileHandle) {
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
         if appends {
             self.appenders.remove(ino);
         }
+        use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
         if appends && !reads {
             self.node.remove_appender(ino);
         }
@@ -167,11 +189,14 @@ impl Mounted {
         let setting = std::fs::read_to_string("/proc/sys/fs/protected_regular");
         let protection = setting.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(2);
         let found = self.node.open_instead(&self.actor(asker, []), (dir, name), uses, protection).await?;
-        if !truncates {
-            return Ok(found);
-        }
         let set = SetAttr { size: Some(0), drop_privileges: !asker.keeps_privileges(), ..SetAttr::default() };
-        self.node.set_attr(found.ino, set).await.inspect_err(|_| {
+        let finishing = async {
+            if uses.1 && found.mode & 0o111 != 0 {
+                self.node.check_use(found.ino, Use::Writing).await?;
+            }
+            if truncates { self.node.set_attr(found.ino, set).await } else { Ok(found.clone()) }
+        };
+        finishing.await.inspect_err(|_| {
             self.node.close(found.ino);
             self.withhold(found.ino);
         })

@@ -27,7 +27,7 @@ pub struct Requests {
 
 impl Requests {
     pub fn new(mounted: Mounted) -> Self {
-        Self { mounted: Arc::new(mounted), lane: Lane::Prompt, goes_ahead: false }
+        Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false }
     }
 
     fn in_lane(&self, lane: Lane) -> Self {

@@ -4,12 +4,12 @@ use shoal_format::inode::FileType;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
-use shoal_format::wire::{Call, Notice};
+use shoal_format::wire::Call;
 use shoal_format::{Ino, Key, Kind, Timestamp};
 
 use super::{Actor, File};
 use crate::state::State;
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Sequel, Step, Txn};
 use crate::{Error, Node, Result};
 
 pub const SET_UID: u16 = 0o4000;
@@ -128,6 +128,14 @@ impl State {
 }
 
 impl Txn<'_> {
+    /// Has other nodes' kernels told of a file's new owner, or a directory's new place.
+    pub(super) fn announce(&mut self, announce: Sequel, ino: Ino) {
+        // Whoever unpacks or copies a tree gives away files that no other node has seen.
+        if !self.state.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh) {
+            self.afterwards(announce, ino);
+        }
+    }
+
     /// Keeps `ino` from being deleted, anywhere, until [`Node::close`].
     pub fn open(&mut self, ino: Ino) -> Step<()> {
         if !self.state.opens.contains_key(&ino) {
@@ -198,9 +206,8 @@ impl Node {
             }
             let is_given =
                 set.uid.is_some_and(|uid| uid != file.uid) || set.gid.is_some_and(|gid| gid != file.gid);
-            // Whoever unpacks or copies a tree gives away files that no other node has seen.
-            if is_given && !txn.state.locks.at(&Key::inode(ino)).is_some_and(|lock| lock.is_fresh) {
-                txn.afterwards(State::announce_owner, ino);
+            if is_given {
+                txn.announce(State::announce_owner, ino);
             }
             let time = |set| if let SetTime::To(time) = set { time } else { now };
             (file.uid, file.gid) = (set.uid.unwrap_or(file.uid), set.gid.unwrap_or(file.gid));
@@ -213,10 +220,11 @@ impl Node {
         .await
     }
 
-    /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file, and says
-    /// whether that took any waiting. Until then, they may refuse the new owner.
+    /// Returns once other nodes' kernels know of the owner that [`Node::set_attr`] gave this file, or of the place that a rename
+    /// gave this directory, and says whether that took any waiting. Until then, they may refuse the new owner.
     pub async fn owner_known(&self, ino: Ino) -> Result<bool> {
-        let is_notice = |call: &Call| matches!(call, Call::Announce(file, Notice::Owner) if *file == ino);
+        let is_notice =
+            |call: &Call| matches!(call, Call::Announce(file, notice) if *file == ino && notice.is_for_all());
         let is_awaited = self.core.with(|state| state.link.awaits(is_notice));
         self.core.wait(|state| (!state.link.awaits(is_notice)).then_some(is_awaited)).await
     }

@@ -230,7 +230,7 @@ impl Node {
 
     /// Copies up to `len` bytes, and gives how many. Like `write`, it may do fewer than it could.
     pub async fn copy(&self, from: Ino, from_offset: u64, to: Ino, to_offset: u64, len: u64) -> Result<u64> {
-        self.copy_pages((from, from_offset), (to, to_offset), len, 1).await
+        self.copy_pages((from, from_offset), (to, to_offset), len, 1, false).await
     }
 
     /// The same, but only into pages of this size that will hold no other bytes of the file. `Unsupported` if one would.
@@ -240,6 +240,7 @@ impl Node {
         (to, to_offset): (Ino, u64),
         mut len: u64,
         page: u64,
+        drop_privileges: bool,
     ) -> Result<u64> {
         let shares_last_page = async |count: u64| {
             let end = to_offset.saturating_add(count);
@@ -267,7 +268,7 @@ impl Node {
             if count == 0 {
                 break;
             }
-            match self.write_once(to, Place::At(to_offset + copied), data, false).await {
+            match self.write_once(to, Place::At(to_offset + copied), data, drop_privileges).await {
                 Err(_) if copied > 0 => break,
                 written => _ = written?,
             }
@@ -278,9 +279,17 @@ impl Node {
 
     /// Makes a range read as zeros, and frees its space. The size stays.
     pub async fn punch_hole(&self, ino: Ino, offset: u64, len: u64) -> Result<()> {
+        self.punch_hole_as(ino, offset, len, false).await
+    }
+
+    /// The same, for a writer that may have to clear the set-ID bits.
+    pub async fn punch_hole_as(&self, ino: Ino, offset: u64, len: u64, drop_privileges: bool) -> Result<()> {
         let (mut next, end) = (Some(offset), end_of(offset, len)?);
         while let Some(from) = next {
             let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
+                if drop_privileges {
+                    file.drop_privileges();
+                }
                 let next = file.punch(txn, from..end)?;
                 txn.overtakes = Some((ino, from..next.unwrap_or(end)));
                 Ok(next)
@@ -294,7 +303,14 @@ impl Node {
 
     /// Fails unless the volume has room for the range now, and extends the file over it if `extend`.
     /// Nothing is set aside: every write goes to new sectors, so no place could be kept for it.
-    pub async fn allocate(&self, ino: Ino, offset: u64, len: u64, extend: bool) -> Result<()> {
+    pub async fn allocate(
+        &self,
+        ino: Ino,
+        offset: u64,
+        len: u64,
+        extend: bool,
+        drop_privileges: bool,
+    ) -> Result<()> {
         let end = end_of(offset, len)?;
         let needed = len.saturating_sub(self.stat(ino).await?.bytes_used);
         if needed > self.core.with(|state| state.news.free_bytes / 2)
@@ -303,6 +319,9 @@ impl Node {
             return Err(Error::NoSpace);
         }
         self.change_data(ino, Effect::Adds, |txn, file| {
+            if drop_privileges {
+                file.drop_privileges();
+            }
             if extend && end > file.size { file.resize(txn, end) } else { Ok(()) }
         })
         .await

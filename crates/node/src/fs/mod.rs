@@ -6,6 +6,7 @@
 mod access;
 mod actor;
 mod ahead;
+mod ancestors;
 mod around;
 mod attrs;
 mod bulk;
@@ -31,6 +32,7 @@ mod xattrs;
 pub use self::access::{ACCESS_ACL, Caller, DEFAULT_ACL};
 pub use self::actor::{Actor, Permissions, Powers, Told};
 pub use self::ahead::ReadAhead;
+pub use self::ancestors::Whereabouts;
 pub use self::attrs::{Attr, SET_GID, SetAttr, SetTime, Usage};
 pub use self::bulk::{Retag, Tagger};
 pub use self::data::{Place, Turn, WriteBack, Written};

@@ -277,7 +277,7 @@ fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: Ne
     File::make(txn, parent, name, &new)
 }
 
-/// A kernel moves, or marks as dead for good, the directory that it has `seen` under a name, whatever we have `found`
+/// A kernel marks as dead for good the directory that it has `seen` under a name, whatever we have `found`
 /// there. Unless that is the same, or has been deleted anyway, it must look again.
 pub fn check_seen(txn: &mut Txn, seen: Option<Ino>, found: Option<Ino>) -> Step<()> {
     let Some(other) = seen.filter(|seen| found != Some(*seen)) else { return Ok(()) };

@@ -1,22 +1,16 @@
 //! Renaming.
-//!
-//! There is no rename lock. A transaction that moves a directory holds every ancestor of its
-//! destination as it checks for a loop, so two moves that could make one together can't overlap.
-
-use std::collections::VecDeque;
 
 use shoal_format::inode::FileType;
 use shoal_format::item::Entry;
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Key, Malformed};
+use shoal_format::{Ino, Key};
 
+use super::ancestors::{Climbed, check_outside};
 use super::names::{check_empty, check_seen, entry};
 use super::{Actor, File, New, Owner};
+use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
-
-/// Deeper than this, the parents must be going round in a damaged circle.
-const MAX_DEPTH: usize = 1 << 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Rename {
@@ -34,20 +28,6 @@ pub enum Rename {
 type Place<'a> = (Ino, &'a [u8]);
 
 impl Node {
-    /// Where a directory is now, from the root.
-    pub async fn path(&self, dir: Ino) -> Result<Vec<u8>> {
-        let climbing = self.core.transact(Effect::Reads, |txn| {
-            let (mut names, mut at) = (VecDeque::new(), dir);
-            while at != Ino::ROOT && names.len() < MAX_DEPTH {
-                let dir = File::load_dir(txn, at, Intent::Pass)?;
-                names.push_front(dir.name.clone());
-                at = dir.parent;
-            }
-            Ok(names.make_contiguous().join(&b'/'))
-        });
-        climbing.await
-    }
-
     pub async fn rename(
         &self,
         dir: Ino,
@@ -56,26 +36,43 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        self.rename_as(Actor::ROOT, (dir, name), (new_dir, new_name), how, [None; 2]).await
+        self.rename_as(Actor::ROOT, (dir, name), (new_dir, new_name), how, None).await.map(drop)
     }
 
-    /// `seen` are the directories that its kernel has under the two names.
+    /// `seen` is the directory that its kernel takes to be replaced. Gives the directories that were moved.
     pub async fn rename_as(
         &self,
         actor: &Actor,
         from: Place<'_>,
         to: Place<'_>,
         how: Rename,
-        seen: [Option<Ino>; 2],
-    ) -> Result<()> {
-        let rename = |txn: &mut Txn| rename_as(txn, actor, from, to, how, seen);
+        seen: Option<Ino>,
+    ) -> Result<Vec<Ino>> {
+        let mut climbed = None;
+        loop {
+            let rename = |txn: &mut Txn| rename_as(txn, actor, from, to, how, seen, climbed.as_ref());
+            match self.rename_in_any_space(to, how, rename).await {
+                Err(Error::TooDeep(_)) => drop(climbed.take()),
+                done => return done,
+            }
+            let destinations = if how == Rename::Exchange { &[to.0, from.0][..] } else { &[to.0] };
+            climbed = Some(Box::pin(self.climb(destinations)).await?);
+        }
+    }
+
+    async fn rename_in_any_space(
+        &self,
+        to: Place<'_>,
+        how: Rename,
+        rename: impl Fn(&mut Txn) -> Step<Vec<Ino>>,
+    ) -> Result<Vec<Ino>> {
         // A new name can take more room than the old one did. So only a rename that deletes what it
         // replaces may use the space that is kept for deleting.
         let replace = |txn: &mut Txn| match entry(txn, to.0, to.1, Intent::Write)? {
             (_, Some(_)) => rename(txn),
             (_, None) => Err(Error::NoSpace.into()),
         };
-        match self.core.transact(Effect::Adds, rename).await {
+        match self.core.transact(Effect::Adds, &rename).await {
             Err(Error::NoSpace) if how == Rename::Replace => {
                 self.core.transact(Effect::Deletes, replace).await
             }
@@ -85,7 +82,7 @@ impl Node {
 }
 
 pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
-    rename_as(txn, Actor::ROOT, from, to, how, [None; 2])
+    rename_as(txn, Actor::ROOT, from, to, how, None, None).map(drop)
 }
 
 fn rename_as(
@@ -94,8 +91,9 @@ fn rename_as(
     from: Place,
     to: Place,
     how: Rename,
-    seen: [Option<Ino>; 2],
-) -> Step<()> {
+    seen: Option<Ino>,
+    climbed: Option<&Climbed>,
+) -> Step<Vec<Ino>> {
     let mut old_parent = File::load_dir(txn, from.0, Intent::Stamp)?;
     let new_parent = (to.0 != from.0).then(|| File::load_dir(txn, to.0, Intent::Stamp)).transpose()?;
     let (old_key, source) = entry(txn, from.0, from.1, Intent::Write)?;
@@ -110,10 +108,9 @@ fn rename_as(
         (Rename::Exchange, None) => return Err(Error::NotFound.into()),
         _ => {}
     }
-    check_seen(txn, seen[0], Some(source.ino))?;
-    check_seen(txn, seen[1], target.map(|target| target.ino))?;
+    check_seen(txn, seen, target.map(|target| target.ino))?;
     if target.is_some_and(|target| target.ino == source.ino) {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let sides = [
         (&old_parent, Some(source), true),
@@ -131,7 +128,7 @@ fn rename_as(
         }
     }
     if from.0 != to.0 && is_dir(source) {
-        check_outside(txn, to.0, source.ino)?;
+        check_outside(txn, to.0, source.ino, climbed)?;
     }
     // How many subdirectories each parent gains.
     let mut gains =
@@ -140,7 +137,7 @@ fn rename_as(
     match target {
         Some(target) if how == Rename::Exchange => {
             if from.0 != to.0 && is_dir(target) {
-                check_outside(txn, from.0, target.ino)?;
+                check_outside(txn, from.0, target.ino, climbed)?;
             }
             relocate(txn, target.ino, to, from)?;
             gains.0 += i32::from(is_dir(target));
@@ -174,21 +171,11 @@ fn rename_as(
     }
     txn.put(new_key, &source.encode())?;
     match left_behind {
-        Some(entry) => txn.put(old_key, &entry),
-        None => txn.delete(old_key),
+        Some(entry) => txn.put(old_key, &entry)?,
+        None => txn.delete(old_key)?,
     }
-}
-
-/// Fails if `dir` is `moved`, or lies under it.
-fn check_outside(txn: &mut Txn, mut dir: Ino, moved: Ino) -> Step<()> {
-    for _ in 0..MAX_DEPTH {
-        match dir {
-            _ if dir == moved => return Err(Error::Invalid("a directory can't be moved into itself").into()),
-            Ino::ROOT => return Ok(()),
-            _ => dir = File::load_dir(txn, dir, Intent::Pass)?.parent,
-        }
-    }
-    Err(Malformed("chain of directories").into())
+    let moved = [Some(source), target.filter(|_| how == Rename::Exchange)].into_iter().flatten();
+    Ok(moved.filter(|entry| is_dir(*entry)).map(|entry| entry.ino).collect())
 }
 
 /// Changes one of a file's ways back to its names.
@@ -201,6 +188,9 @@ fn relocate(txn: &mut Txn, ino: Ino, from: Place, to: Place) -> Step<()> {
         txn.put(Key::link(ino, to.0, to.1), &[])?;
     }
     txn.reshapes |= file.is_dir() || file.nlink > 1;
+    if file.is_dir() {
+        txn.announce(State::announce_move, ino);
+    }
     file.ctime = txn.wall_time();
     file.store(txn)
 }

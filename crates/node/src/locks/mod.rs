@@ -10,6 +10,7 @@ mod own_kernel;
 mod owners;
 mod passing;
 mod pending;
+mod programs;
 mod promises;
 mod recall;
 mod sizes;
@@ -36,6 +37,7 @@ pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;
 pub use self::passing::Origin;
 use self::pending::PendingRecalls;
+pub use self::programs::Programs;
 pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;
@@ -418,6 +420,7 @@ impl State {
     fn release(&mut self, ranges: &[KeyRange], keep_shared: bool) {
         for keys in ranges {
             debug_assert!(!self.items.has_changes_in(keys) && !self.rings.have_lent(keys));
+            self.let_moves_go(keys);
             self.let_sizes_go(keys, keep_shared);
             self.owners.let_go(keys);
             for (start, lock) in self.locks.cut(keys) {

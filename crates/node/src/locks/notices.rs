@@ -1,5 +1,5 @@
-//! Keeps true what the kernel never lets run out: who owns a file, and how long an open one is (`sizes`).
-//! It goes by both without asking, so it must be told. `server/members/notices.rs` tells us when.
+//! Keeps true what the kernel never lets run out: who owns a file, where a directory is, and how long an open file is (`sizes`).
+//! It goes by those without asking, so it must be told. `server/members/notices.rs` tells us when.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -13,8 +13,25 @@ use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 use super::sizes::take_size;
 use crate::state::State;
 
-/// A file, and whether the notice has the kernel look. One of a larger size must not wait behind those, which take the lock.
-type Subject = (Ino, bool);
+/// One of a larger size must not wait behind the others, which take the lock.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Look,
+    Place,
+    Size,
+}
+
+impl Topic {
+    fn of(notice: &Notice) -> Self {
+        match notice {
+            Notice::Owner | Notice::Shorter => Topic::Look,
+            Notice::Moved => Topic::Place,
+            Notice::Size(_) | Notice::Wanted(_) => Topic::Size,
+        }
+    }
+}
+
+type Subject = (Ino, Topic);
 
 /// For each subject that the kernel is being told of, the notices that came too late for that, and share the next turn.
 #[derive(Default)]
@@ -23,16 +40,17 @@ pub struct Notices(BTreeMap<Subject, Vec<(Ticket, Notice)>>);
 impl State {
     pub fn take_notice(&mut self, ticket: Ticket, notice: Notice) {
         let is_heeded = match notice {
-            Notice::Owner => {
+            Notice::Owner | Notice::Moved => {
                 self.prune_neighbours(ticket.ino);
                 self.promises.has(ticket.ino)
             }
             Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
+            Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
         };
         if !is_heeded {
             return self.note(ticket, false);
         }
-        let subject = (ticket.ino, !matches!(notice, Notice::Size(_)));
+        let subject = (ticket.ino, Topic::of(&notice));
         match self.notices.0.entry(subject) {
             Entry::Occupied(mut waiting) => waiting.get_mut().push((ticket, notice)),
             Entry::Vacant(waiting) => {
@@ -42,17 +60,20 @@ impl State {
         }
     }
 
-    fn note(&mut self, ticket: Ticket, is_heeded: bool) {
+    pub(super) fn note(&mut self, ticket: Ticket, is_heeded: bool) {
         let kept = Neighbours::of(ticket.ino, |ino| self.promises.has(ino));
         self.link.send(&ToServer::Noted { ticket, is_heeded, kept });
     }
 
-    fn heed(&mut self, subject @ (ino, _): Subject, notices: Vec<(Ticket, Notice)>) {
+    fn heed(&mut self, subject @ (ino, topic): Subject, notices: Vec<(Ticket, Notice)>) {
         let sizes =
             notices.iter().filter_map(|(_, it)| if let Notice::Size(size) = it { Some(*size) } else { None });
         let telling = match sizes.max() {
             Some(size) => take_size(self.core.clone(), ino, size).boxed(),
-            None => self.look_again(ino).map(drop).boxed(),
+            None if topic == Topic::Look => self.look_again(ino).map(drop).boxed(),
+            None => OptionFuture::from(self.promises.cache().map(|cache| cache.follow_move(ino)))
+                .map(drop)
+                .boxed(),
         };
         let answer = move |state: &mut State| {
             notices.into_iter().for_each(|(ticket, _)| state.note(ticket, true));

@@ -1,4 +1,5 @@
-//! Tells other nodes' kernels of a file's new owner (`notices`), unless none of them can have the file.
+//! Tells other nodes' kernels of a file's new owner (`notices`), unless none of them can have the file. Likewise
+//! of a directory's new place.
 //!
 //! A notice is a round trip to every node, and `chown -R` would wait for one for each file. So each answer also says
 //! which of the file's [`Neighbours`] any other kernel has. A kernel gets a file only under its lock. So one that no
@@ -40,8 +41,16 @@ impl Owners {
 }
 
 impl State {
-    /// For a file that we hold exclusively.
     pub fn announce_owner(&mut self, ino: Ino) {
+        self.announce_to_all(ino, Notice::Owner);
+    }
+
+    pub fn announce_move(&mut self, dir: Ino) {
+        self.announce_to_all(dir, Notice::Moved);
+    }
+
+    /// For a file that we hold exclusively.
+    fn announce_to_all(&mut self, ino: Ino, notice: Notice) {
         let remembered = &mut self.owners.0;
         if remembered.len() >= MAX_REMEMBERED {
             remembered.retain(|_, files| files.under_way > 0);
@@ -54,7 +63,7 @@ impl State {
             files.ours = Neighbours::of(ino, |ino| self.locks.is_exclusive(&Key::inode(ino)));
         }
         files.under_way += 1;
-        drop(self.link.call(Call::Announce(ino, Notice::Owner), self.env.now()));
+        drop(self.link.call(Call::Announce(ino, notice), self.env.now()));
     }
 
     pub fn owner_announced(&mut self, ino: Ino, reply: &Reply) {

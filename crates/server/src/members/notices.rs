@@ -2,7 +2,8 @@
 //!
 //! A kernel judges `chmod`, `chown`, `utimes` and the sticky bit by the owner that it last saw, however
 //! long ago, and refuses without asking its node. No lock says which kernels have seen a file, since
-//! they keep one for as long as a program has it open or stands in it. So a new owner waits for all.
+//! they keep one for as long as a program has it open or stands in it. So a new owner waits for all. So does a
+//! directory's new place, which `getcwd` gives without asking.
 //!
 //! Some calls end a file at the size that the kernel last saw. Those need it open, and a lock does say
 //! who may have it open. If the locks are spread, we ask that lock's server.
@@ -91,7 +92,7 @@ impl Posted {
         let answers = Arc::new(Answers { grown_by, ..Answers::default() });
         members.notices.posted.lock().insert(ticket.number, answers.clone());
         let openers = match &roster.lock_map {
-            _ if notice == Notice::Owner => Openers::All,
+            _ if notice.is_for_all() => Openers::All,
             Some(map) => Openers::Asked(members.lock_servers.ask_for_openers(map.place_of(ino), ino)),
             None => Openers::Here,
         };
@@ -114,7 +115,7 @@ impl Posted {
         for (who, seat) in others.filter(|(who, seat)| is_opener(who, seat)) {
             let is_past = |stretch| now > roster.leases.end(*who, seat.last_heard, stretch);
             // Whatever its clock, it will know that it was away, and look at its open files by itself.
-            let is_spared = self.notice != Notice::Owner && is_past(|lease| lease.saturating_mul(2));
+            let is_spared = !self.notice.is_for_all() && is_past(|lease| lease.saturating_mul(2));
             if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
                 roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
             }
@@ -141,11 +142,12 @@ impl Posted {
             let all_noted = self.answers.arrived.until(|| {
                 let noted = self.answers.noted.lock();
                 while self.awaited.pop_if(|who| noted.contains_key(who)).is_some() {}
-                let is_heeded = || !self.lapsed.is_empty() || noted.values().any(|is_heeded| *is_heeded);
+                let is_unknown = !self.lapsed.is_empty() && !matches!(self.notice, Notice::Wanted(_));
+                let is_heeded = || is_unknown || noted.values().any(|is_heeded| *is_heeded);
                 self.awaited.is_empty().then(is_heeded)
             });
             match members.env.timeout(members.settings.heartbeat, all_noted).await {
-                Ok(_) if self.notice == Notice::Owner => {
+                Ok(_) if self.notice.is_for_all() => {
                     // Nothing is known of a kernel whose node hasn't answered.
                     let kept = *self.answers.kept.lock();
                     return Reply::Kept(if self.lapsed.is_empty() { kept } else { Neighbours::ALL });

@@ -80,6 +80,16 @@ scenarios! {
         new_modes_cost_no_call_an_error_while_directories_are_locked_and_files_written: "--nodes 2 --servers 1",
         a_late_answer_to_a_link_brings_no_former_mode_back: "--nodes 2 --servers 1",
     }
+    moves {
+        a_working_directory_follows_another_nodes_renames: "--nodes 2 --servers 1",
+        a_parent_is_right_though_the_node_was_paused_during_the_move: "--nodes 2 --servers 1",
+        nodes_that_move_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
+        deep_moves_make_no_loop: "--nodes 2 --servers 1",
+    }
+    programs {
+        a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
+        a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",
+    }
     races {
         the_first_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
         the_second_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",

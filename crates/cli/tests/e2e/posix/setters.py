@@ -41,7 +41,13 @@ def starved(node, prepare, waits_in=b"fuse_do_setattr"):
         eventually(lambda: flags[may_set])
         outrank(1), call()
         eventually(lambda: flags[is_over])
-        return os.sched_getscheduler(0), os.sched_getparam(0).sched_priority
+        # The warden may be lending it priority again at this very moment. No loan lasts more than a second.
+        until = time.monotonic() + 1.5
+        while (found := (os.sched_getscheduler(0), os.sched_getparam(0).sched_priority)) != (os.SCHED_FIFO, 1):
+            if time.monotonic() > until:
+                break
+            time.sleep(0.001)
+        return found
 
     def take_the_processor():
         flags[has_started] = 1

@@ -25,6 +25,11 @@ pub trait OuterCache: Send {
     /// False if it won't take them in just now.
     fn refresh(&self, inos: Vec<Ino>) -> BoxFuture<'static, bool>;
 
+    /// Resolves once it has this file in its present place, if it is a directory, or has given up for now.
+    fn follow_move(&self, _: Ino) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// If not, [`OuterCache::raise_size`] is the best that it can do.
     fn can_refresh(&self) -> bool {
         true

@@ -1,0 +1,72 @@
+"""Directories that another node moves."""
+
+import multiprocessing
+
+from cluster import *
+
+A, B = M[:2]
+
+
+def a_working_directory_follows_another_nodes_renames():
+    os.makedirs(f"{A}/top/work/below"), os.mkdir(f"{A}/top/other"), os.chdir(f"{A}/top/work/below")
+    os.rename(f"{B}/top/work", f"{B}/top/renamed")
+    same(os.getcwd(), f"{A}/top/renamed/below")
+    rename(f"{B}/top/renamed", f"{B}/top/other", RENAME_EXCHANGE)
+    same(os.getcwd(), f"{A}/top/other/below")
+    os.rename(f"{B}/top/other/below", f"{B}/below"), os.rename(f"{B}/top", f"{B}/below/top")
+    same(os.getcwd(), f"{A}/below")
+    same(os.listdir(".."), ["below"])
+
+
+def a_parent_is_right_though_the_node_was_paused_during_the_move():
+    os.makedirs(f"{A}/old/work"), os.mkdir(f"{A}/new"), write(f"{A}/new/file"), os.fsync(os.open(A, os.O_RDONLY))
+    work, node = os.open(f"{A}/old/work", os.O_PATH), pid_of("node-0")
+    pause(node)
+    os.rename(f"{B}/old/work", f"{B}/new/work"), os.mkdir(f"{B}/old/work")
+    os.kill(node, signal.SIGCONT)
+    os.stat(f"{A}/old/work")
+    os.unlink("../file", dir_fd=work)
+
+
+def nodes_that_move_each_others_working_directories_do_not_wait_for_each_other():
+    """A wait would last a lease each time, and the test would run out of time."""
+
+    def move(side):
+        os.chdir(f"{M[side]}/left/{1 - side}")
+        for old, new in [("left", "right"), ("right", "left")] * 50:
+            together.wait()
+            os.rename(f"{M[side]}/{old}/{side}", f"{M[side]}/{new}/{side}")
+            together.wait()
+            same(os.stat("..").st_ino, os.stat(f"{M[side]}/{new}").st_ino)
+
+    os.makedirs(f"{A}/left/0"), os.mkdir(f"{A}/left/1"), os.mkdir(f"{A}/right")
+    together = multiprocessing.get_context("fork").Barrier(2, timeout=100)
+    on_every_node(move)
+
+
+def deep_moves_make_no_loop():
+    """Each of two trees is moved to the bottom of the other. One node's move is deep, and the other's may be."""
+
+    def move(side):
+        results = []
+        for number, depths in enumerate(rounds):
+            top, bottom = os.open(f"{M[side]}/{number}", os.O_PATH), f"{M[side]}/{number}/{1 - side}" + "/d" * depths[1 - side]
+            bottom = os.open(bottom, os.O_PATH)
+            together.wait()
+            try:
+                results.append(os.rename(str(side), "moved", src_dir_fd=top, dst_dir_fd=bottom))
+            except OSError as error:
+                results.append(errno.errorcode[error.errno])
+        return results
+
+    rounds = [(150, 150), (150, 3)] * 4
+    for number, depths in enumerate(rounds):
+        for side, depth in enumerate(depths):
+            os.makedirs(f"{A}/{number}/{side}"), os.chdir(f"{A}/{number}/{side}")
+            for _ in range(depth):
+                os.mkdir("d"), os.chdir("d")
+    os.chdir("/")
+    together = multiprocessing.get_context("fork").Barrier(2, timeout=100)
+    for number, results in enumerate(zip(*on_every_node(move))):
+        same(set(results), {None, "EINVAL"})
+        same(len(os.listdir(f"{A}/{number}")), 1)

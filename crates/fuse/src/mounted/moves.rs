@@ -1,0 +1,183 @@
+//! Has the kernel follow the directories that other nodes move, by looking up their new names ourselves.
+//!
+//! - **On a notice,** which the rename waits for. `getcwd` makes no request, so nothing later would do.
+//! - **Before we give a directory's attributes,** in case that failed. The kernel asks for those before it follows `..`.
+//! - **Before the second try of a call** that came across the new name, and may have failed as stale (`moves`).
+//!
+//! If the new parent used to be beneath the directory, the kernel would see a loop and not try again at all.
+//! Then we say "stale" for it, and our own lookups, which come from the top, untangle the two.
+//!
+//! Other calls can fail ours too. So we hold back those that have yet to take their locks, and go on
+//! looking for as long as there is any sign of the rest, however long a fault holds one up.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::io::Errno;
+use shoal_env::Lane;
+use shoal_format::Ino;
+use shoal_node::{Error, Result, Whereabouts};
+
+use super::Mounted;
+use crate::entrance::ONLY_PATH;
+use crate::moves::Work;
+use crate::owners::Asker;
+use crate::reach::{Target, Trail};
+use crate::{callers, outside};
+
+/// Our lookup waits for the caller only if we have mistaken what the caller is doing.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Likewise, with no sign of anybody else for this long, it is the caller that has the kernel's lock.
+/// A renamer that waits for a core gives no sign, so this is about as long as a node may itself be starved.
+const QUIET: Duration = Duration::from_secs(3);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(1);
+/// A wait is counted in these, so that it is longer if we are starved.
+const TICK: Duration = Duration::from_millis(20);
+/// Or if the signs go on for this long, with no request held up for more than a moment.
+const PERSISTENCE: Duration = Duration::from_secs(30);
+/// A request is held back for so many pauses at most, since we may be wrong that its caller has no lock.
+const HOLDS: u32 = 200;
+/// A directory that we miss so often is being moved all the time.
+const MISSES: u32 = 64;
+
+impl Mounted {
+    /// Comes before the attributes of `ino` are given, and so at the start of every call on a path.
+    pub(super) async fn before_passing(&self, asker: Asker, ino: Ino) -> Result<()> {
+        let has_parent = self.known.has_parent(ino);
+        if !has_parent && ino != Ino::ROOT || outside::is_calling(asker.thread) {
+            return Ok(());
+        }
+        let is_renaming = self.sightings.is_renaming(asker);
+        if !is_renaming {
+            match self.moves.take_met(asker.thread) {
+                Some(moved) => _ = Box::pin(self.put_in_place(moved, asker.thread)).await,
+                None => self.hold_back(asker, ino).await,
+            }
+        }
+        if !has_parent || !self.is_astray(ino).await {
+            return Ok(());
+        }
+        // A rename that has looked up both names has followed its paths, and has the locks that we would need.
+        if is_renaming && self.node.env().blocking(move || callers::may_be_renaming(asker.thread)).await {
+            return Ok(());
+        }
+        self.sightings.note_failure(asker);
+        // Any other call that has locked the directory may be in our way too.
+        let may_climb = self.node.env().blocking(move || callers::may_climb(asker.thread)).await;
+        let is_spared = !may_climb && self.sightings.may_hold_lock(asker, Some(ino));
+        let is_in_place = !is_spared && Box::pin(self.put_in_place(ino, asker.thread)).await;
+        if is_in_place || !may_climb {
+            return Ok(());
+        }
+        tracing::info!(%ino, "the kernel couldn't be made to follow a directory that another node has moved");
+        Err(Error::Stale)
+    }
+
+    /// For a notice. The other node's kernel has its own locks meanwhile, so we don't wait long for a rename that may wait for it.
+    pub async fn follow_move(self: Arc<Self>, dir: Ino) {
+        if !self.known.has_parent(dir) {
+            return;
+        }
+        let (mounted, env, (ending, mut ended)) = (self.clone(), self.node.env(), oneshot::channel::<()>());
+        env.detach(Lane::Prompt, async move {
+            if mounted.is_astray(dir).await {
+                mounted.put_in_place(dir, 0).await;
+            }
+            drop(ending);
+        });
+        let until = env.now() + self.node.lease().1;
+        while env.timeout(5 * TICK, &mut ended).await.is_err()
+            && env.now() < until
+            && !self.moves.is_announcing()
+        {}
+    }
+
+    async fn is_astray(&self, dir: Ino) -> bool {
+        self.node.whereabouts(dir).await.is_ok_and(|dir| self.known.is_astray(&dir))
+    }
+
+    async fn hold_back(&self, asker: Asker, dir: Ino) {
+        for _ in 0..HOLDS {
+            match self.moves.is_clearing(dir) {
+                Some(is_old_parent) if !self.sightings.may_hold_lock(asker, is_old_parent.then_some(dir)) => {
+                    self.node.env().sleep(BETWEEN_LOOKS).await
+                }
+                _ => return,
+            }
+        }
+    }
+
+    /// Likewise all the directories above it. `thread` waits in a request, or is 0. False if we failed.
+    async fn put_in_place(&self, dir: Ino, thread: u32) -> bool {
+        'anew: for _ in 0..MISSES {
+            let Ok(trail) = self.node.trail(dir).await else {
+                // It has been deleted, or one above it was moved as we climbed.
+                if self.is_astray(dir).await { continue } else { return true }
+            };
+            for (depth, step) in trail.iter().enumerate().filter(|(_, step)| self.known.is_astray(step)) {
+                match self.look_until_moved(&trail[..depth], step, thread).await {
+                    Some(true) => {}
+                    Some(false) => continue 'anew,
+                    None => return !self.is_astray(dir).await,
+                }
+            }
+            return true;
+        }
+        false
+    }
+
+    /// False if it is no longer there. `None` if we give up.
+    async fn look_until_moved(&self, above: &[Whereabouts], step: &Whereabouts, thread: u32) -> Option<bool> {
+        let (env, mut clearing) = (self.node.env(), None);
+        let trail = Arc::new(Trail::from_iter(above.iter().map(|dir| (dir.parent, dir.name.clone()))));
+        let (mut began, mut last_sign) = (env.now(), env.now());
+        while env.now() - last_sign < QUIET && env.now() - began < PERSISTENCE {
+            let asked = env.now();
+            match self.look_up_ourselves(trail.clone(), step, thread).await? {
+                Ok(()) => return Some(self.known.settled(step)),
+                // Somebody else may have got it there.
+                Err(Errno::STALE) if !self.known.is_astray(step) => return Some(true),
+                Err(Errno::STALE) if self.node.whereabouts(step.ino).await.as_ref() == Ok(step) => {}
+                Err(_) => return Some(false),
+            }
+            clearing
+                .get_or_insert_with(|| self.moves.begin(Work::Clearing(self.known.former_parents(step.ino))));
+            env.sleep(BETWEEN_LOOKS).await;
+            let (now, wait) = (env.now(), self.moves.longest_wait(env.now()));
+            if wait.unwrap_or_default().max(now - asked) > PATIENCE {
+                (began, last_sign) = (now, now);
+            } else if wait.is_some() || self.moves.has_changed_since(asked) || self.moves.is_announcing() {
+                last_sign = now;
+            }
+        }
+        None
+    }
+
+    /// `None` if it waits in the kernel while nothing waits for us.
+    async fn look_up_ourselves(
+        &self,
+        trail: Arc<Trail>,
+        step: &Whereabouts,
+        thread: u32,
+    ) -> Option<Result<(), Errno>> {
+        let (env, name) = (self.node.env(), step.name.clone());
+        let parent = Target { ino: step.parent, entrance: self.revoker.entrance.clone(), thread };
+        let look = move || {
+            let parent = parent.by_any_way(Some(&trail)).ok_or(Errno::NOENT)?;
+            openat(parent, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop)
+        };
+        let mut looking = pin!(env.blocking(move || outside::call(look)));
+        let mut waited = Duration::ZERO;
+        while waited < PATIENCE {
+            if let Ok(found) = env.timeout(TICK, &mut looking).await {
+                return found;
+            }
+            let is_excused = self.moves.longest_wait(env.now()).is_some_and(|wait| wait > PATIENCE / 2);
+            waited = if is_excused || self.moves.is_announcing() { Duration::ZERO } else { waited + TICK };
+        }
+        None
+    }
+}
