@@ -155,14 +155,15 @@ enum Verdict {
 /// Runs until this leader should step aside.
 pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Result<()> {
     let Members { env, settings, journal, .. } = &*members;
-    let mut outages = Outages::new(settings, env.now());
+    let has_stepped_aside = || journal.ahead(|accounts| accounts.stepped_aside).0;
+    let mut outages = Outages::new(settings, has_stepped_aside(), env.now());
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
         each_round();
         try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let now = env.now();
-        let stepped_aside = journal.ahead(|accounts| accounts.stepped_aside).0;
+        let stepped_aside = has_stepped_aside();
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;

@@ -6,6 +6,9 @@
 //!
 //! An outage may spare a few nodes, such as one on the leader's machine. Those are served meanwhile, at the cost of
 //! whoever has their locks. But when most nodes are silent and one of them comes back, the rest get the same grace.
+//!
+//! An outage may be older than the leader, which then sees only its end. So no silence counts before the leader has heard
+//! its first node. And if its predecessor stepped aside, it takes each node to have been silent for a lease already.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +23,10 @@ pub struct Outages {
     longest_gap: Duration,
     /// The grace is as long as the outage was, since retries back off meanwhile, up to this.
     longest_grace: Duration,
+    /// When this leader began to watch.
+    began: Instant,
+    /// For how long nodes had been silent by then, as far as it knows.
+    inherited: Duration,
     /// The latest that any node was heard.
     heard: Instant,
     /// When each silent node was last heard, if most were silent in the last round.
@@ -29,11 +36,13 @@ pub struct Outages {
 }
 
 impl Outages {
-    pub fn new(settings: &Settings, now: Instant) -> Self {
+    pub fn new(settings: &Settings, stepped_aside: bool, now: Instant) -> Self {
         let (longest_gap, longest_grace) = (settings.heartbeat + settings.lease / 4, settings.lease);
         Self {
             longest_gap,
             longest_grace,
+            began: now,
+            inherited: if stepped_aside { settings.lease } else { Duration::ZERO },
             heard: now,
             silent_majority: BTreeMap::new(),
             listening_since: now,
@@ -50,19 +59,26 @@ impl Outages {
         let greeted = seats.values().filter(|seat| seat.holder.is_some());
         let heard = greeted.map(|seat| seat.last_heard).fold(self.heard, Instant::max);
         if heard - self.heard > self.longest_gap {
-            self.excuse(heard - self.heard, heard);
+            self.excuse_silence(self.heard, heard);
+        } else if self.heard == self.began && heard > self.began {
+            self.excuse(self.inherited, heard);
         }
         self.heard = heard;
 
         for (who, before) in std::mem::take(&mut self.silent_majority) {
             if let Some(back) = seats.get(&who).filter(|seat| seat.last_heard > before) {
-                self.excuse(back.last_heard - before, back.last_heard);
+                self.excuse_silence(before, back.last_heard);
             }
         }
         let silent = seats.iter().filter(|(_, seat)| now - seat.last_heard > self.longest_gap);
         if 2 * silent.clone().count() > seats.len() {
             self.silent_majority = silent.map(|(who, seat)| (*who, seat.last_heard)).collect();
         }
+    }
+
+    fn excuse_silence(&mut self, since: Instant, ended: Instant) {
+        let earlier = if since <= self.began { self.inherited } else { Duration::ZERO };
+        self.excuse(earlier.saturating_add(ended - since), ended);
     }
 
     fn excuse(&mut self, outage: Duration, ended: Instant) {

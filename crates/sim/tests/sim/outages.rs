@@ -69,6 +69,50 @@ fn nodes_that_are_all_cut_off_from_the_servers_are_not_fenced() {
     }
 }
 
+/// Cuts all nodes off from the servers. The first is back this `soon` after a new leader is, and the rest `later` still.
+async fn span_a_failover(cluster: &Cluster, nodes: &[Client], soon: Duration, later: Duration) {
+    let servers = Vec::from_iter(cluster.servers());
+    let cut_off = |nodes: &[Client], time| {
+        machines(nodes).into_iter().for_each(|node| sever_for(cluster, node, &servers, time))
+    };
+    cut_off(nodes, LONG);
+    while cluster.world.count(Mark::ElectionWon) < 2 {
+        cluster.world.sleep(SECOND / 100).await;
+    }
+    cluster.world.sleep(soon).await;
+    cluster.world.heal();
+    cut_off(&nodes[1..], later);
+}
+
+/// The successor hears its first node so soon that it sees no outage by itself.
+#[test]
+fn nor_are_they_if_the_outage_ends_just_after_the_leader_has_stepped_aside() {
+    for (soon, later) in [(SECOND * 3 / 4, shape().settings.lease), (Duration::ZERO, 5 * SECOND)] {
+        play(0..10, shape(), async |cluster, nodes: [Client; 6]| {
+            ride_out(cluster, &nodes, span_a_failover(cluster, &nodes, soon, later)).await;
+            assert_eq!(cluster.world.count(Mark::SteppedAside), 1);
+        });
+    }
+}
+
+/// Here nobody can tell the successor that there was an outage.
+#[test]
+fn nor_are_they_if_the_leader_dies_during_the_outage() {
+    play(0..10, shape(), async |cluster, nodes: [Client; 6]| {
+        ride_out(cluster, &nodes, async {
+            let leader = cluster.leader().await;
+            let dying = async {
+                cluster.world.sleep(3 * SECOND).await;
+                leader.strike(Blow::Kill);
+            };
+            let outage = span_a_failover(cluster, &nodes, SECOND * 3 / 4, cluster.shape.settings.lease);
+            futures::join!(outage, dying);
+            assert_eq!(cluster.world.count(Mark::SteppedAside), 0);
+        })
+        .await;
+    });
+}
+
 #[test]
 fn nor_are_they_if_an_idle_node_was_spared() {
     play(0..5, shape(), async |cluster, [_idle, nodes @ ..]: [Client; 7]| {
