@@ -9,3 +9,5 @@
 **Test.** The trial `hard-linked-copies`.
 
 **Cost.** None. One file's names must still all be tried in one view.
+
+**An independent check** read the fix, and found no way to break it.

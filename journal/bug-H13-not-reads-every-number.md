@@ -9,3 +9,5 @@
 **Test.** `searches::not_by_itself_leaps_over_the_numbers_of_deleted_files` in the simulation, which fails without the fix.
 
 **Cost.** Such a search first has its own node commit, and makes one more call for each batch that has few hits.
+
+**An independent check** read the fix, and found no way to break it.

@@ -11,3 +11,5 @@
 The one `ESTALE` from a mount's `readlink` wasn't seen again in 25,000 racing calls, and nothing was changed for it.
 
 **Cost.** None.
+
+**An independent check** read the fix, and found no way to break it.

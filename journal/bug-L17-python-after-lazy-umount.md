@@ -9,3 +9,6 @@
 **Test.** The trial `python-after-lazy-umount`, and the last two tests of `python/tests/test_files.py`.
 
 **Cost.** A `Mount` whose mount has died and been replaced fails every call, where it used to fail only its sync. Open a new one.
+
+**An independent check** saw `write` make directories on another file system, through a link, before it gave `EXDEV`. Each is now made from a descriptor that is known to be on the mount.
+`test_a_mount_makes_no_directory_where_a_link_leads_off_it` fails without that.

@@ -12,3 +12,5 @@ Always committing first would be simpler, but would cost every search on a writi
 **Test.** `sim/own_changes.rs` has both cases, and each was seen to fail without its part of the fix. The trials are `stale-own-inode` and `search-across-a-fence`.
 
 **Cost.** A search that crosses one of its node's commits reads a batch twice, and may wait for a commit. So does one on a node that has unsynced changes and no lease.
+
+**An independent check** read the fix, and found no way to break it.

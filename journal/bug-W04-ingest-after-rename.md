@@ -9,3 +9,5 @@
 **Test.** The trial `ingest-after-rename`.
 
 **Cost.** A look into the node's cache for each directory of each path. It wasn't timed.
+
+**An independent check** read the fix, and found no way to break it.

@@ -9,3 +9,5 @@
 **Test.** The trial `path-beside-deep-tree`.
 
 **Cost.** None, but for further climbs in such a tree.
+
+**An independent check** read the fix, and found no way to break it.

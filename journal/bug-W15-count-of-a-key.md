@@ -9,3 +9,5 @@
 **Test.** The trial `count-of-a-key`.
 
 **Cost.** Such a key is read again, as a wide range is.
+
+**An independent check** read the fix, and found no way to break it.

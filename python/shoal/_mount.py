@@ -6,7 +6,7 @@ import errno
 import os
 import weakref
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from . import _native
@@ -139,16 +139,36 @@ class Mount(Volume[Path]):
         try:
             fd = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
         except FileNotFoundError:
-            os.makedirs(directory, exist_ok=True)
+            self._make_directories(directory)
             fd = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
         try:
-            # A link or a mount has led elsewhere, and our sync would vouch for a file that it doesn't cover.
-            if os.fstat(fd).st_dev != self._device:
-                raise OSError(errno.EXDEV, "not on this Shoal mount")
+            self._check_is_ours(fd)
         except BaseException:
             os.close(fd)
             raise
         return fd
+
+    def _make_directories(self, directory: str) -> None:
+        """Like `os.makedirs`, for what `_at` gives, but it makes none on another file system."""
+        above = os.dup(self._fd)
+        try:
+            for name in filter(None, directory.removeprefix(f"/proc/self/fd/{self._fd}").split("/")):
+                try:
+                    below = os.open(name, os.O_PATH | os.O_DIRECTORY, dir_fd=above)
+                except FileNotFoundError:
+                    self._check_is_ours(above)
+                    with suppress(FileExistsError):
+                        os.mkdir(name, dir_fd=above)
+                    below = os.open(name, os.O_PATH | os.O_DIRECTORY, dir_fd=above)
+                above, passed = below, above
+                os.close(passed)
+        finally:
+            os.close(above)
+
+    def _check_is_ours(self, fd: int) -> None:
+        # A link or a mount may have led elsewhere, and our sync would vouch for a file that it doesn't cover.
+        if os.fstat(fd).st_dev != self._device:
+            raise OSError(errno.EXDEV, "not on this Shoal mount")
 
     def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._at(path) as place:

@@ -226,3 +226,10 @@ def test_a_mount_writes_nothing_that_its_sync_would_not_cover(own, tmp_path):
     with shoal.Mount(MOUNT) as volume:
         pytest.raises(OSError, volume.ingest, [(f"{own}/file", b"", {})]).match("not on this Shoal mount")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_mount_makes_no_directory_where_a_link_leads_off_it(own, tmp_path):
+    (OTHER / own).symlink_to(tmp_path)
+    with shoal.Mount(MOUNT) as volume:
+        pytest.raises(OSError, volume.write, f"{own}/new/file", b"", {}).match("not on this Shoal mount")
+    assert list(tmp_path.iterdir()) == []

@@ -31,6 +31,11 @@ fn call_of(thread: u32) -> Option<String> {
     None
 }
 
+/// Whether a thread's call can be seen, once it sleeps.
+pub fn may_trace(thread: u32) -> bool {
+    std::fs::read(format!("/proc/{thread}/syscall")).is_ok()
+}
+
 /// The number and arguments of the call that a thread is in.
 pub fn own_call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let call = call_of(thread)?;

@@ -79,6 +79,11 @@ impl Thread {
         }
     }
 
+    /// Whether its namespace is ours, or has the same users. That can be told without tracing it, even in a container.
+    pub fn has_our_users(self) -> bool {
+        self.is_in_our_namespace() || self.ids("uid_map").eq(Thread(std::process::id()).ids("uid_map"))
+    }
+
     /// The users or groups that belong to its namespace, by our numbers for them.
     fn ids(self, map: &str) -> impl Iterator<Item = std::ops::Range<u64>> + use<> {
         let numbers: Vec<u64> = self.read(map).split_whitespace().flat_map(str::parse).collect();

@@ -151,6 +151,10 @@ impl Conversation {
         }
         if !self.asked.is_empty() {
             (self.slow, self.unsent) = Default::default();
+            // What is left of an earlier search keeps its seat, or asking again and again would pile those up.
+            if self.seat.take_if(|seat| Arc::strong_count(seat) > 1).is_some() {
+                self.seat = Some(Arc::new(seats.take(asker)?));
+            }
             let ask = codec::decode(&std::mem::take(&mut self.asked), "request").map_err(|_| BAD)?;
             if let Err(error) = self.begin(node, seats, asker, place, ask).await {
                 self.unsent = frame(Err(error)).0;

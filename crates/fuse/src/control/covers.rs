@@ -28,25 +28,41 @@ pub async fn find(
     seat: Arc<Seat>,
 ) -> Result<Covered> {
     const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
-    const UNTRACED: Error = Error::Invalid(
-        "other mounts lie on this one, and it may not trace this process to see what they cover",
-    );
     node.env()
-        .blocking(move || covered(thread, device, top, seat))
+        .blocking(move || match callers::descriptor(thread) {
+            Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
+            // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
+            None if callers::may_trace(thread) => Err(Error::Retry),
+            None => check_untraced(thread, device).map(|()| Covered::new()),
+        })
         .await
-        .map_err(|_| UNKNOWN)?
-        .ok_or(UNTRACED)
 }
 
-/// `None` if there are covers, but no way to follow them. This blocks.
-fn covered(thread: u32, device: Device, top: Ino, seat: Arc<Seat>) -> io::Result<Option<Covered>> {
-    let Some(descriptor) = callers::descriptor(thread) else {
-        // A node that may not trace its callers can still read their tables.
-        let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
-        return Ok(mount_points(&mount_table::read(thread)?, device.as_bytes())
-            .is_empty()
-            .then(Covered::new));
-    };
+/// A node that may not trace its callers can't follow their ways, but can still read their tables. This blocks.
+fn check_untraced(thread: u32, device: Device) -> Result<()> {
+    let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+    let table = mount_table::read(thread).unwrap_or_default();
+    // A table shows only what is beneath the caller's root. In a user namespace of its own, anybody can move that.
+    if !table.iter().any(|mount| mount.device == device.as_bytes()) || !Thread(thread).has_our_users() {
+        Err(Error::Invalid(
+            "this process has a root or a user namespace of its own, and the mount may not trace it to see what is covered there",
+        ))
+    } else if !mount_points(&table, device.as_bytes()).is_empty() {
+        Err(Error::Invalid(
+            "other mounts lie on this one, and it may not trace this process to see what they cover",
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+/// This blocks.
+fn covered(
+    (thread, descriptor): (u32, u32),
+    device: Device,
+    top: Ino,
+    seat: Arc<Seat>,
+) -> io::Result<Covered> {
     let (dir, status) = open(&format!("/proc/{thread}/fd/{descriptor}"))?;
     let (_, root) = open(&format!("/proc/{thread}/root"))?;
     let (id, table) = (status.stx_mnt_id, mount_table::read(thread)?);
@@ -60,12 +76,12 @@ fn covered(thread: u32, device: Device, top: Ino, seat: Arc<Seat>) -> io::Result
     // If the table has a mount, it has all those on it, unless the caller could move that while we read.
     let names = match own.filter(|_| Thread(thread).is_in_our_namespace()) {
         Some(_) if !table.iter().any(|mount| mount.parent == id && mount.id != id) => {
-            return Ok(Some(Covered::new()));
+            return Ok(Covered::new());
         }
         Some(own) => Some(mount_points(&table, &own.device)),
         None => None,
     };
-    Ok(Some(Covered::as_told_by(CallersMount::new(dir, top, device, names, seat))))
+    Ok(Covered::as_told_by(CallersMount::new(dir, top, device, names, seat)))
 }
 
 /// The last names of the mounts that lie on any mount of `device`. A rename above one doesn't change that.
