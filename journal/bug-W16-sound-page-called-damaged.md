@@ -9,3 +9,6 @@
 **Test.** `searches::a_page_that_fails_twice_is_not_called_damaged_if_its_shard_has_changed_between` in the simulation, which fails without the fix. The second read of an index block has no test.
 
 **Cost.** Real damage in a shard that is merged between every two attempts gives 75, and not 1, until one pair agrees.
+
+**What is left.** An independent check showed that the second read only narrows the race. If an index block comes back equal, and is reused again before that read, the search still exits with 1. No answer is wrong.
+`sim/returning_blocks.rs` shows it, and is expected to fail. No mend was tried, since it takes a change of protocol: a snapshot could carry a number that rises whenever a segment is freed.

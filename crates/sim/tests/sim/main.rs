@@ -26,6 +26,7 @@ mod owners;
 mod pages;
 mod paths;
 mod pruning;
+mod returning_blocks;
 mod rings;
 mod searches;
 mod seeds;
