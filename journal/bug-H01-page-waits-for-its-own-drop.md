@@ -12,3 +12,5 @@ The other way was for a page's read never to wait. But it would then have to fai
 **Test.** The trials `shared-log-deadlock` and `append-and-sendfile-stall`.
 
 **Cost.** None that we know of.
+
+An independent check ran truncations beside mapped loads and `sendfile`, and found [a circle that is still there](bug-NEW-truncation-beside-a-fault.md).

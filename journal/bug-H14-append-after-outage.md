@@ -13,4 +13,6 @@ Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` wou
 
 **Test.** `posix::ends::an_append_during_an_outage_waits_and_is_made`.
 
-**Cost.** During an outage, two threads for each file that is open both for appending and for reading. From a mount's first outage on, such an `open` takes a look.
+**Cost.** During an outage, two threads for each file that is open both for appending and for reading, up to 256 files. From a mount's first outage on, such an `open` takes a look.
+
+An independent check ran an outage with 2,000 such files, and found that [the fix stalled the node](bug-NEW-many-logs-in-an-outage.md).

@@ -13,3 +13,5 @@ Our first attempt copied the whole pages and stopped short of the last. That is 
 **Test.** The trial `copy-beside-stores`, and `posix::mappings::a_copy_that_ends_within_a_page_is_whole`.
 
 **Cost.** A copy that the kernel makes for us is slower, and shares K1 if its source is truncated and extended on the same node meanwhile.
+
+An independent check ran unaligned copies, punches and zeroings together beside stores, with a reader on another node, on root's and on a user's mount. No store was lost in 2,724, against 806 in 2,335 before the fixes.

@@ -12,3 +12,5 @@ The other changes of data were read through. A copy is a series of writes. Durin
 **Test.** The trial `punch-beside-stores`, and `posix::mappings::a_store_to_bytes_that_were_punched_is_kept` for the second half, which guards against that new bug.
 
 **Cost.** A punch in a mapped file takes one more call into the kernel.
+
+An independent check ran punches and zeroings beside stores to the same pages ([L11](bug-L11-copy-beside-stores.md)), and lost none. It didn't look at the punched bytes.

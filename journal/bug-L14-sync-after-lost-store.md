@@ -9,3 +9,5 @@
 **Test.** The trial `sync-after-lost-store`.
 
 **Cost.** That one `EIO` can go to a program which has nothing to do with the file.
+
+An independent check read the fix. Only one sync fails: if another program's comes first, the program that stored hears of it only by syncing that file, or perhaps from the kernel's `syncfs`.

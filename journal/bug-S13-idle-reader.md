@@ -9,3 +9,5 @@
 **Test.** The trials `idle-reader` and `idle-reader-ends-mount`. The simulation's test that such a node ends is replaced by `pages::a_node_whose_kernel_keeps_its_pages_keeps_their_lock_and_its_mount`, which still demands that the lock never goes before the pages.
 
 **Cost.** Without the right to lend priority, or for a thread that has only touched pages which others had read, the other node's write waits until that thread gets a processor.
+
+An independent check found that nothing tested any longer that a fenced node does give up, and added `pages::a_fenced_node_whose_kernel_keeps_its_pages_ends`.

@@ -9,3 +9,5 @@
 **Test.** The trial `seek-data-after-store`.
 
 **Cost.** Holes that were only read through such a mapping count as data too, which POSIX allows.
+
+An independent check ran seeks after a small mapped file had been extended in three ways, after a page of zeros had been written back, and after a punch. Each found the store.

@@ -11,3 +11,5 @@
 **Test.** `posix::ends::an_asynchronous_write_that_must_not_append_never_does`, which was a case in `limits.py`.
 
 **Cost.** An `O_APPEND` write through `io_uring` can get `EAGAIN` after another node's append, as one with `RWF_APPEND` always could.
+
+An independent check ran plain appends through a real `io_uring`. With `O_WRONLY`, every one that followed another node's append got `EAGAIN`, where all were made before; with `O_RDWR` none did. The fix stays, since the old bug put data in the wrong place. The trial `append-by-io-uring` shows this cost.

@@ -16,4 +16,4 @@ Keeping those files blocked until the node is heard from, or is evicted, gives t
 **Not mended: a warden that may not lend priority.** The starved thread takes in its old size whenever it next runs. Until then the answer can't be withdrawn, and nothing can make it run. Others would have to wait for word that it has, from a node that may be dead, which is the same choice.
 The warden could raise the size again once the thread has run, but only by putting off its abort of a dead mount for as long as any user likes. And a moment would remain.
 
-**Test.** The trial `suspended-mapping`, which is expected to fail.
+**Test.** The trials `suspended-mapping` and `multiplied-mapping`, which are expected to fail. The warden without rights has none.

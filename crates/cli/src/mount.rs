@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
+use shoal_cluster::Loss;
 use shoal_env::Threads;
 use shoal_fuse::{Options, Restrictions};
 use shoal_node::Node;
@@ -121,6 +122,8 @@ impl Mount {
                 }
             };
             if let Err(error) = left {
+                let is_store = matches!(error, shoal_node::Error::StoreLost(_));
+                daemon.set_loss(if is_store { Loss::Store } else { Loss::Failure });
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
                 return Err(Exit::with(code, format!("{at} is dead: {error}")));

@@ -3,11 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use nix::sys::signal::Signal;
 
 use crate::manifest::{Name, Role};
-use crate::{Bar, Cluster, in_parallel, mounts, open_lock, wait_until};
+use crate::{Bar, Cluster, Loss, in_parallel, mounts, open_lock, wait_until};
 
 /// Those that were asked to stop are killed once none of them has for this long. It allows for a failover.
 const GRACE: Duration = Duration::from_secs(15);
@@ -22,9 +22,25 @@ impl Cluster {
         // An `up` or `restart` that holds the lock for longer is stuck, and fails once its processes die.
         wait_until(GRACE, || lock.try_lock().is_ok());
         // An `up` may have added processes since the cluster was opened.
-        let stopped = Self::open(&self.dir)?.stop_all();
+        let all = Self::open(&self.dir)?;
+        let nodes = Vec::from_iter(all.manifest.named(Role::Node).filter(|&name| all.sight(name).is_alive()));
+        let stopped = all.stop_all();
         self.reap();
-        stopped
+        stopped.and(all.report_losses(&nodes))
+    }
+
+    /// Of nodes that we have stopped. One that had already failed gets a warning, like one that had to be killed.
+    fn report_losses(&self, nodes: &[Name]) -> Result<()> {
+        let first_with = |loss| nodes.iter().find(|&&name| self.sight(name).record.loss == Some(loss));
+        if let Some(name) = first_with(Loss::Failure) {
+            tracing::warn!("{name} couldn't sync, and what it hadn't synced is lost; see its log");
+        }
+        match first_with(Loss::Store) {
+            Some(name) => {
+                bail!("all is stopped, but {name} couldn't save a store to a mapped file; see its log")
+            }
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn stop_all(&self) -> Result<()> {

@@ -28,6 +28,17 @@ pub struct Record {
     pub leading: bool,
     /// The last in which this server led, in this life or an earlier one.
     pub term: Term,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<Loss>,
+}
+
+/// Why a node has exited without saving everything. `down` isn't its parent, and gets no exit code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// A mapped page couldn't be written back, and no sync has said so.
+    Store,
+    /// It was fenced or evicted, or its disks have failed.
+    Failure,
 }
 
 /// The process's own end. It must not open the file a second time: closing that would unlock it.
@@ -57,6 +68,11 @@ impl PidFile {
     pub fn set_leading(&mut self, term: Option<Term>) {
         self.record.leading = term.is_some();
         self.record.term = term.unwrap_or(self.record.term);
+        self.publish();
+    }
+
+    pub fn set_loss(&mut self, loss: Loss) {
+        self.record.loss = Some(loss);
         self.publish();
     }
 

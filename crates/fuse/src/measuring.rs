@@ -3,6 +3,7 @@
 //! All of this blocks.
 
 use std::os::fd::OwnedFd;
+use std::path::PathBuf;
 
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
@@ -22,9 +23,15 @@ impl Target {
         })
     }
 
-    /// [`outside::look_between_writes`], by the thread's own descriptor if it has one. That takes no other request.
-    pub fn look_between_writes(&self) {
-        outside::look_between_writes_of(|| self.by_any_way(None));
+    /// [`outside::look_between_writes`], by `way` if that still leads to the file. That takes no other request.
+    pub fn look_between_writes(&self, way: Option<PathBuf>) {
+        outside::look_between_writes_of(|| {
+            let found = way.and_then(|way| self.entrance.open_if_ours(&way));
+            found
+                .filter(|(_, ino, _)| *ino == self.ino)
+                .map(|(file, ..)| file)
+                .or_else(|| self.by_any_way(None))
+        });
     }
 
     fn with_file<T: Send>(&self, look: impl Fn(&OwnedFd) -> Option<T> + Sync) -> Option<T> {

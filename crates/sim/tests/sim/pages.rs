@@ -59,6 +59,23 @@ fn a_node_whose_kernel_keeps_its_pages_keeps_their_lock_and_its_mount() {
     });
 }
 
+/// Its locks have gone, so it must never again answer beside those pages. Once it ends, its warden ends the mount.
+#[test]
+fn a_fenced_node_whose_kernel_keeps_its_pages_ends() {
+    play(0..3, small(), async |cluster, [mapper, writer]| {
+        let ((_kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        sever(cluster, mapper.process.machine, cluster.servers());
+        writer.write(ino, 0, "new".into()).await.unwrap();
+        assert_eq!(mapper.node.failed().now_or_never(), None);
+        cluster.world.heal();
+        let ending = clock.timeout(8 * writer.node.lease().1, mapper.node.failed());
+        let reading = mapper.node.read(ino, 0, 3);
+        let (ending, read) = futures::join!(ending, clock.timeout(60 * SECOND, reading));
+        assert_eq!(ending.ok(), Some(Error::PagesStuck));
+        assert!(matches!(read, Ok(Err(_))), "{read:?}");
+    });
+}
+
 /// In the kernel's queue it may be ahead of the one that the recall waits for.
 #[test]
 fn another_files_write_back_passes_the_backlog_while_a_recall_waits() {

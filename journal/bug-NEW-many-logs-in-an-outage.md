@@ -1,0 +1,13 @@
+# NEW: an outage stalled a node that had many logs open
+
+**How it showed.** A program had 2,000 files open for reading and appending, and the leader was paused for 4 s. The node started 3,900 threads, used 30 s of processor time, and stood still for 14 s. That is long enough to be fenced.
+
+**Cause.** The first fix of [H14](bug-H14-append-after-outage.md). It started two threads for each such file, from the thread that renews the lease. And each of them went through all the program's descriptors to find its own.
+
+**Fix** (`fuse/appenders.rs`). One other thread goes through a program's descriptors once. It holds back appends to at most 256 files, those that were used last.
+
+**What is left.** An append to any other such file can get `EINTR` after an outage, as before H14 was mended: the trial `append-to-one-of-many-logs`.
+
+**Test.** The trial `many-logs-in-an-outage`, which failed without the fix.
+
+**Cost.** None besides.
