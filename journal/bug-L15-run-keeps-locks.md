@@ -9,4 +9,10 @@ The file can get no new one afterwards, since opening it through the mount has e
 
 **The test.** The trial.
 
-**Cost.** One `statx` for each lock call while the process has placeholders. A lock that is taken by a system call past the C library isn't seen, like any such call.
+**Cost.** One `statx` for each lock call while the process has placeholders.
+
+**A lock by a raw system call.** An independent check ran that case, and the lock was lost (`run-keeps-raw-locks`, seen to fail). So a file's placeholders are now also swapped when the program
+opens it again through the mount (`before_open` in `preload/by_path.rs`). That takes one more `statx` for each such `open` while the process has placeholders.
+
+**What remains.** If that `open` goes past the C library too, the lock is still lost: `run-keeps-locks-of-a-raw-open`, expected to fail.
+Untried: have the node take the `FLUSH` of the library's own `close` for no close at all. That would make both guards needless.

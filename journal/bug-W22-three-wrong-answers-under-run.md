@@ -22,3 +22,5 @@ The test is `a_look_that_goes_past_the_library_is_refused_and_not_misled`.
 
 Each file that is opened through a ring now waits for two requests, the directory's attributes and the blank's name, and so for a paused node. Each change takes one more system call.
 Run alternately on a very busy machine, `tar` of 3,000 tiny files took 0.34 to 0.45 s under `shoal run`, and 1.3 to 1.6 s on the mount. It wasn't timed against the code before.
+
+An independent check ran 22 calls on the blank inode by its name, such as `open`, `rename`, `link` and those on attributes. None changed anything or harmed the node.

@@ -10,7 +10,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use shoal_ring::{BLANK_INO, Call};
 
 use crate::by_descriptor;
-use crate::descriptors::{all_real, are_any, are_within_limits, real};
+use crate::descriptors::{all_real, are_any, are_within_limits, make_file_real, real};
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
 use crate::link::{Link, Machine, connect_to};
@@ -50,12 +50,24 @@ pub fn or_pass(from: usize, path: usize, answer: impl FnOnce() -> Answer) -> Ans
 }
 
 fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
+    let (device, ino) = follow(from, path)?;
+    Some(ino == BLANK_INO && home()?.may_have_ring_to(device))
+}
+
+/// For an `open` that we leave to the kernel. The new descriptor may take a lock by a call that we don't see.
+pub fn before_open(from: usize, path: usize) -> Answer {
+    let (device, ino) = are_any().then(|| follow(from as i32, path))??;
+    make_file_real(device, ino).and(None)
+}
+
+/// The device and the inode that a path leads to.
+fn follow(from: i32, path: usize) -> Option<(u64, u64)> {
     let from = if memory::string(path)?.starts_with(b"/") { libc::AT_FDCWD } else { from };
     let from = (from >= 0 || from == libc::AT_FDCWD).then(|| borrow(from))?;
     // SAFETY: it has just been read to its end.
     let (device, found, _) =
         identify(from, unsafe { CStr::from_ptr(path as *const _) }, AtFlags::NO_AUTOMOUNT)?;
-    Some(found.ino == BLANK_INO && home()?.may_have_ring_to(device))
+    Some((device, found.ino))
 }
 
 /// Runs `answer` if the path may be under a lease, and otherwise sees that the kernel can have the call.
@@ -151,7 +163,8 @@ pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
 
 pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
     match plain(flags).filter(|flags| flags.contains(OFlags::CREATE)) {
-        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None)),
+        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None))
+            .or_else(|| before_open(from, path)),
         None => open_existing(from, path, flags),
     }
 }
@@ -162,12 +175,13 @@ pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> A
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
-    match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
+    let answer = match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
         Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |process, link, place| {
             process.open(link, place, flags, 0, None)
         }),
         None => pass(from, path),
-    }
+    };
+    answer.or_else(|| before_open(from, path))
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.

@@ -238,17 +238,21 @@ pub fn real(fd: usize) -> Answer {
 /// which would end the process's locks on that. So the file's placeholders go first. It gets no more once it is open.
 pub fn before_lock(fd: usize) -> Answer {
     real(fd).or_else(|| {
-        let home = home().filter(|_| are_any() && fd as i32 >= 0)?;
-        let (device, file, _) =
-            identify(borrow(fd as i32), c"", AtFlags::empty()).filter(|it| home.may_have_ring_to(it.0))?;
-        home.with(|process| {
-            let mut descriptors = process.descriptors.into_iter();
-            let at = descriptors.position(|it| {
-                let Some(Descriptor { link, slot, .. }) = it else { return false };
-                (process.link(link).device, process.link(link).writer.file(slot).ino) == (device, file.ino)
-            })?;
-            process.make_real(at).err().map(|_| fail(Errno::NOLCK))
-        })
+        let fd = (are_any() && fd as i32 >= 0).then(|| borrow(fd as i32))?;
+        let (device, file, _) = identify(fd, c"", AtFlags::empty())?;
+        make_file_real(device, file.ino)?.err().map(|_| fail(Errno::NOLCK))
+    })
+}
+
+/// `None` if the file has no placeholder.
+pub fn make_file_real(device: u64, ino: u64) -> Option<Result<(), Errno>> {
+    home().filter(|home| home.may_have_ring_to(device))?.with(|process| {
+        let mut descriptors = process.descriptors.into_iter();
+        let at = descriptors.position(|it| {
+            let Some(Descriptor { link, slot, .. }) = it else { return false };
+            (process.link(link).device, process.link(link).writer.file(slot).ino) == (device, ino)
+        })?;
+        Some(process.make_real(at))
     })
 }
 

@@ -183,6 +183,8 @@ fn receive(name: &[u8]) -> Option<&'static Shared> {
     let shared: &Shared = unsafe {
         let mapped = mmap(null_mut(), size, access, MapFlags::SHARED, memory, 0).ok()?;
         madvise(mapped, size, Advice::LinuxDontFork).ok()?;
+        // The node takes only a ring whose pages we have paid for.
+        madvise(mapped, size, Advice::LinuxPopulateWrite).ok()?;
         &*mapped.cast()
     };
     // The node now seals it against all but the mappings that there are, takes it on, and hangs up.

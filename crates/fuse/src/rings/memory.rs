@@ -3,6 +3,9 @@
 //! Whoever has the file could punch a hole in it, and then be slow to let the kernel fill that. A seal forbids holes,
 //! but also any new mapping that can be written. So the program maps the file first. Then we seal it, bring in every
 //! page, and only then look at it.
+//!
+//! A page counts against the limits of whoever first touched it, for as long as anybody keeps the file. So the program
+//! must have touched them all.
 
 use std::io::{self, IoSlice, Read};
 use std::mem::MaybeUninit;
@@ -13,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use memmap2::{Advice, MmapRaw};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use shoal_env::{Instant, RealHost};
 use shoal_ring::Shared;
@@ -45,6 +48,9 @@ impl Memory {
         stream.set_read_timeout(Some(TIME_TO_MAP))?;
         let _ = stream.read(&mut [0]);
         fcntl_add_seals(&file, SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
+        if fstat(&file)?.st_blocks * 512 < size_of::<Shared>() as i64 {
+            return Err(io::Error::other("it has left the ring's pages for us to pay for"));
+        }
         mapping.advise(Advice::PopulateWrite)?;
         // Against swapping, if we may.
         let _ = mapping.lock();
