@@ -18,3 +18,5 @@ A `flock` belonged to the kernel's number for its description, which is an addre
 **Tests.** The trial; `posix::locks::no_lock_call_overtakes_a_close_that_the_kernel_has_held_back`, which overfills the new allowance; a unit test of the count.
 
 **Cost.** A lock call just after a close of the same file waits for that unlocking, one round trip. While write-backs keep the whole allowance filled, lock calls wait.
+
+An independent check ran about 5,500 rounds of `flock`, `fcntl` and description locks on two nodes, ended by `close` or by a kill, among floods of closes, with the leader paused and then killed. No lock was lost or outlasted its close.

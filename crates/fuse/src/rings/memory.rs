@@ -7,11 +7,12 @@
 //! A page counts against the limits of whoever first touched it, for as long as anybody keeps the file. So the program
 //! must have touched them all.
 
-use std::io::{self, IoSlice, Read};
+use std::io::{self, IoSlice, PipeReader, Read};
 use std::mem::MaybeUninit;
 use std::ops::Deref;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::ptr::null_mut;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,14 +26,17 @@ use shoal_ring::Shared;
 const TIME_TO_MAP: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub struct Memory(Arc<MmapRaw>);
+pub struct Memory {
+    mapping: Arc<MmapRaw>,
+    _pins: Arc<PipeReader>,
+}
 
 impl Deref for Memory {
     type Target = Shared;
 
     fn deref(&self) -> &Shared {
         // SAFETY: the file is sealed at this size, and any bytes will do for atomic integers.
-        unsafe { &*self.0.as_ptr().cast() }
+        unsafe { &*self.mapping.as_ptr().cast() }
     }
 }
 
@@ -51,11 +55,28 @@ impl Memory {
         if fstat(&file)?.st_blocks * 512 < size_of::<Shared>() as i64 {
             return Err(io::Error::other("it has left the ring's pages for us to pay for"));
         }
+        let pins = pin(&file)?;
         mapping.advise(Advice::PopulateWrite)?;
         // Against swapping, if we may.
         let _ = mapping.lock();
-        Ok(Self(Arc::new(mapping)))
+        Ok(Self { mapping: Arc::new(mapping), _pins: Arc::new(pins) })
     }
+}
+
+/// Keeps the program from having the pages gathered into huge ones, which takes them out of our mapping meanwhile.
+///
+/// The kernel doesn't begin that if one of them has a use that it can't account for. Lying in a pipe is such a use.
+fn pin(file: &OwnedFd) -> io::Result<PipeReader> {
+    const HUGE_PAGE: usize = 2 << 20;
+    let (pins, pipe) = io::pipe()?;
+    for mut at in (0..size_of::<Shared>() as i64).step_by(HUGE_PAGE) {
+        let (from, to) = (file.as_raw_fd(), pipe.as_raw_fd());
+        // SAFETY: both are open, and the offset outlives the call.
+        if unsafe { libc::splice(from, &mut at, to, null_mut(), 1, libc::SPLICE_F_NONBLOCK) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(pins)
 }
 
 /// With the time, so that a program whose clock is set apart from ours can tell.
