@@ -9,3 +9,5 @@
 **Test.** The trial `stall-after-backlog`.
 
 **Cost.** None seen. The hard limit still stops every writer.
+
+An independent check read the fix, and found no way round it.

@@ -14,3 +14,5 @@ Not tried: having the warden send `NOTIFY_RESEND`, and fail every request that i
 **Tests.** The trials `kill-node-and-warden` and `kill-node-and-all-its-guards`.
 
 **Cost.** One more process and one more thread for each mount. If all three are killed, calls still hang until the next `shoal mount` or `umount -f`.
+
+An independent check saw both remainders hang a mount at the first try. Their trials are expected to fail: `killed-node-with-no-guard` (all three are killed) and `killed-users-node`.

@@ -10,3 +10,5 @@ Mere readers free nothing, so they don't slow the reaper.
 **Test.** The trial `append-after-truncation`.
 
 **Cost.** The write still waits for the freeing, about 3 s for 15 GB on a busy machine, as it does on the same node.
+
+An independent check appended from two nodes at once after a truncation of 6,000 scattered blocks. Both lines were there within half a second.

@@ -10,3 +10,5 @@ Mending only the first didn't cure it.
 **Test.** The trial `list-many-attributes`.
 
 **Cost.** A file with thousands of small attributes takes more reads. A listing of over 2 MiB of values has every name that was there throughout, but like `readdir` it isn't of one instant if its own node changes them meanwhile.
+
+An independent check listed 300 attributes, 12 MB in all, five times beside a program that synced, while another node removed one between listings. Each had exactly the right names.

@@ -9,3 +9,5 @@
 **Test.** The trial `user-mount-by-link`.
 
 **Cost.** None.
+
+An independent check mounted over a dead mount through a link in the middle of its path, as root, and SIGTERM took it away.

@@ -10,3 +10,5 @@
 **Tests.** The trials `mount-options-spread` and `mount-options-in-namespaces`; `a_remount_as_read_only_holds_for_every_copy`.
 
 **Cost.** `remount,ro` fails while a file is open for writing through any copy.
+
+An independent check replaced a dead writable mount by a restricted one, in a shared tree with a slave namespace. Both copies had all four options, and no dead mount was left.

@@ -11,3 +11,5 @@ A user could also hang `up` and `restart` by locking the cluster's directory, so
 **Tests.** The trial `lock-on-pid-file`, which must stay in its own PID namespace; `a_lock_that_belongs_to_no_process_names_none`; `another_user_can_hold_no_lock_that_a_command_waits_for`.
 
 **Cost.** Other users can't read a pid file, also one named by `--pid-file`.
+
+An independent check read the fix, and found no way round it.

@@ -10,3 +10,5 @@ restrictions that were asked for. Otherwise `mount.shoal` exits with 32.
 **Tests.** The trial `false-word-of-readiness`; `mount_succeeds_over_a_live_mount_only_if_that_is_what_was_asked_for`.
 
 **Cost.** Mounting again under another spelling of the same stores is refused, where it used to do nothing.
+
+An independent check read the fix, and found no way round it.

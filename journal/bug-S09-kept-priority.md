@@ -10,3 +10,5 @@ Two more ways to keep one were found by reading, and closed. A second mount's wa
 **Test.** The trial `keep-real-time-priority`. The other two ways have none.
 
 **Cost.** A thread that is real-time already and has that flag, as from `rtkit`, gets no loan.
+
+An independent check read the fix, and found no way round it.

@@ -10,3 +10,5 @@ A table of mounts is read a line at a time, and refused once that user's tables 
 **Tests.** The trials `open-listings` and `long-mount-table`.
 
 **Cost.** For a user beyond 128 MiB, a `seekdir` back among names that have changed is refused sooner. A caller with a table beyond its budget can't search or tag in bulk, and gets no lease on a ring.
+
+An independent check read the fix. A budget is for one user id, so somebody who has a range of them in `/etc/subuid` has as many budgets; that wasn't run.

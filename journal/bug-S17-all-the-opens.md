@@ -10,3 +10,5 @@ Dividing the old bound instead would have taken away what a lone user was promis
 **Tests.** The trial `one-user-takes-all-opens`; `greedy_users_leave_room_for_others_and_always_for_root`.
 
 **Cost.** The list can be 1.75 times as long. By [entry 97](97-work-with-a-bound.md)'s figure that takes the warden about a third of its time, and not a fifth. Somebody with dozens of user ids can still use up the reserve, for all but root.
+
+An independent check read the fix, and found only what the cost admits.
