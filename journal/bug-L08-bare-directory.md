@@ -10,7 +10,9 @@ For a user neither way is open. `fusermount3` refuses a dead mount as its place,
 Now the directory loses its owner's rights as soon as it is first covered. A replacement unmounts, mounts on a new directory beside it, and renames that into place.
 Linux allows that rename from a mount namespace that lacks the mount, so a child makes one beforehand (`fuse/fusermount.rs`). Meanwhile calls get `EACCES`.
 
-**Tests.** The trial `remount-uncovers-directory`; `a_users_dead_mount_is_replaced_safely_or_left_alone`. Mounting on top is untested, since this kernel doesn't need it.
+**Tests.** The trial `remount-uncovers-directory`; `a_users_dead_mount_is_replaced_safely_or_left_alone`. No test mounts on top, since this kernel doesn't need it.
 
-**Cost.** Without user namespaces, or if the directory is another's or the one above can't be written, a user's dead mount isn't replaced. One line says to stop the writers and unmount by hand.
-If the covered directory holds files, the dead mount goes but the first attempt fails likewise.
+**Cost.** Without user namespaces, or if the directory is another's, holds files or isn't local, or if the one above can't be written, a user's dead mount isn't replaced. One line says to stop the writers and unmount by hand.
+
+An independent check ran root's case of the trial under a filter that refuses `MOVE_MOUNT_BENEATH`, and under one that refuses `fsopen`: nothing was lost, and `down` took all six stacked mounts away.
+It broke a user's mount in [two ways](bug-NEW-renamed-over-a-mount.md), both mended.

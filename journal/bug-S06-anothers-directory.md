@@ -12,3 +12,6 @@ For root the directories above it must be root's too, and closed or sticky, sinc
 `a_volume_belongs_to_the_user_who_made_it` had root reopen a user's directory. It now expects the refusal, and then takes the directory over by `chown`.
 
 **Cost.** Root can't work on a user's cluster, nor a user on root's by `--dir`. `--config` still serves.
+
+An independent check found that root's `shoal up` took a directory which an ACL let another user write, since the mode then shows only a mask, for root's group. ACLs are now read, of the directory and those above it.
+It also tried a link behind a missing directory and `..`, and a umask of 0: both were right.

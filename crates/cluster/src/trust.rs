@@ -3,6 +3,7 @@
 //! A cluster's directory names the program to run and the processes to kill, and a link on the way to a file
 //! decides what is overwritten. So each must be the caller's own or root's.
 
+use std::ffi::CString;
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -23,6 +24,33 @@ fn is_trusted(uid: u32) -> bool {
 
 fn others_can_write(found: &Metadata) -> bool {
     found.mode() & 0o002 != 0 || found.mode() & 0o020 != 0 && ![0, getegid().as_raw()].contains(&found.gid())
+}
+
+/// One who ran root's command by `sudo` has nothing to gain.
+fn is_sudoers(variable: &str, id: u32) -> bool {
+    std::env::var(variable).is_ok_and(|theirs| theirs == id.to_string())
+}
+
+/// With an ACL the mode's group bits are only a mask, and don't say who else has them.
+fn acl_lets_others_write(path: &Path, found: &Metadata) -> bool {
+    const NAMED_USER: u8 = 2;
+    const NAMED_GROUP: u8 = 8;
+    let Ok(path) = CString::new(path.as_os_str().as_encoded_bytes()) else { return false };
+    let (name, mut acl) = (c"system.posix_acl_access", vec![0u8; 64 << 10]);
+    // SAFETY: both strings end in a zero, and the buffer is as long as we say.
+    let len = unsafe { libc::getxattr(path.as_ptr(), name.as_ptr(), acl.as_mut_ptr().cast(), acl.len()) };
+    // A version, and then for each entry its kind, its rights and whom it names.
+    let entries = acl.get(4..len.max(0) as usize).unwrap_or_default().as_chunks::<8>().0;
+    let lets_write = |&[kind, _, rights, _, id @ ..]: &[u8; 8]| {
+        let id = u32::from_le_bytes(id);
+        let is_other = match kind {
+            NAMED_USER => !is_trusted(id) && !is_sudoers("SUDO_UID", id),
+            NAMED_GROUP => ![0, getegid().as_raw()].contains(&id),
+            _ => false,
+        };
+        is_other && rights & 2 != 0
+    };
+    found.mode() & 0o020 != 0 && entries.iter().any(lets_write)
 }
 
 /// `path` without links, of which none may be another's. Its end need not exist. `pass` judges each directory
@@ -64,12 +92,10 @@ fn look(path: &Path) -> Result<Option<Metadata>> {
 }
 
 /// Whoever can write a directory above root's cluster can swap that for its own, while a command works in it.
-/// One who ran that command by `sudo` has nothing to gain.
 fn check_above(path: &Path, dir: &Metadata) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
-    let is_sudoers = |name, id: u32| std::env::var(name).is_ok_and(|theirs| theirs == id.to_string());
     let (shown, uid) = (path.display(), dir.uid());
     ensure!(
         is_trusted(uid) || is_sudoers("SUDO_UID", uid),
@@ -77,7 +103,7 @@ fn check_above(path: &Path, dir: &Metadata) -> Result<()> {
     );
     let is_closed = !others_can_write(dir) || dir.mode() & 0o002 == 0 && is_sudoers("SUDO_GID", dir.gid());
     ensure!(
-        is_closed || dir.mode() & libc::S_ISVTX != 0,
+        is_closed && !acl_lets_others_write(path, dir) || dir.mode() & libc::S_ISVTX != 0,
         "other users can replace what is in {shown}; `chmod go-w` it, or name a directory elsewhere"
     );
     Ok(())
@@ -93,7 +119,8 @@ pub fn own_directory(path: &Path) -> Result<PathBuf> {
                 uid == geteuid().as_raw(),
                 "it belongs to user {uid}; run this as that user, or name another directory"
             );
-            ensure!(!others_can_write(&found), "other users can write it; `chmod go-w` it if none has");
+            let is_open = others_can_write(&found) || acl_lets_others_write(&dir, &found);
+            ensure!(!is_open, "other users can write it; `chmod go-w` it if none has");
         }
         Ok(dir)
     };

@@ -21,9 +21,10 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::attach::{force_unmount, identify, is_dead};
+use crate::claims;
 use crate::options::Restrictions;
 
-/// The source that a mount shows if the directory beneath it is another's, and so can't be sealed.
+/// The source that a mount shows if the directory beneath it can't be replaced, and so isn't sealed.
 const UNSEALED: &str = "shoal-unsealed";
 
 /// Gives the connection to serve.
@@ -38,30 +39,35 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
         let beside = check_sealed(at).and_then(|()| Beside::new(at)).map_err(refusal)?;
         // This one only shows that it can be done. It would still have the dead mount.
         Renamer::start(&beside.0, at).map_err(refusal)?;
+        let dead = identify(at)?.device.1;
         while is_dead(at) {
             force_unmount(at)?;
         }
+        // Another `shoal mount` may have been quicker, and this would seal the top of the volume.
+        if !may_seal(at) {
+            return Err(io::Error::other("what is there now can't be replaced"));
+        }
         set_sealed(at, true)?;
-        return beside.mount_and_rename(at, restrictions).map_err(|why| {
+        return beside.mount_and_rename(at, Some(dead), restrictions).map_err(|why| {
             io::Error::other(format!("{why}; stop the programs that write there, and mount again"))
         });
     }
     // A sealed one has lost its dead mount to somebody else, and programs may still be trying it.
-    let was_sealed = at.metadata().is_ok_and(|dir| is_ours(&dir) && dir.mode() & libc::S_IRWXU == 0);
-    let moved = was_sealed.then(|| Beside::new(at)?.mount_and_rename(at, restrictions));
+    let was_sealed = may_seal(at) && at.metadata().is_ok_and(|dir| dir.mode() & libc::S_IRWXU == 0);
+    let moved = was_sealed.then(|| Beside::new(at)?.mount_and_rename(at, None, restrictions));
     moved.and_then(Result::ok).map_or_else(|| mount_and_seal(at, restrictions), Ok)
 }
 
 /// For once the mount has gone, and no other has come.
 pub fn unseal(at: &Path) {
     let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
-    if is_bare {
+    if is_bare && may_seal(at) {
         let _ = set_sealed(at, false);
     }
 }
 
-fn is_ours(dir: &fs::Metadata) -> bool {
-    dir.uid() == geteuid().as_raw()
+fn may_seal(dir: &Path) -> bool {
+    dir.metadata().is_ok_and(|found| found.uid() == geteuid().as_raw()) && claims::is_local(dir)
 }
 
 /// Only its owner can use such a mount, so only the owner's rights matter. A reader would take it for an empty volume.
@@ -71,24 +77,34 @@ fn set_sealed(dir: &Path, is_sealed: bool) -> io::Result<()> {
     fs::set_permissions(dir, Permissions::from_mode(mode))
 }
 
+/// Its owner may read it for a moment, but can make nothing in it.
+fn open_sealed(dir: &Path) -> io::Result<File> {
+    let sealed = dir.metadata()?.permissions();
+    fs::set_permissions(dir, Permissions::from_mode(sealed.mode() | libc::S_IRUSR))?;
+    let opened = File::open(dir);
+    fs::set_permissions(dir, sealed).and(opened)
+}
+
 fn check_sealed(at: &Path) -> io::Result<()> {
     let (major, minor) = identify(at)?.device;
     let (device, source) = (format!(" {major}:{minor} "), format!(" - fuse.shoal {UNSEALED} "));
     let table = fs::read("/proc/self/mountinfo")?;
     let is_unsealed = |line: &str| line.contains(&device) && line.contains(&source);
     if String::from_utf8_lossy(&table).lines().any(is_unsealed) {
-        return Err(io::Error::other("the directory is another user's"));
+        return Err(io::Error::other("the directory is another user's, has files in it, or isn't local"));
     }
     Ok(())
 }
 
 fn mount_and_seal(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
-    if !is_ours(&at.metadata()?) || set_sealed(at, false).is_err() {
+    // No directory can be renamed over one that has files.
+    if !may_seal(at) || set_sealed(at, false).is_err() || at.read_dir()?.next().is_some() {
         return run(at, UNSEALED, restrictions);
     }
     let beneath = File::open(at)?;
     let connection = run(at, "shoal", restrictions)?;
     set_sealed(format!("/proc/self/fd/{}", beneath.as_raw_fd()).as_ref(), true)?;
+    claims::claim(beneath, identify(at)?.device.1)?;
     Ok(connection)
 }
 
@@ -145,7 +161,16 @@ impl Beside {
         fs::create_dir(&path).map(|()| Self(path)).map_err(failure)
     }
 
-    fn mount_and_rename(self, at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    /// `dead` is the number of the connection whose mount was there.
+    fn mount_and_rename(
+        self,
+        at: &Path,
+        dead: Option<u32>,
+        restrictions: Restrictions,
+    ) -> io::Result<OwnedFd> {
+        if claims::is_claimed(&open_sealed(at)?, dead)? {
+            return Err(io::Error::other("another node has a mount on this directory"));
+        }
         fs::set_permissions(&self.0, at.metadata()?.permissions())?;
         let renamer = Renamer::start(&self.0, at)?;
         let connection = mount_and_seal(&self.0, restrictions)?;

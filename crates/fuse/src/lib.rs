@@ -11,6 +11,7 @@ mod attach;
 mod background;
 mod budget;
 mod callers;
+mod claims;
 mod control;
 mod convert;
 mod copiers;

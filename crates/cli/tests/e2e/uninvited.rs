@@ -115,6 +115,7 @@ fn a_batch_of_retags_is_bounded_and_odd_paths_in_it_change_nothing() {
 fn roots_commands_refuse_what_another_user_controls() {
     let cluster = Scratch::new();
     cluster.ok("chmod 1777 .; mkdir -m 777 open; mkdir empty; echo precious > file
+         mkdir -m 755 by-user by-group; setfacl -m u:1234:rwx by-user; setfacl -m g:1234:rwx by-group
          setpriv --reuid 1234 sh -ec 'mkdir theirs; ln -s empty to-dir; ln -s file to-file; touch own-file'");
     for (dir, why) in [
         ("theirs", "belongs to user 1234"),
@@ -123,6 +124,9 @@ fn roots_commands_refuse_what_another_user_controls() {
         ("to-dir/below", "a link that belongs to user 1234"),
         ("open", "other users can"),
         ("open/below", "other users can"),
+        ("by-user", "other users can"),
+        ("by-user/below", "other users can"),
+        ("by-group", "other users can"),
     ] {
         for command in ["up", "down", "ps", "check"] {
             let code = if command == "check" { 2 } else { 1 };

@@ -1,0 +1,53 @@
+//! Tells whether a directory may bear a mount that we can't see. Replacing the directory would unmount that.
+//!
+//! Another machine's can't be known of, so only a local file system will do. In another mount namespace of this
+//! machine, the mount's node has a *claim* on the directory: a lock on the byte that has the number of its connection.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use nix::fcntl::{FcntlArg, fcntl};
+
+/// ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, tmpfs, ramfs and overlayfs.
+const LOCAL: [u32; 9] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0xca45_1a4e,
+    0x0102_1994,
+    0x8584_58f6,
+    0x794c_7630,
+];
+
+pub fn is_local(dir: &Path) -> bool {
+    rustix::fs::statfs(dir).is_ok_and(|found| LOCAL.contains(&(found.f_type as u32)))
+}
+
+/// It lasts as long as this process.
+pub fn claim(dir: File, connection: u32) -> io::Result<()> {
+    fcntl(&dir, FcntlArg::F_OFD_SETLK(&lock(libc::F_RDLCK, connection, 1)))?;
+    std::mem::forget(dir);
+    Ok(())
+}
+
+/// The claim of the `dead` connection doesn't count: its node may be paused, or slow to end.
+pub fn is_claimed(dir: &File, dead: Option<u32>) -> io::Result<bool> {
+    let is_locked = |start, len| -> io::Result<bool> {
+        let mut wanted = lock(libc::F_WRLCK, start, len);
+        fcntl(dir, FcntlArg::F_OFD_GETLK(&mut wanted))?;
+        Ok(i32::from(wanted.l_type) != libc::F_UNLCK)
+    };
+    // A length of 0 reaches to the end. No connection has the number 0.
+    match dead {
+        Some(dead) => Ok(is_locked(0, dead)? || is_locked(dead + 1, 0)?),
+        None => is_locked(0, 0),
+    }
+}
+
+fn lock(kind: i32, start: u32, len: u32) -> libc::flock {
+    let (l_type, l_whence) = (kind as _, libc::SEEK_SET as _);
+    libc::flock { l_type, l_whence, l_start: start.into(), l_len: len.into(), l_pid: 0 }
+}
