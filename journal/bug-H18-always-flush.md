@@ -10,3 +10,5 @@
 to close a file on a paused node, and now ends the description by `munmap`.
 
 **Cost.** One more request for each file that is ingested through a mount. It wasn't timed.
+
+An independent check read the two changed tests. The first now demands more, and the second as much as before.

@@ -9,3 +9,5 @@
 **Tests.** The trial, and `the_library_calls_no_hook_of_its_own_and_no_old_form_of_a_function`, whose program defines `close` and its like as traps. A list of the library's imports can't tell: the code that prints a panic imports them all.
 
 **Cost.** None.
+
+An independent check read the fix and ran its trials again. It tried no new case.

@@ -15,3 +15,5 @@ A filter also outlasts `exec`, so the library now stands aside if it starts unde
 
 **What remains.** A filter that root has set without that flag, as for a container, can't be told from a harsh one. It must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing. The trial `run-under-roots-filter` shows that.
 Standing aside under any filter would mend it, and end `shoal run` in containers.
+
+An independent check read the fix and ran its trials again. It tried no new case.

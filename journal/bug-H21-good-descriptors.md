@@ -16,3 +16,5 @@
 **Cost.** While a process has placeholders, each call on a path that the ring doesn't answer takes one more `statx`.
 
 **What remains.** Swapping is still an `open`. It fails if no directory of the mount that the process can reach may be searched, or, until the next call, if another thread takes the one free number. The trial `run-with-no-way-back` shows the first.
+
+An independent check read the fix and ran its trials again. It tried no new case.

@@ -10,3 +10,5 @@
 It also fails if any other hook is on a function with two forms.
 
 **Cost.** None.
+
+An independent check only read the fix, and found no fault.

@@ -9,3 +9,5 @@
 **The test.** The trial.
 
 **Cost.** The ring's version is now 3. Through an overlay, `shoal run` is no faster than the mount.
+
+An independent check read the fix and ran its trials again. It tried no new case.

@@ -9,3 +9,5 @@
 **Tests.** The two trials. The first speaks to the node without the library, and was taught the new way to take a ring ([S11](bug-S11-hole-in-ring.md)), or it would have passed for want of one.
 
 **Cost.** Uploads to such a directory go through the mount.
+
+An independent check ran the changed trial on the old build, and on a directory that may be listed. Both times it learnt all ten names, so it doesn't pass for want of a ring.

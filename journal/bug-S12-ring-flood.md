@@ -12,3 +12,5 @@
 **The test.** The trial.
 
 **Cost.** With many rings on one mount each has less credit, so programs wait for the node more often, and with over 16 the largest writes go through the mount. A user who floods its rings slows other users' too. This wasn't timed.
+
+An independent check read the fix and ran its trials again. It tried no new case.
