@@ -12,3 +12,5 @@ Keeping the name locked for the second try would have let a slow caller hold up 
 **Tests.** The trial `create-among-users`, and `posix::races`.
 
 **Cost.** None.
+
+An independent check read the judgement of such an open, and found no fault.

@@ -20,3 +20,6 @@ Another thread's `stat`, between that check and the request, can hide a change. 
 the outcome of one order or the other on tmpfs. Before the fix, 13 of its 817 races ended otherwise.
 
 **Cost.** Each change reads its caller's status in `/proc`.
+
+An independent check ran overlayfs on a mount, a user namespace, and groups and ACLs that another node had just set, and all were right. What is left is real: under load, a caller that the node couldn't see made a directory after
+6 of 152 `chmod 700`s had returned, and one that it could see after none of 156. The trial `unseen-caller-after-chmod` is expected to fail. Refusing all such callers would shut out a container's root, whose capabilities can't be seen either.

@@ -10,3 +10,5 @@ The kernel's word counts only for the file that the same thread has just looked 
 **Tests.** The trials `sticky-directory-race` and `sticky-unlink`, and `posix::races`.
 
 **Cost.** None beyond S1's.
+
+An independent check found [one way round it](bug-NEW-source-replaced-in-sticky-directory.md), by reading and then by running. That is fixed.

@@ -12,3 +12,5 @@ Fetching the ancestors first and keeping the one large transaction would still h
 **Tests.** The trials `move-into-deep-directory` and `rename-into-a-deep-directory`. `posix::moves::deep_moves_make_no_loop` races deep moves against each other and against shallow ones.
 
 **Cost.** A node's first move of a directory in a while takes one more lock. While a deep move climbs, other nodes' moves of directories to new parents wait.
+
+An independent check read the climb and its lock, and found no fault.

@@ -9,3 +9,5 @@ After a stall of over a second that cache had run out, and the first request was
 demanded afterwards are as before. The trial `thread-name-not-utf-8` had the same set-up, and has the same change.
 
 **Cost.** None.
+
+An independent check read the changed tests, and found them as strict.

@@ -7,3 +7,5 @@
 **Fix.** The thread must have its own priority back within a second and a half, which is the longest loan and some slack. One that is never taken back still fails.
 
 **Cost.** None.
+
+An independent check read the changed test. It still fails if a loan is never taken back.

@@ -10,3 +10,5 @@ that directory still exists, nothing changes. The answer is `ESTALE`, on which t
 **Tests.** The trial `rmdir-spares-the-other-directory`, and `posix::races`.
 
 **Cost.** The kernel tries again only once, so a call that loses this race twice running gives `ESTALE`, as posix.md says of directories that several nodes move at once.
+
+An independent check ran the trial's program for 348 rounds on a node that couldn't see its callers, beside another program, and no directory was harmed.

@@ -18,3 +18,6 @@ Two nodes that rename at once each hold the kernel's locks that the other's noti
 **Tests.** The trial `old-parent`, and `posix::moves`.
 
 **Cost.** Renaming a directory that other nodes may have seen takes a round trip to each, and waits out the lease of one that is silent. Protocol 10 has the notice `Moved`.
+
+An independent check ran moves under a bind mount and above a mount, and exchanges under readers, and all were right. `getcwd` in a directory that was removed elsewhere is now wrong at once, where the cache's revocation
+used to give `ENOENT`. The trial `removed-working-directory` is expected to fail. A notice for each `rmdir` would mend it, and hasn't been tried.

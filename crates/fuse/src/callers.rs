@@ -103,6 +103,16 @@ pub fn may_be_renaming(thread: u32) -> bool {
     }
 }
 
+/// Whether it is seen to be in a rename that is no exchange.
+pub fn renames_one_way(thread: u32) -> bool {
+    match own_call_of(thread) {
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_rename | libc::SYS_renameat, _)) => true,
+        Some((libc::SYS_renameat2, [.., flags, _])) => flags as u32 & libc::RENAME_EXCHANGE == 0,
+        _ => false,
+    }
+}
+
 /// The first argument of a call that takes a descriptor.
 pub fn descriptor(thread: u32) -> Option<u32> {
     // The kernel ignores the upper half.

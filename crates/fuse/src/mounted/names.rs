@@ -2,13 +2,12 @@
 
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
+use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
 
 use super::Mounted;
 use crate::moves::Work;
-use crate::outside;
 use crate::owners::Asker;
-use crate::reach;
+use crate::{callers, outside, reach};
 
 impl Mounted {
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
@@ -59,7 +58,10 @@ impl Mounted {
             && Box::pin(self.node.are_both(found.ino, [(old.0, &old.1), (dir, name)])).await != Ok(true)
         {
             self.withhold(found.ino);
-            return Err(Error::Stale);
+            // If it takes the new name to be free, it does ask, and the node decides. "Stale" works only once in a call.
+            let is_plain = found.file_type != FileType::Directory
+                && self.node.env().blocking(move || callers::renames_one_way(asker.thread)).await;
+            return Err(if is_plain { Error::NotFound } else { Error::Stale });
         }
         if self.known.has_moved(&found, dir) {
             if !outside::is_calling(asker.thread) {
@@ -104,11 +106,14 @@ impl Mounted {
     ) -> Result<()> {
         let under_way = self.moves.begin_change(self.node.env().now());
         let seen = [(dir, old), (new_dir, new)].map(|(dir, name)| self.sightings.take(asker, dir, name));
-        let actor = self.actor(asker, seen.iter().flatten().map(|seen| seen.ino).chain([dir, new_dir]));
+        let told =
+            |dir, seen: Option<Entry>| self.kept_modes.told(seen.map(|it| it.ino).into_iter().chain([dir]));
+        let at_old = asker.actor(told(dir, seen[0]));
+        let at_new = Actor { told: told(new_dir, seen[1]), ..at_old.clone() };
         let directories = seen.map(|seen| Some(seen.filter(|it| it.file_type == FileType::Directory)?.ino));
         // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
         let doomed = directories[1].filter(|_| how != Rename::Exchange);
-        let moved = self.node.rename_as(&actor, (dir, old), (new_dir, new), how, doomed).await?;
+        let moved = self.node.rename_as([&at_old, &at_new], (dir, old), (new_dir, new), how, doomed).await?;
         drop(under_way);
         self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
         for other in directories.into_iter().flatten().filter(|seen| !moved.contains(seen)) {

@@ -36,13 +36,15 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        self.rename_as(Actor::ROOT, (dir, name), (new_dir, new_name), how, None).await.map(drop)
+        self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, None).await.map(drop)
     }
 
     /// `seen` is the directory that its kernel takes to be replaced. Gives the directories that were moved.
+    ///
+    /// There is an actor for each name, since what the kernel checked under one says nothing of the other.
     pub async fn rename_as(
         &self,
-        actor: &Actor,
+        actors: [&Actor; 2],
         from: Place<'_>,
         to: Place<'_>,
         how: Rename,
@@ -50,7 +52,7 @@ impl Node {
     ) -> Result<Vec<Ino>> {
         let mut climbed = None;
         loop {
-            let rename = |txn: &mut Txn| rename_as(txn, actor, from, to, how, seen, climbed.as_ref());
+            let rename = |txn: &mut Txn| rename_as(txn, actors, from, to, how, seen, climbed.as_ref());
             match self.rename_in_any_space(to, how, rename).await {
                 Err(Error::TooDeep(_)) => drop(climbed.take()),
                 done => return done,
@@ -82,12 +84,12 @@ impl Node {
 }
 
 pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
-    rename_as(txn, Actor::ROOT, from, to, how, None, None).map(drop)
+    rename_as(txn, [Actor::ROOT; 2], from, to, how, None, None).map(drop)
 }
 
 fn rename_as(
     txn: &mut Txn,
-    actor: &Actor,
+    actors: [&Actor; 2],
     from: Place,
     to: Place,
     how: Rename,
@@ -116,7 +118,7 @@ fn rename_as(
         (&old_parent, Some(source), true),
         (new_parent.as_ref().unwrap_or(&old_parent), target, how == Rename::Exchange),
     ];
-    for (parent, entry, is_moved) in sides {
+    for (actor, (parent, entry, is_moved)) in actors.into_iter().zip(sides) {
         let Some(entry) = entry else {
             actor.check_adding(txn, parent)?;
             continue;

@@ -96,6 +96,10 @@ scenarios! {
         the_third_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
         the_last_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
     }
+    renames {
+        a_token_is_passed_by_renaming_it_to_and_fro: "--nodes 3 --servers 1",
+        a_file_that_was_seen_as_the_source_is_not_replaced_in_a_sticky_directory: "--nodes 2 --servers 1",
+    }
     looks {
         a_root_that_may_not_open_by_handle_says_so_and_gives_no_zeros: "--nodes 2 --servers 1",
         a_mount_that_has_been_detached_still_takes_in_owners_and_sizes: "--nodes 2 --servers 1",
