@@ -23,3 +23,6 @@ the outcome of one order or the other on tmpfs. Before the fix, 13 of its 817 ra
 
 An independent check ran overlayfs on a mount, a user namespace, and groups and ACLs that another node had just set, and all were right. What is left is real: under load, a caller that the node couldn't see made a directory after
 6 of 152 `chmod 700`s had returned, and one that it could see after none of 156. The trial `unseen-caller-after-chmod` is expected to fail. Refusing all such callers would shut out a container's root, whose capabilities can't be seen either.
+
+`chown-leaves-set-user-id` has 100 s for 1,500 files, a limit that was set when it always stopped early. Each file takes about twenty flushes of the disk, as the lock goes to and fro, and took nearly as long before the fix.
+At its pace over 150 files, beside other work on the disk, it needs 80 s; on crowded cores it ran out of time. So it runs by itself. Its limit and work are unchanged.
