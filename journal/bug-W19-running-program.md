@@ -15,3 +15,4 @@ File locks would have ended any node that was fenced while it ran a program.
 **Cost.** A round trip, to each node that has the file open, for every `execve` and every opening of an executable for writing. They wait out the lease of such a node that is silent. Protocol 10 has the notice `Wanted`.
 
 An independent check replaced programs and scripts on one node and ran them at once on another, with no refusal. The trial `running-program-made-plain` shows the case of `chmod -x`, and is expected to fail.
+The Python library only makes new files, so that case needs a Rust program that links the node.
