@@ -27,6 +27,8 @@ pub struct Budget {
     pub page_bytes: u64,
     /// Deleting waits for nothing, since no merge or compaction is about to make room for it.
     pub is_stalled: bool,
+    /// The part of the reserve that the pool keeps at hand: all, unless `pool_bytes` is small.
+    pub reserve_at_hand: u64,
 }
 
 /// What is kept from files, so that deleting, merging and compacting work on a full volume.
@@ -85,7 +87,9 @@ impl Budget {
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::FreeTree => 0,
         };
-        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
+        // A volume that was filled in format 7 has kept no more than this, and only deleting can make up the rest.
+        let reserve = if need == Need::DeletingLast { self.reserve_at_hand } else { self.reserve() };
+        self.sizes.free.saturating_sub(owed + reserve / 16 * need.leaves().0)
     }
 
     /// Deleting has one more share, which no compaction can reach, for when nothing else would ever make room.
@@ -121,5 +125,22 @@ impl Budget {
         let adding =
             Self { sizes: Sizes { free: self.sizes.free + self.reserve() / 8, ..self.sizes }, ..*self };
         Room { adding: share(adding.spare(Need::Log)), deleting: share(self.spare(self.need_of_deleting())) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_that_kept_only_a_small_pools_reserve_can_delete_but_not_add() {
+        for volume in [1 << 30, 1 << 40] {
+            let checkpoint_areas = [area_for(0); 2];
+            let sizes = Sizes { volume, free: MIN_RESERVE, members: 2, checkpoint_areas, ..Sizes::default() };
+            let budget =
+                Budget { sizes, page_bytes: 16 << 10, is_stalled: true, reserve_at_hand: MIN_RESERVE };
+            assert!(budget.room().deleting > 0 && budget.spare(budget.need_of_deleting()) > 0);
+            assert_eq!((budget.room().adding, budget.spare(Need::Data)), (0, 0));
+        }
     }
 }

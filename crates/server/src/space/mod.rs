@@ -122,7 +122,9 @@ impl Allocator {
     pub fn budget(&self) -> Budget {
         let (sizes, compacted) = (self.journal.sizes(), self.state.lock().compacted);
         let can_compact = self.holds.holds(Work::Compacting) || self.env.now() < compacted + LULL;
-        Budget { sizes, page_bytes: self.page_bytes, is_stalled: !sizes.can_merge && !can_compact }
+        let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
+        let is_stalled = !sizes.can_merge && !can_compact;
+        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand }
     }
 
     /// For each batch that is published.
