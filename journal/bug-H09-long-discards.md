@@ -10,3 +10,5 @@ If the volume has nothing else and somebody is waiting, they are used as they ar
 **Tests.** The trials `writers-during-discard` and `failover-during-discard`.
 
 **The cost.** A round trip for each 8 MiB. Freed space reaches the pool one settlement later.
+
+An independent check read the discards for space that could be reused while one is in flight, and found none.

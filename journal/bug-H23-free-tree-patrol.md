@@ -9,3 +9,5 @@
 **The test.** The trial `free-tree-stays-damaged`.
 
 **The cost.** Those reads. A rebuild, which reads all items, may now begin when nobody had needed the page.
+
+An independent check read the patrol, and ran nothing more.

@@ -16,3 +16,5 @@ and the records that would have made room (`Merged`, `Settled`, `Joined`, `DiskA
 Volumes that either trial had left stuck under the older build opened, emptied and filled again.
 
 **The cost.** A new record, `CheckpointResized`, in format 8. On a small volume, renames under a backlog can get `ENOSPC` after ten seconds.
+
+An independent check ran `shoal bench faults --fill` twice, and the profiles `tags`, `names` and `holds` of the check of the promises once each, with no violation. That run of `names` never filled its volume.

@@ -19,3 +19,5 @@ Besides, deleting a tagged file frees nothing by itself: its removal is an entry
 but could neither merge nor delete. The way out that is left is `shoal add-disk`, which we haven't tried there.
 
 **The cost.** Up to a 512th of the volume for each sorted file is kept from files. Volumes under 32 GiB compact in smaller slices. An index at rest is looked at each heartbeat.
+
+An independent check emptied a volume full of tags while its store was paused over and over, and again while leaders were killed. All was deleted. It found [a file that can't be](bug-NEW-failed-unlink-keeps-the-reserve.md).

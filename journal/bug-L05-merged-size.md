@@ -16,3 +16,5 @@ We considered having each commit give back part of its grant. But a node doesn't
 
 **The cost.** Protocol 10: `News::room` and `Call::Room`. `df` shows less while there is a backlog. Commits get smaller as a volume fills, down to 32 KiB.
 It is an estimate: each node can overshoot by one commit, which the reserve has to take.
+
+An independent check filled 64 MiB from 24 nodes with merging held, and emptied it. It also had three nodes make and delete small files on a volume that was 83% full, and none was refused.

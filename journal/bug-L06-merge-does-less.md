@@ -12,3 +12,5 @@ A writer takes a 128th of the pool at most.
 **Tests.** The trial `empty-a-volume-of-small-files`, and `filling::` in the simulation.
 
 **The cost.** Protocol 10: `MergeLimits::most_leaves`. Scattered deletions on a full volume go at the pace of those small merges.
+
+An independent check timed each unlink of the trial at a load of 140, since the trial had run out of time twice at 200 to 400. None failed, none took more than about 0.1 s, and the median was 1 ms. So it was waiting for a core, and not for merges.

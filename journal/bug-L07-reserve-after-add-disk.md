@@ -11,3 +11,7 @@ Two leaders with different `pool_bytes` could do the same.
 **Tests.** The trial `added-disk-then-full`, and `filling::` in the simulation.
 
 **The cost.** A large volume with a small `pool_bytes` now has the whole reserve. The test of the ends of 2 PiB disks therefore leaves 512 MiB of each, and not 64.
+
+An independent check found that the fix had made a new bug. Format 7 kept only a quarter of `pool_bytes` as its reserve. So a volume of 1 GiB that was filled with `pool_bytes=32MiB` had less free than deleting must now leave, and `rm` gave `ENOSPC`.
+Deleting's last share now reaches down by that smaller reserve. With the default `pool_bytes` the two are the same. The test is `a_volume_that_kept_only_a_small_pools_reserve_can_delete_but_not_add` in `server/space/budget.rs`.
+By hand, that volume from the old build can now be emptied and refilled, and so can one with 3,000 small tagged files.

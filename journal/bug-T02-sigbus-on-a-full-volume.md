@@ -7,3 +7,5 @@
 **The fix.** The test syncs, waits for the backlog to drain and fills again, until two rounds in a row add nothing. What it demands afterwards is unchanged.
 
 **The cost.** None.
+
+An independent check ran the new test 38 times at a load of about 90, 14 of them with a sleep of 1.5 or 6 s after the filling. It passed each time.
