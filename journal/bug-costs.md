@@ -1,0 +1,63 @@
+# What the fixes cost
+
+**The main job makes about half as many files by mount, and a third as many under `shoal run`. By library it makes as many, but search p99 has doubled.**
+
+## Speed
+
+    shoal bench ingest --dir D --nodes 240 --via mount|preload|library --secs 20 --json
+
+Release builds of `7da9bc1` (before) and `050a63a` (after) were run alternately, three times each, on a 32-core virtual machine that ran nothing else. Each run had a new volume and no pacing.
+All 18 runs had no wrong answer, a clean check and exit code 0. Figures are medians, with the range in brackets. A ratio is of the medians, after over before.
+
+| | By | Before | After | Ratio |
+|---|---|---|---|---|
+| Files a second | mount | 53,400 (53,200 to 54,000) | 28,100 (25,600 to 29,600) | **0.53** |
+| | `shoal run` | 195,000 (179,000 to 209,000) | 62,500 (62,100 to 65,000) | **0.32** |
+| | library | 513,000 (499,000 to 569,000) | 563,000 (547,000 to 578,000) | 1.10, within the earlier range |
+| Search p99, ms | mount | 100 (69 to 106) | 129 (119 to 159) | **1.29** |
+| | `shoal run` | 211 (170 to 246) | 224 (210 to 237) | 1.06, within the earlier range |
+| | library | 210 (182 to 242) | 464 (433 to 474) | **2.21** |
+| Sync p99, ms | mount | 143 (109 to 147) | 68 (62 to 99) | 0.47 |
+| | `shoal run` | 319 (273 to 399) | 158 (149 to 160) | 0.49 |
+| | library | 815 (729 to 1,404) | 706 (692 to 813) | 0.87, and the ranges overlap |
+
+The shorter syncs come with fewer files in each, so don't count them as a gain. The longest merge lag was 3.2 to 3.5 s in every run but the first by library before the fixes, which had 16 s.
+The earlier build made fewer files here than [on other machines](../docs/performance.md#the-main-job-now), so compare only within this table.
+
+Nothing was profiled, so we don't know each fix's share. Fixes later than `050a63a` weren't timed, nor were users' mounts or separate machines. These add work:
+
+- The kernel keeps no names or attributes, so each step of a path takes two requests (W6, W7). Each change reads `/proc` to judge its caller (S1). Every close is a request (H18).
+- A file opened through a ring takes two requests, and each change a system call (W22). Many rings share one allowance (S12), and each keeps 4.4 MiB resident (S11).
+- A search's first hits lose real-time priority and pass through more threads (S10). It has its node commit when in doubt (W1), and looks up each directory if other mounts cover part of this one (S8).
+- A volume of one disk flushes once more for each batch of the journal (L19). A restarted store has a cold cache (L1).
+- A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
+- While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
+
+## Formats and protocols
+
+- **Format 7 to 8.** There are new journal records, for a checkpoint's resizing and for open files, a checkpoint's index has levels, and a volume of one disk has receipts.
+  A volume of format 7 opens, and its first leader relabels it. An older build can't open it then, nor a store's directory that this build has used.
+- **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
+- **Ring 2 to 3,** with a new handshake. The preloaded library must be of the node's build.
+- **Settings and files.** `kernel_cache_time` is gone and `backlog_state_bytes` is new. A server needs a writable `--state-dir`. `D/seen` and `D/lock` are new, and `cluster.toml` has one more optional field.
+
+## Availability
+
+What waits longer:
+
+- Renaming a directory waits for all nodes. A truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
+- Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
+- When most nodes die at once, the others wait one more lease for their locks. After a failover, a dead node's locks come a little later.
+- A dead node's nameless files keep their space for `absence_timeout`. `give-up` reads every inode.
+
+What is now refused:
+
+- **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. Deleting much from a full volume while merging or compaction is held gives `ENOSPC` until it is released.
+- **Disks.** Restoring a backup needs `--accept-rollback`. After the first store moves, added disks must be named once.
+- **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
+  A user's dead mount that can't be replaced safely must be unmounted by hand.
+- **Calls.** An append through `io_uring` can get `EAGAIN` after another node's. `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user.
+  A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
+- **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace.
+  A Python `Mount` must be opened again after a remount.
+- **Rings.** `shoal run` stands aside under an overlay, in a directory that the program may not list, and in a sandbox with seccomp and no new privileges.
