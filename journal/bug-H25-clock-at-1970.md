@@ -9,3 +9,5 @@
 **Test.** The trial `clock-at-1970`.
 
 **Cost.** None.
+
+An independent check read the fix, and found nothing. It ran nothing for it.

@@ -10,3 +10,5 @@ The checker drops the cache too. Doing this only after a failure was rejected: a
 **Test.** The trials `failed-flush` and `failed-flush-and-reboot`. `media.rs` in the store's tests has the mapped page and the block device.
 
 **Cost.** A store that restarts has a cold cache. Before Linux 6.5 the pages that stayed can't be counted, so one that another program has mapped is still believed.
+
+An independent check read the fix, and found no hole beyond the one above. It ran nothing for it.

@@ -10,3 +10,5 @@ On a block device the line's twin is believed only if nothing else is in the fir
 **Test.** The trial `lost-store-header`, and `no_one_sector_of_a_stores_own_is_needed` in the store's `media.rs`.
 
 **Cost.** Each flush writes one more sector. Older stores' directories and devices still open, but an older build can't read the new `state`.
+
+An independent check wrote noise over one sector at a time of `disk`, `state` and the head of `chunk-0000`, eight in all. The volume was served each time.

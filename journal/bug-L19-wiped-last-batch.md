@@ -12,3 +12,5 @@ We considered having each node say, as it resumes, how far it has heard. That he
 **Test.** The trials `wiped-last-batch` and `wiped-last-grant`, and `a_batch_that_was_acknowledged_is_missed_though_no_trace_of_it_is_left` in `hostile/last_batch.rs`.
 
 **Cost.** On a volume with one disk each batch takes two flushes in a row, so a sync takes three where it took two. Volumes with several disks pay nothing. Two more sectors are in use (format 8).
+
+An independent check cut the power of a whole cluster under syncs, seven times each with one disk and with two. No start was refused, and the last synced file was always there. It read that a new leader writes a note before it acts on the last batch.

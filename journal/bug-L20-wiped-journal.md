@@ -9,3 +9,5 @@
 **Test.** The trial `wiped-journal`, and `a_journal_that_is_wiped_along_with_all_that_tells_of_it_is_missed` in `hostile/last_batch.rs`, which wipes the receipts as well.
 
 **Cost.** A volume that has lost every note and receipt is refused even if its journal is whole. That takes four separate sectors.
+
+An independent check read the fix and the changed set-up of the tests, and found nothing.

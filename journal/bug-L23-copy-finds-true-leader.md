@@ -10,3 +10,5 @@ A copy of a Ceph image names no leader, since accepting it clears the lead.
 **Test.** The trial `copy-finds-true-leader`, and `a_leader_has_nothing_to_do_with_those_who_use_a_copy_of_its_disk` in `hostile/strangers.rs`, for each kind of hello.
 
 **Cost.** Protocol 10. A hello that crosses a restart of the first store is sent again.
+
+An independent check read the fix, and found nothing. It ran nothing for it.

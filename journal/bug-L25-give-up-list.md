@@ -10,3 +10,5 @@ If it meets damage that nobody knew of, it says that all beneath the listed dire
 **Test.** The trial `give-up-list`, and `giving_up_lists_exactly_the_files_that_are_left_with_no_path` in `e2e/damage.rs`, which has moved trees and hard links.
 
 **Cost.** The command reads all the items once, or twice if a directory is hit, and keeps the directories in memory.
+
+An independent check read the fix, and found nothing. It ran nothing for it.

@@ -9,3 +9,5 @@
 **Test.** The trial `give-up-grows`, and `giving_up_frees_the_kept_runs_for_good_and_nothing_else` in `hostile/holdups.rs`.
 
 **Cost.** Protocol 10. The operator may have to run the command twice.
+
+An independent check read the fix, and found nothing. It ran nothing for it.

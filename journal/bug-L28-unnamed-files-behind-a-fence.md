@@ -14,3 +14,5 @@ The node's locks alone don't say what is open: one range may cover thousands of 
 **Test.** The trials `unnamed-files-behind-a-fence` and `-a-failover`, and `a_node_that_is_fenced_and_comes_back_still_has_its_open_files` in `sim/fencing.rs`. `unnamed-files-behind-a-sudden-failover` is expected to fail.
 
 **Cost.** The space of a nameless file that a dead node had open returns after `absence_timeout`, where it could after a lease, and each failover starts that time again. Format 8 has one more record. Protocol 10 has one more small message, sent only when the open files have changed.
+
+An independent check fenced one node three times running, the last followed by two failovers, and its nameless files were still there. Beside a stand-in, truncating, unlinking, renaming, locking and running the open files waited for the fence and no longer.

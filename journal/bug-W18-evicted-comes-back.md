@@ -10,3 +10,5 @@ A node joins with a random token, the same in every attempt until one is answere
 **Test.** The trials `evicted-comes-back` and `evicted-while-joining`.
 
 **Cost.** Format 8 and protocol 10. A mount that has lost changes and can't reach the disks takes ten seconds longer to exit, and then gives 1.
+
+An independent check read the fix, and found nothing. It ran nothing for it.

@@ -26,7 +26,8 @@ pub struct Up {
     /// The size of a new volume. It takes up only what is written
     #[arg(long, default_value_t = ByteSize(Plan::default().size))]
     size: ByteSize,
-    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE
+    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE. For an old volume that has
+    /// moved, name each disk that was added to it
     #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size", "power_loss"])]
     outside: Vec<String>,
     /// Let anybody on this machine in, and encrypt nothing

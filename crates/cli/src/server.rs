@@ -124,7 +124,7 @@ async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) ->
     refuse_old_disks(&volume).await?;
     let dir = dir.or_else(default_state_dir).context("this user has no home directory; give --state-dir")?;
     refuse_rollback(&dir, &**volume.arbiter(), volume.arbiter().name()).await?;
-    Seen::open(env, &dir, volume.arbiter()).map_err(|error| anyhow!("{error:#}; give another --state-dir"))
+    Seen::open(env, &dir, &volume).map_err(|error| anyhow!("{error:#}; give another --state-dir"))
 }
 
 /// Puts a real address in place of a wildcard, if a route to a store shows one.

@@ -75,6 +75,9 @@ pub struct Manifest {
     /// The addresses of disks that somebody else runs. A cluster has those or stores of its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outside: Vec<String>,
+    /// Added disks that the last start was told of. The next forgets them, since it may be that of a copy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<String>,
     pub servers: usize,
     pub nodes: usize,
     /// For the processes that are started from now on.
@@ -121,6 +124,10 @@ pub struct Site {
 }
 
 impl Site {
+    pub fn is_of_same_directory(&self, other: &Site) -> bool {
+        self.inode == other.inode
+    }
+
     /// Keeps `old` if it can, since nodes that we didn't start may be waiting there.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
         let inode = dir.metadata()?.ino();
@@ -214,6 +221,7 @@ impl Manifest {
                 .named(Role::Store)
                 .filter_map(|name| self.address(name))
                 .chain(self.outside.clone())
+                .chain(self.added.clone())
                 .collect(),
             keys: tls.then(|| KEYS.into()),
             tls: Some(*tls),

@@ -3,6 +3,9 @@
 //! The first disk gives any other old one away, so one [`Progress`] is enough. It is kept in a file called
 //! `DISK-ADDRESS-N`: the disk's id, which accepting a rollback changes; its store's address, since a copy is served
 //! at another; and the first number that no running server has locked. A file that isn't whole says nothing.
+//!
+//! The disk from before an accepted rollback lacks all that came after, however far on it is. So an empty file,
+//! `volume-VOLUME-ADDRESS-DISK`, stands for each id that a volume has had, and `DISK-ADDRESS-replaced` for each but the last.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -13,9 +16,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::lock::Mutex;
-use shoal_disk::{Disk, Progress};
+use shoal_disk::{Disk, Progress, Volume};
 use shoal_env::Env;
-use shoal_format::superblock;
+use shoal_format::{VolumeId, superblock};
 
 /// A local disk that hangs holds a sync up for no longer.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -45,6 +48,12 @@ fn prefix(first: &dyn Disk, address: &str) -> String {
 /// Fails if a server with this directory has seen `first` further on, when it was served at `address`.
 pub async fn refuse_rollback(dir: &Path, first: &dyn Disk, address: &str) -> Result<()> {
     let prefix = prefix(first, address);
+    ensure!(
+        !dir.join(format!("{prefix}replaced")).exists(),
+        "disk 0 of the volume, at {}, is an old copy: a server has since seen another take its place; \
+         put the latest copy back, or if that was meant, say so with `shoal store --accept-rollback`",
+        first.name()
+    );
     for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
         if entry.file_name().to_string_lossy().starts_with(&prefix)
             && let Ok(seen) = superblock::unseal(&fs::read(entry.path()).unwrap_or_default())
@@ -60,14 +69,46 @@ pub async fn refuse_rollback(dir: &Path, first: &dyn Disk, address: &str) -> Res
     Ok(())
 }
 
+/// Records that `first` has taken the place of any other disk that this volume has had at its address.
+fn replace_others(dir: &Path, volume: VolumeId, first: &dyn Disk) -> io::Result<()> {
+    let touch = |name| {
+        crate::files().mode(0o600).write(true).create(true).truncate(false).open(dir.join(name)).map(drop)
+    };
+    let (address, own) = (first.name().replace('/', "_"), format!("{:016x}", first.progress().disk));
+    let family = format!("volume-{:016x}-{address}-", volume.0);
+    touch(format!("{family}{own}"))?;
+    for entry in fs::read_dir(dir)? {
+        match entry?.file_name().to_string_lossy().strip_prefix(&family) {
+            Some(disk) if disk != own => touch(format!("{disk}-{address}-replaced"))?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// For a store that is known to be the same at its new address.
+pub(crate) fn follow_store(dir: &Path, from: &str, to: &str) -> io::Result<()> {
+    let [from, to] = [from, to].map(|address| format!("-{address}-"));
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // The old name stays, in case we crash before the move is recorded.
+        if name.contains(&from) && !dir.join(name.replace(&from, &to)).exists() {
+            fs::copy(entry.path(), dir.join(name.replace(&from, &to)))?;
+        }
+    }
+    Ok(())
+}
+
 impl Seen {
     /// For a disk that has passed [`refuse_rollback`]. `None` for an image in Ceph, which has a record of its own.
-    pub fn open(env: &Env, dir: &Path, first: &Arc<dyn Disk>) -> Result<Option<Arc<Self>>> {
+    pub fn open(env: &Env, dir: &Path, volume: &Volume) -> Result<Option<Arc<Self>>> {
+        let first = volume.arbiter();
         if shoal_disk::is_rbd(first.name()) {
             return Ok(None);
         }
         let claim = || {
             crate::dirs().mode(0o700).recursive(true).create(dir)?;
+            replace_others(dir, volume.id(), &**first)?;
             for number in 0.. {
                 let path = dir.join(format!("{}{number}", prefix(&**first, first.name())));
                 let file = crate::files().mode(0o600).write(true).create(true).truncate(false).open(path)?;

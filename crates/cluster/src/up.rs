@@ -15,7 +15,7 @@ use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
-use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
+use crate::{Bar, Cluster, Life, in_parallel, open_lock, seen, trust, wait_until};
 
 #[derive(Debug, Clone)]
 pub struct Plan {
@@ -28,6 +28,7 @@ pub struct Plan {
     /// Likewise. Of all the stores together.
     pub size: u64,
     /// Likewise. Disks that somebody else runs, such as `rbd:POOL/IMAGE`, in place of any stores.
+    /// For an old volume with stores of its own: the disks that were added to it.
     pub outside: Vec<String>,
     pub tls: bool,
     /// Whether killing a store loses what it hadn't flushed.
@@ -127,7 +128,19 @@ impl Cluster {
             // The processes run in `/`.
             let program = plan.program.canonicalize().unwrap_or_else(|_| plan.program.clone());
             let (servers, nodes, options) = (plan.servers, plan.nodes, plan.options());
-            Manifest { formatted, program, stores, outside, servers, nodes, watch: plan.watch, options, site }
+            let added = if stores > 0 { plan.outside.clone() } else { Vec::new() };
+            Manifest {
+                formatted,
+                program,
+                stores,
+                outside,
+                added,
+                servers,
+                nodes,
+                watch: plan.watch,
+                options,
+                site,
+            }
         };
         let Some(old) = Manifest::load(dir)? else {
             return Ok((manifest(false, new, Site::choose(dir, None)?), false));
@@ -145,12 +158,13 @@ impl Cluster {
         }
 
         ensure!(
-            plan.outside.is_empty() || plan.outside == outside,
+            stores > 0 || plan.outside.is_empty() || plan.outside == outside,
             "the volume in {} is on other disks; name none, or another directory",
             dir.display()
         );
         let running = old.is_running();
-        if running && old.manifest.options != plan.options() {
+        let names_others = stores > 0 && !plan.outside.is_empty() && plan.outside != old.manifest.added;
+        if running && (old.manifest.options != plan.options() || names_others) {
             bail!("the cluster is running with other options; repeat those, or `shoal down` first");
         }
         if let Some(name) = old.manifest.named(Role::Store).find(|&name| old.sight(name).life == Life::Paused)
@@ -163,7 +177,14 @@ impl Cluster {
             return Ok((manifest(true, (stores, outside), site), true));
         }
         old.manifest.names().try_for_each(|name| old.await_death(name))?;
-        Ok((manifest(true, (stores, outside), Site::choose(dir, Some(site))?), false))
+        let new = manifest(true, (stores, outside), Site::choose(dir, Some(site))?);
+        let first = Name { role: Role::Store, index: 0 };
+        if let (Some(from), Some(to)) = (old.manifest.address(first), new.address(first))
+            && site.is_of_same_directory(&new.site)
+        {
+            seen::follow_store(&dir.join("seen"), &from, &to).context("can't keep the servers' notes")?;
+        }
+        Ok((new, false))
     }
 
     fn launch(&mut self, plan: &Plan) -> Result<()> {

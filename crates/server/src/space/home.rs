@@ -38,7 +38,7 @@ pub async fn redirect(volume: &Volume, Signpost { address, label }: Signpost) ->
     let Some(device) = volume.named(&label) else {
         return Err(Error::Volume(format!(
             "the volume's first disk has moved to {}, or is a copy, so the disk that was added at {address} may be \
-             another volume's; list this volume's disk {} under `stores` too",
+             another volume's; list this volume's disk {} under `stores` too, or with `shoal up --store`",
             volume.arbiter().name(),
             label.index
         )));
