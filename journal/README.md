@@ -145,3 +145,122 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [53](53-a-port-for-strangers.md): Metrics are plain HTTP at a fixed pace, and hold only numbers.
 - [56](56-a-package-and-a-guide-that-is-run.md): A test runs the commands of the deployment guide.
 - [57](57-python-at-the-librarys-speed.md): Python has `Mount` for any user, and `Node` for ingesting in bulk.
+
+## Bugs
+
+L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang or needless error, K the kernel's own, and T a test that failed by chance.
+[The known issues](../README.md#known-issues) say which are still open.
+
+- [What the fixes cost](bug-costs.md)
+- [L1](bug-L01-failed-flush.md): one failed flush at a store later ruined the volume
+- [L2](bug-L02-checkpoint-without-room.md): the journal filled, and the volume could never be mounted again
+- [L3](bug-L03-checkpoint-index.md): under a merge backlog every leader panicked
+- [L4](bug-L04-compaction-takes-the-reserve.md): a full volume couldn't delete once a compaction had run
+- [L5](bug-L05-merged-size.md): a full volume couldn't delete, because merging had taken the reserve
+- [L6](bug-L06-merge-does-less.md): scattered deletions stopped merging, and the emptied volume stayed full
+- [L7](bug-L07-reserve-after-add-disk.md): a full volume couldn't delete after `add-disk` and a failover
+- [L8](bug-L08-bare-directory.md): replacing a dead mount lost fsynced files
+- [L9](bug-L09-unheard-syncfs.md): `syncfs`, `sync` and `umount` returned without saving
+- [L10](bug-L10-stop-drops-stores.md): stopping a node threw away stores to a mapping
+- [L11](bug-L11-copy-beside-stores.md): `copy_file_range` lost stores to other bytes of a page
+- [L12](bug-L12-punch-beside-stores.md): a write-back undid a punched hole
+- [L13](bug-L13-read-into-mapping.md): a `read` into a shared mapping lost pages
+- [L14](bug-L14-sync-after-lost-store.md): a sync succeeded after a store was lost
+- [L15](bug-L15-run-keeps-locks.md): under `shoal run` a program lost its `fcntl` locks
+- [L16](bug-L16-run-under-overlay.md): under `shoal run` an overlay on a mount was bypassed
+- [L17](bug-L17-python-after-lazy-umount.md): after `umount -l`, Python wrote to the bare directory
+- [L18](bug-L18-lost-store-header.md): one lost sector of a store's own made an intact volume unusable
+- [L19](bug-L19-wiped-last-batch.md): a wiped last batch lost a sync, and a later file with it
+- [L20](bug-L20-wiped-journal.md): a volume whose notes and journal were wiped was served empty
+- [L21](bug-L21-only-disk-rolled-back.md): a volume's only disk, rolled back while all was stopped, was served
+- [L22](bug-L22-copy-takes-added-disk.md): starting a copy of a volume ruined the original
+- [L23](bug-L23-copy-finds-true-leader.md): mounts of a copy joined the original's leader
+- [L24](bug-L24-ceph-abandoned-snapshot.md): on Ceph a rollback to an abandoned snapshot was served
+- [L25](bug-L25-give-up-list.md): `shoal give-up` listed 207 files and took 2,523
+- [L26](bug-L26-give-up-grows.md): `shoal give-up` also took keys that were found while it asked
+- [L27](bug-L27-shard-end.md): a helping server's bad `Shard::end` made every leader panic
+- [L28](bug-L28-unnamed-files-behind-a-fence.md): a node that was paused, fenced and back lost its open files that had no name
+- [L29](bug-L29-failed-unlink-keeps-the-reserve.md): a failed unlink of a file with megabytes of tags keeps other nodes from deleting
+- [L30](bug-L30-disk-of-an-abandoned-past.md): the disk from before a restore was served again
+- [L31](bug-L31-renamed-over-a-mount.md): the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
+- [L32](bug-L32-up-at-a-new-address.md): when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
+- [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
+- [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
+- [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
+- [S4](bug-S04-sticky-directory.md): a user deleted another's file in a sticky directory
+- [S5](bug-S05-false-readiness.md): any user could say "ready" for a mount
+- [S6](bug-S06-anothers-directory.md): root's `shoal up` wrote through another user's link
+- [S7](bug-S07-ring-shows-names.md): a ring showed the names in a directory that its user couldn't list
+- [S8](bug-S08-search-behind-a-cover.md): a search showed files that another mount covers
+- [S9](bug-S09-kept-priority.md): a user kept real-time priority 97
+- [S10](bug-S10-searches-on-the-leases-thread.md): any user's search could get the node fenced
+- [S11](bug-S11-hole-in-ring.md): a user got the node fenced by punching holes in its ring
+- [S12](bug-S12-ring-flood.md): 64 full rings got the node fenced
+- [S13](bug-S13-idle-reader.md): a reader of the lowest priority ended the mount
+- [S14](bug-S14-deep-move.md): moving a directory into a deep tree hung, and stalled other nodes
+- [S15](bug-S15-ranges-made-by-unlocking.md): unlocking passed the limit on ranges, and the mount hung at the next failover
+- [S16](bug-S16-listings-and-mount-tables.md): a user grew root's node without bound, by listings and by its table of mounts
+- [S16](bug-S16-memory-for-long-tags.md): a search over long tags took hundreds of megabytes
+- [S17](bug-S17-all-the-opens.md): one user's open files gave everybody `ENFILE`
+- [S18](bug-S18-source-replaced-in-sticky-directory.md): a user's `rename` replaced root's file in a sticky directory
+- [S19](bug-S19-rings-at-the-nodes-expense.md): a user kept any amount of memory that the node had paid for
+- [S20](bug-S20-searches-pile-up.md): one user's abandoned searches piled up threads in the node
+- [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
+- [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
+- [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`
+- [W4](bug-W04-ingest-after-rename.md): `Node.ingest` wrote into a directory that had been renamed away
+- [W5](bug-W05-rmdir-of-another-directory.md): after a racing `rmdir`, a full directory listed as empty
+- [W6](bug-W06-untouched-directory.md): a directory that nobody moved lost its `getcwd`, and the mounts beneath it
+- [W7](bug-W07-no-timeouts.md): a name or attributes outlasted another node's change
+- [W8](bug-W08-thread-names.md): a thread whose name wasn't UTF-8 counted as done
+- [W9](bug-W09-former-size.md): `SEEK_END` and `FIONREAD` gave a former size
+- [W10](bug-W10-seek-after-outage.md): `SEEK_END` gave 2⁶² after an outage
+- [W11](bug-W11-seek-misses-stores.md): `SEEK_DATA` missed stores to a mapping
+- [W12](bug-W12-user-mount-sends-zeros.md): on a user's mount `sendfile` gave zeros
+- [W13](bug-W13-old-parent.md): in a directory that another node had moved, `rm ../file` deleted the wrong file
+- [W14](bug-W14-path-beside-a-deep-tree.md): beside one very deep tree, a search gave other files wrong paths
+- [W15](bug-W15-count-of-a-key.md): `shoal tags` miscounted a key when blocks were reused
+- [W16](bug-W16-sound-page-called-damaged.md): a search called a sound page damaged
+- [W17](bug-W17-check-of-rolled-back.md): the checker called a store clean that had recorded its own rollback
+- [W18](bug-W18-evicted-comes-back.md): an evicted node came back
+- [W19](bug-W19-running-program.md): another node overwrote a running program
+- [W20](bug-W20-unseen-noappend.md): an asynchronous `RWF_NOAPPEND` appended
+- [W21](bug-W21-unequal-heartbeats.md): with unequal heartbeats a directory stayed busy for good
+- [W22](bug-W22-three-wrong-answers-under-run.md): three wrong answers under `shoal run`
+- [W23](bug-W23-silent-node-keeps-pages.md): a silent node's kernel keeps stale pages and ends
+- [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counts an append that its node has lost
+- [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
+- [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
+- [H3](bug-H03-answer-too-long.md): under a backlog a search hung
+- [H4](bug-H04-stall-after-backlog.md): a backlog of 6 s stopped a node for minutes
+- [H5](bug-H05-write-backs-in-a-backlog.md): a backlog ended a mount that had many dirty pages
+- [H6](bug-H06-node-and-warden-killed.md): a node that was killed with its warden couldn't die
+- [H7](bug-H07-wide-read-ahead.md): a larger `read_ahead_kb` ended the mount
+- [H8](bug-H08-moved-directory-stale.md): a path through a directory that was moved earlier gave `ESTALE`
+- [H9](bug-H09-long-discards.md): deleting a large file stopped all writers, and any failover
+- [H10](bug-H10-write-after-truncation.md): after a large truncation, another node's write hung for minutes
+- [H11](bug-H11-many-attributes.md): listing many large attributes never ended
+- [H12](bug-H12-hard-linked-copies.md): a search over hard-linked copies never completed beside a writer
+- [H13](bug-H13-not-reads-every-number.md): `not` by itself read every inode number ever given out
+- [H14](bug-H14-append-after-outage.md): an append got `EINTR` after an ordinary outage
+- [H15](bug-H15-create-among-users.md): `open(O_CREAT)` gave `ESTALE` when two users shared a lock file
+- [H16](bug-H16-replaced-under-the-library.md): `shoal.Node` gave `ESTALE` for a name that was being replaced
+- [H17](bug-H17-asynchronous-writes-refused.md): asynchronous writes got `EAGAIN` without cause
+- [H18](bug-H18-always-flush.md): `fcntl` gave `ENOLCK` on a thread's 65th new file
+- [H19](bug-H19-run-never-hangs.md): under `shoal run` a program hung with its signals blocked
+- [H20](bug-H20-small-stacks-and-filters.md): under `shoal run` a program crashed on a small stack, or died of its own seccomp filter
+- [H21](bug-H21-good-descriptors.md): under `shoal run` calls failed on a good descriptor, or answered otherwise than the mount
+- [H22](bug-H22-older-glibc.md): with glibc 2.31 the library broke `realpath` everywhere
+- [H23](bug-H23-free-tree-patrol.md): a damaged page of the free tree was never mended
+- [H24](bug-H24-mount-by-link.md): a user's mount that was named by a link was left dead
+- [H25](bug-H25-clock-at-1970.md): a clock at 1970 locked a machine out
+- [H26](bug-H26-few-pool-extents.md): `pool_extents` of 0 to 4 stalled the cluster
+- [H26](bug-H26-least-search-window.md): with `search_window_bytes=16`, searches for ranges stalled
+- [H27](bug-H27-truncation-beside-a-fault.md): truncations from two nodes stall a mapped load, and can end in `SIGBUS`
+- [H28](bug-H28-busy-after-a-killed-search.md): a killed search keeps its mount busy (open)
+- [H29](bug-H29-outage-older-than-the-leader.md): a leader that took over near the end of an outage fenced healthy nodes
+- [H30](bug-H30-many-logs-in-an-outage.md): an outage stalled a node that had many logs open
+- [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
+- [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
+- [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once
+- [T3](bug-T03-starved-setters.md): the test of starved setters without a lease failed now and then

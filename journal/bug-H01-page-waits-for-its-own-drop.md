@@ -13,4 +13,4 @@ The other way was for a page's read never to wait. But it would then have to fai
 
 **Cost.** None that we know of.
 
-An independent check ran truncations beside mapped loads and `sendfile`, and found [a circle that is still there](bug-NEW-truncation-beside-a-fault.md).
+An independent check ran truncations beside mapped loads and `sendfile`, and found [a circle that is still there](bug-H27-truncation-beside-a-fault.md).

@@ -15,4 +15,4 @@ Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` wou
 
 **Cost.** During an outage, two threads for each file that is open both for appending and for reading, up to 256 files. From a mount's first outage on, such an `open` takes a look.
 
-An independent check ran an outage with 2,000 such files, and found that [the fix stalled the node](bug-NEW-many-logs-in-an-outage.md).
+An independent check ran an outage with 2,000 such files, and found that [the fix stalled the node](bug-H30-many-logs-in-an-outage.md).

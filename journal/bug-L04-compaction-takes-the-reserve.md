@@ -20,4 +20,4 @@ but could neither merge nor delete. The way out that is left is `shoal add-disk`
 
 **The cost.** Up to a 512th of the volume for each sorted file is kept from files. Volumes under 32 GiB compact in smaller slices. An index at rest is looked at each heartbeat.
 
-An independent check emptied a volume full of tags while its store was paused over and over, and again while leaders were killed. All was deleted. It found [a file that can't be](bug-NEW-failed-unlink-keeps-the-reserve.md).
+An independent check emptied a volume full of tags while its store was paused over and over, and again while leaders were killed. All was deleted. It found [a file that can't be](bug-L29-failed-unlink-keeps-the-reserve.md).

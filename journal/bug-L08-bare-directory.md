@@ -15,4 +15,4 @@ Linux allows that rename from a mount namespace that lacks the mount, so a child
 **Cost.** Without user namespaces, or if the directory is another's, holds files or isn't local, or if the one above can't be written, a user's dead mount isn't replaced. One line says to stop the writers and unmount by hand.
 
 An independent check ran root's case of the trial under a filter that refuses `MOVE_MOUNT_BENEATH`, and under one that refuses `fsopen`: nothing was lost, and `down` took all six stacked mounts away.
-It broke a user's mount in [two ways](bug-NEW-renamed-over-a-mount.md), both mended.
+It broke a user's mount in [two ways](bug-L31-renamed-over-a-mount.md), both mended.

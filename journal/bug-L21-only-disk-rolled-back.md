@@ -12,4 +12,4 @@ The file is named by the disk's id, which `--accept-rollback` changes, and by th
 **Cost.** A server needs a directory that it can write: `--state-dir`, by default `/var/lib/shoal-server`. Restoring a backup now takes `--accept-rollback`, as the runbook always said. Each batch waits for one write to the local cache, for 100 ms at most.
 A server on a new machine knows nothing, and a machine that loses power may forget its last second.
 
-An independent check restarted the old store 60 times, which didn't get it past the note, and cut the power under syncs, which led to no false refusal. It broke the fix in two ways, both mended: [the disk from before a restore](bug-NEW-disk-of-an-abandoned-past.md), and [a new address under `shoal up`](bug-NEW-up-at-a-new-address.md).
+An independent check restarted the old store 60 times, which didn't get it past the note, and cut the power under syncs, which led to no false refusal. It broke the fix in two ways, both mended: [the disk from before a restore](bug-L30-disk-of-an-abandoned-past.md), and [a new address under `shoal up`](bug-L32-up-at-a-new-address.md).

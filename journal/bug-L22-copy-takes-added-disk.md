@@ -12,4 +12,4 @@ Another name for the same store isn't a move: the leader dials the recorded addr
 **Cost.** After the first store moves, the added disks must be named once. Two more sectors are in use (format 8). A volume of format 7 gets its home from its first leader, so a copy made before that is still taken for the original.
 A copy whose first store has the very address of the original's, on a network that also reaches the original's added disk, can't be told from it.
 
-An independent check moved the first store and dropped all packets to its old address: the leader took over in 4 s. It found that `shoal up` could no longer start a volume that had moved, [which is mended](bug-NEW-up-at-a-new-address.md).
+An independent check moved the first store and dropped all packets to its old address: the leader took over in 4 s. It found that `shoal up` could no longer start a volume that had moved, [which is mended](bug-L32-up-at-a-new-address.md).

@@ -11,4 +11,4 @@ The kernel's word counts only for the file that the same thread has just looked 
 
 **Cost.** None beyond S1's.
 
-An independent check found [one way round it](bug-NEW-source-replaced-in-sticky-directory.md), by reading and then by running. That is fixed.
+An independent check found [one way round it](bug-S18-source-replaced-in-sticky-directory.md), by reading and then by running. That is fixed.

@@ -18,5 +18,5 @@ It also worked on any other, if the caller starved itself until the node gave up
 Now a starved caller is told to retry. A node that may not trace refuses a caller whose table lacks the volume, or that has a user namespace of its own: so it serves no chroot inside the mount.
 Such a node can still be fooled by a descriptor from another mount namespace, since a request doesn't say which mount it came by: `search-through-anothers-mounts` is expected to fail. A cover that is mounted after a search began is no leak: the caller could have opened what is beneath it.
 
-The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](bug-NEW-searches-pile-up.md) and [a busy mount](bug-NEW-busy-after-a-killed-search.md).
+The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](bug-S20-searches-pile-up.md) and [a busy mount](bug-H28-busy-after-a-killed-search.md).
 Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../docs/posix.md).

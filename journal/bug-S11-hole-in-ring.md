@@ -19,4 +19,4 @@ The trial is `huge-pages-in-ring`. Now the node keeps one page of each 2 MiB in 
 **What remains,** by reading alone: a thread that had passed that count before the node took the ring can still lock the first page for a moment, and might be starved just then. It has no trial.
 A ring of several files, each smaller than a huge page, would rule that out.
 
-The fix also [made the node pay for every ring](bug-NEW-rings-at-the-nodes-expense.md).
+The fix also [made the node pay for every ring](bug-S19-rings-at-the-nodes-expense.md).

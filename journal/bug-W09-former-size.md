@@ -13,4 +13,4 @@ And a truncation sends a notice, `Shorter`, and waits until the followers' kerne
 
 **Cost.** Protocol 10 has the new notice. Truncating a file that another node has open takes a commit and some round trips, or a lease if that node is silent. A seek to the end of a file that other nodes resize takes a look of its own.
 
-An independent check ran seeks beside appends and truncations from two nodes, on root's and on a user's mount. None failed or took over 0.3 s. The trial `unread-on-a-users-mount` shows what is left there. It also found [an older bug](bug-NEW-truncation-beside-a-fault.md).
+An independent check ran seeks beside appends and truncations from two nodes, on root's and on a user's mount. None failed or took over 0.3 s. The trial `unread-on-a-users-mount` shows what is left there. It also found [an older bug](bug-H27-truncation-beside-a-fault.md).

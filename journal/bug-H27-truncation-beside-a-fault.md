@@ -1,4 +1,4 @@
-# NEW: truncations from two nodes stall a mapped load, and can end in `SIGBUS`
+# H27: truncations from two nodes stall a mapped load, and can end in `SIGBUS`
 
 Not mended. The build from before these fixes has it too.
 

@@ -1,4 +1,4 @@
-# NEW: one user's abandoned searches piled up threads in the node
+# S20: one user's abandoned searches piled up threads in the node
 
 **How it showed.** While a lookup on the way to a hit waited for a silent node, a user asked again and again on 16 descriptors. Each search left two threads behind, beyond the bound of 64 requests.
 

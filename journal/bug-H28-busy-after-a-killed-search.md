@@ -1,4 +1,4 @@
-# NEW: a killed search keeps its mount busy (open)
+# H28: a killed search keeps its mount busy (open)
 
 **How it showed.** A user's search, on a mount that has another on it, waited for a lock of a silent node. The user killed it. With no program left on the mount, `umount` said that it was busy, until that lock came.
 

@@ -1,4 +1,4 @@
-# New: a leader that took over near the end of an outage fenced healthy nodes
+# H29: a leader that took over near the end of an outage fenced healthy nodes
 
 **How it showed.** `nodes_that_are_all_cut_off_from_the_servers_are_not_fenced` failed under seed 3, after an unrelated change had moved the random stream. All nodes were cut off from the servers, and the leader stepped aside. One node was back a second later. The other five were fenced, with unsynced changes.
 

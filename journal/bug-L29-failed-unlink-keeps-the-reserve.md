@@ -1,4 +1,4 @@
-# NEW: a failed unlink of a file with megabytes of tags keeps other nodes from deleting
+# L29: a failed unlink of a file with megabytes of tags keeps other nodes from deleting
 
 **Open.** No fix has been tried.
 

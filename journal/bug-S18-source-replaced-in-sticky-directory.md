@@ -1,4 +1,4 @@
-# NEW: a user's `rename` replaced root's file in a sticky directory
+# S18: a user's `rename` replaced root's file in a sticky directory
 
 **How it showed.** An independent check of [S4](bug-S04-sticky-directory.md) had a user and root make the same rename into a sticky directory, on two nodes. Root's left another file under the old name.
 In 37 of 300 rounds both succeeded, and the user's had replaced the file that root had put there.

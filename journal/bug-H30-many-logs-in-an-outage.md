@@ -1,4 +1,4 @@
-# NEW: an outage stalled a node that had many logs open
+# H30: an outage stalled a node that had many logs open
 
 **How it showed.** A program had 2,000 files open for reading and appending, and the leader was paused for 4 s. The node started 3,900 threads, used 30 s of processor time, and stood still for 14 s. That is long enough to be fenced.
 

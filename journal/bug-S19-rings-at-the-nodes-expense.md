@@ -1,4 +1,4 @@
-# NEW: a user kept any amount of memory that the node had paid for
+# S19: a user kept any amount of memory that the node had paid for
 
 **How it showed.** An independent check of [S11's fix](bug-S11-hole-in-ring.md) asked for 100 rings from one process, and kept their files. In 1.3 s it had 439 MiB, of which it had touched no page.
 

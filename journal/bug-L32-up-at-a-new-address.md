@@ -1,4 +1,4 @@
-# New: when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
+# L32: when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
 
 **How it showed.** `shoal up` draws a new address if a port is taken, or if its directory was copied or restored. A disk that had been rolled back was then served, since the servers' notes go by the address.
 And a volume with an added disk never started again: the leader wanted that disk named, and `shoal up` had no way to name it. The second came with the fix of L22.

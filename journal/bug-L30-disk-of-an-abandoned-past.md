@@ -1,4 +1,4 @@
-# New: the disk from before a restore was served again
+# L30: the disk from before a restore was served again
 
 **How it showed.** A volume's only disk was restored from a backup, accepted and used. Then the disk from before the restore was put back. It was served without a word, and without what had been synced since. This is L21, by the way that L24 showed on Ceph.
 

@@ -1,4 +1,4 @@
-# NEW: the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
+# L31: the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
 
 **How it showed.** A user mounted on one directory from two machines that share it, as with a home directory on NFS, or from two mount namespaces. The first mount vanished when the second came, and its directory was left bare and writable.
 And where a dead mount covered files, the first `shoal mount` took it away and failed. During the second, 6 files were written and synced on the bare directory.
