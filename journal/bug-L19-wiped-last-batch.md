@@ -14,3 +14,5 @@ We considered having each node say, as it resumes, how far it has heard. That he
 **Cost.** On a volume with one disk each batch takes two flushes in a row, so a sync takes three where it took two. Volumes with several disks pay nothing. Two more sectors are in use (format 8).
 
 An independent check cut the power of a whole cluster under syncs, seven times each with one disk and with two. No start was refused, and the last synced file was always there. It read that a new leader writes a note before it acts on the last batch.
+
+**Still open.** If both receipts are wiped too, the sync is lost and nodes disagree (`wiped-batch-and-receipts`, expected to fail). A node that says how far it has heard would catch that whenever one survives, and has yet to be tried.

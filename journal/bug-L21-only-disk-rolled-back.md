@@ -13,3 +13,5 @@ The file is named by the disk's id, which `--accept-rollback` changes, and by th
 A server on a new machine knows nothing, and a machine that loses power may forget its last second.
 
 An independent check restarted the old store 60 times, which didn't get it past the note, and cut the power under syncs, which led to no false refusal. It broke the fix in two ways, both mended: [the disk from before a restore](bug-L30-disk-of-an-abandoned-past.md), and [a new address under `shoal up`](bug-L32-up-at-a-new-address.md).
+
+**Still open.** Servers that have no note serve the old disk (`only-disk-and-new-servers`, expected to fail). In that trial nothing that is left knows of the later state. A store at a new address is not noticed either, though a note is there.
