@@ -257,7 +257,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H26](bug-H26-few-pool-extents.md): `pool_extents` of 0 to 4 stalled the cluster
 - [H26](bug-H26-least-search-window.md): with `search_window_bytes=16`, searches for ranges stalled
 - [H27](bug-H27-truncation-beside-a-fault.md): truncations from two nodes stall a mapped load, and can end in `SIGBUS`
-- [H28](bug-H28-busy-after-a-killed-search.md): a killed search keeps its mount busy (open)
+- [H28](bug-H28-busy-after-a-killed-search.md): a killed search kept its mount busy
 - [H29](bug-H29-outage-older-than-the-leader.md): a leader that took over near the end of an outage fenced healthy nodes
 - [H30](bug-H30-many-logs-in-an-outage.md): an outage stalled a node that had many logs open
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own

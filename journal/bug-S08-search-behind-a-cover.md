@@ -16,7 +16,12 @@ Those searches wait for locks, can end with 75 while a directory keeps moving, a
 **An independent check** showed a covered file in two more ways, both by a caller that takes a user namespace and an empty root, so that its table shows no mount. It worked on any node that lacks `CAP_SYS_PTRACE`.
 It also worked on any other, if the caller starved itself until the node gave up reading its call, and took it for one that it may not trace. The trials `search-by-untraced-caller` and `search-by-starved-caller` failed so.
 Now a starved caller is told to retry. A node that may not trace refuses a caller whose table lacks the volume, or that has a user namespace of its own: so it serves no chroot inside the mount.
-Such a node can still be fooled by a descriptor from another mount namespace, since a request doesn't say which mount it came by: `search-through-anothers-mounts` is expected to fail. A cover that is mounted after a search began is no leak: the caller could have opened what is beneath it.
+A cover that is mounted after a search began is no leak: the caller could have opened what is beneath it.
+
+**A descriptor from another mount namespace** still fooled such a node, since a request doesn't say which mount it came by (the trial `search-through-anothers-mounts`).
+The node can't see the call, but a thread with the caller's file user and group may read its descriptors. It demands one that is of the searched directory, on a mount in the caller's table, which it has found bare.
+Whichever descriptor the call was on, `find` would show as much through that one. The cost: root's node without `CAP_SYS_PTRACE` refuses an undumpable caller, and all other users if it lacks `CAP_SETUID` or `CAP_SETGID` too.
+A user's node doesn't, since only the user who has its keys can call on it. Passing the descriptor over a socket was rejected: that fails from another network namespace.
 
 The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](bug-S20-searches-pile-up.md) and [a busy mount](bug-H28-busy-after-a-killed-search.md).
 Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../docs/posix.md).

@@ -4,10 +4,12 @@
 //! capability in a user namespace of their own. So one counts only in ours, which is the mount's, or over a
 //! file whose owner belongs to the thread's namespace, as the kernel has it.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use rustix::thread::{CapabilitySet, Pid, capabilities};
+use rustix::process::{DumpableBehavior, dumpable_behavior, set_dumpable_behavior};
+use rustix::thread::{CapabilitySet, Pid, capabilities, set_capabilities};
 use shoal_node::Powers;
 
 /// Its number is 0 if it lives outside our PID namespace.
@@ -100,6 +102,30 @@ impl Thread {
     fn read(self, file: &str) -> String {
         String::from_utf8_lossy(&std::fs::read(format!("/proc/{}/{file}", self.0)).unwrap_or_default()).into()
     }
+}
+
+/// Runs `look` on a thread that touches files as this user and group, if we may be those. This blocks.
+pub fn as_file_user<T: Send>(
+    uid: u32,
+    gid: u32,
+    look: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    // Changing either makes the whole process undumpable, which hides it from its own warden.
+    static BEFORE: LazyLock<rustix::io::Result<DumpableBehavior>> = LazyLock::new(dumpable_behavior);
+    let before = (*BEFORE)?;
+    let as_user = || {
+        let ours = capabilities(None)?;
+        // Unlike the other ids, these are the thread's alone.
+        nix::unistd::setfsgid(gid.into());
+        nix::unistd::setfsuid(uid.into());
+        let _ = set_dumpable_behavior(before);
+        // That took some away, and nobody may look at a process that has more.
+        set_capabilities(None, ours)?;
+        look()
+    };
+    std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, as_user)?.join().map_err(|_| io::ErrorKind::Other)?
+    })
 }
 
 fn numbers(status: &str, field: &str) -> Option<Vec<u32>> {

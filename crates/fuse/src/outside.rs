@@ -4,12 +4,15 @@
 //! descriptor of `/dev/fuse`. A node killed at that moment would hang for ever, and its mount with it.
 //! So such calls are made by a thread that has let go of all the process's descriptors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsRawFd;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::Path;
+use std::pin::pin;
 use std::sync::LazyLock;
 
+use futures::channel::oneshot;
+use futures::future::{Shared, select};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
 use rustix::io::Errno;
@@ -40,6 +43,39 @@ pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
         result
     };
     std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, detached).ok()?.join().ok()?)
+}
+
+/// The threads whose calls are for somebody who may stop waiting, and what tells of that.
+static ERRANDS: Mutex<BTreeMap<u32, GivenUp>> = Mutex::new(BTreeMap::new());
+
+/// Ends when its sender is dropped.
+pub type GivenUp = Shared<oneshot::Receiver<()>>;
+
+/// A [`call`] whose lookups stop waiting once it is `given_up`. They would keep the mount busy, with no program to show for it.
+pub fn errand<T: Send>(given_up: GivenUp, errand: impl FnOnce() -> T + Send) -> Option<T> {
+    call(|| {
+        let thread = nix::unistd::gettid().as_raw() as u32;
+        ERRANDS.lock().insert(thread, given_up);
+        let result = errand();
+        ERRANDS.lock().remove(&thread);
+        result
+    })
+}
+
+/// For the requests that following a path can send. After any other error of a lookup, the kernel would drop the name, and unmount what is beneath it.
+pub async fn unless_given_up<T>(
+    thread: u32,
+    request: impl Future<Output = shoal_node::Result<T>>,
+) -> shoal_node::Result<T> {
+    let given_up = async {
+        let given_up = ERRANDS.lock().get(&thread).cloned();
+        match given_up {
+            Some(given_up) => drop(given_up.await),
+            None => std::future::pending().await,
+        }
+        Err(shoal_node::Error::Interrupted)
+    };
+    select(pin!(request), pin!(given_up)).await.factor_first().0
 }
 
 /// Returns once every ordinary request that the kernel has queued for the mount has been read, by

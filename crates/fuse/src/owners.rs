@@ -10,7 +10,7 @@ use crate::credentials::Thread;
 #[derive(Clone, Copy)]
 pub struct Asker {
     pub uid: u32,
-    gid: Option<u32>,
+    pub gid: Option<u32>,
     pub thread: u32,
 }
 

@@ -77,7 +77,7 @@ async fn caller(node: &Node, asker: Asker, place: (Device, Ino), seat: Arc<Seat>
     if asker.may_unmount() {
         return Ok(caller);
     }
-    Ok(Caller { covered: covers::find(node, asker.thread, place, seat).await?, ..caller })
+    Ok(Caller { covered: covers::find(node, asker, place, seat).await?, ..caller })
 }
 
 async fn tagger(node: &Node, asker: Asker, top: Ino, device: Device) -> Result<Tagger, Error> {

@@ -17,30 +17,34 @@ use shoal_node::{Covered, Error, Node, Result};
 use super::conversation::Device;
 use super::seats::Seat;
 use super::witness::CallersMount;
-use crate::credentials::Thread;
+use crate::credentials::{self, Thread};
+use crate::owners::Asker;
 use crate::{callers, mount_table};
 
-/// `thread` is waiting in an `ioctl` on `top`.
+const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
+
+/// `asker` is waiting in an `ioctl` on `top`.
 pub async fn find(
     node: &Node,
-    thread: u32,
+    asker: Asker,
     (device, top): (Device, Ino),
     seat: Arc<Seat>,
 ) -> Result<Covered> {
-    const UNKNOWN: Error = Error::Invalid("the directory is outside this process's root, or its mounts");
+    let thread = asker.thread;
     node.env()
         .blocking(move || match callers::descriptor(thread) {
             Some(descriptor) => covered((thread, descriptor), device, top, seat).map_err(|_| UNKNOWN),
             // It hasn't gone to sleep yet, which a caller can bring about by starving itself.
             None if callers::may_trace(thread) => Err(Error::Retry),
-            None => check_untraced(thread, device).map(|()| Covered::new()),
+            None => check_untraced(asker, device, top).map(|()| Covered::new()),
         })
         .await
 }
 
 /// A node that may not trace its callers can't follow their ways, but can still read their tables. This blocks.
-fn check_untraced(thread: u32, device: Device) -> Result<()> {
-    let device = device.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<()> {
+    let thread = asker.thread;
+    let device = numbers.map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
     let table = mount_table::read(thread).unwrap_or_default();
     // A table shows only what is beneath the caller's root. In a user namespace of its own, anybody can move that.
     if !table.iter().any(|mount| mount.device == device.as_bytes()) || !Thread(thread).has_our_users() {
@@ -52,8 +56,35 @@ fn check_untraced(thread: u32, device: Device) -> Result<()> {
             "other mounts lie on this one, and it may not trace this process to see what they cover",
         ))
     } else {
-        Ok(())
+        // The table says nothing of a descriptor from another namespace. We can't see which one the call is on, but
+        // any will do that is of `top`, on a mount of the table: through that one, nothing is covered.
+        let is_bare_top = |status: &Statx| {
+            (status.stx_ino, Some((status.stx_dev_major, status.stx_dev_minor))) == (top.0, numbers)
+                && table.iter().any(|mount| mount.id == status.stx_mnt_id)
+        };
+        let look = || has_descriptor(thread, is_bare_top);
+        match look().or_else(|_| credentials::as_file_user(asker.uid, asker.gid.unwrap_or(u32::MAX), look)) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(UNKNOWN),
+            // Only its own user can call on such a mount, and that user has the keys.
+            Err(_) if !crate::is_root() => Ok(()),
+            Err(_) => Err(Error::Invalid(
+                "this process hides its descriptors, and the mount may not trace it to see what is covered",
+            )),
+        }
     }
+}
+
+/// Fails if we may not see them. That takes less than seeing a thread's call: it is enough to be its user.
+fn has_descriptor(thread: u32, is_wanted: impl Fn(&Statx) -> bool) -> io::Result<bool> {
+    for entry in std::fs::read_dir(format!("/proc/{thread}/fd"))? {
+        match open(&entry?.path().to_string_lossy()) {
+            Ok((_, status)) if is_wanted(&status) => return Ok(true),
+            _ => {}
+        }
+    }
+    // With the right to list them but not to follow them, we have seen nothing.
+    std::fs::read_link(format!("/proc/{thread}/root")).map(|_| false)
 }
 
 /// This blocks.

@@ -31,7 +31,7 @@ struct Walker {
     /// The only names under which a file can itself be covered, if those are known. No other file is looked up.
     mount_points: Option<HashSet<Vec<u8>>>,
     reached: Mutex<HashSet<Ino>>,
-    /// A thread that waits in a lookup outlasts the conversation, and a user could otherwise pile them up.
+    /// A thread that waits in the kernel can outlast the conversation, and a user could otherwise pile them up.
     _seat: Arc<Seat>,
 }
 
@@ -65,12 +65,18 @@ impl CallersMount {
 impl Witness for CallersMount {
     fn follow(&self, hits: Found) -> BoxFuture<'static, Result<(Found, Option<Astray>)>> {
         let (walker, (tell, told)) = (self.0.clone(), oneshot::channel());
+        let (awaited, given_up) = oneshot::channel();
         let _ = std::thread::Builder::new().name("covers".into()).spawn(move || {
-            if let Some(Ok(astray)) = outside::call(|| walker.first_astray(&hits, || tell.is_canceled())) {
+            let walk = || walker.first_astray(&hits, || tell.is_canceled());
+            if let Some(Ok(astray)) = outside::errand(given_up.shared(), walk) {
                 let _ = tell.send((hits, astray));
             }
         });
-        told.map(|told| told.map_err(|_| Error::Retry)).boxed()
+        async move {
+            let _awaited = awaited;
+            told.await.map_err(|_| Error::Retry)
+        }
+        .boxed()
     }
 }
 

@@ -22,6 +22,7 @@ use shoal_node::{Attr, New};
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
+use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::blank;
 use crate::setters::{Proof, Setter};
@@ -77,7 +78,7 @@ impl Filesystem for Requests {
             return blank::send(reply);
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, |fs| fs.lookup(asker, dir, &name).await,
+        answer!(self, reply, |fs| unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await,
             |attr| fs.entry(reply, dir, &name, &attr));
     }
 
@@ -96,7 +97,7 @@ impl Filesystem for Requests {
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
-            None => fs.get_mode(asker, ino(file)).await.map(|attr| (attr, None)),
+            None => unless_given_up(asker.thread, fs.get_mode(asker, ino(file))).await.map(|attr| (attr, None)),
         }, |(attr, _seek)| fs.attr(reply, &attr));
     }
 
@@ -372,7 +373,7 @@ impl Filesystem for Requests {
 
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let (asker, name) = (Asker::of(request), own(name));
-        answer!(self, reply, asker, |fs| fs.get_xattr(ino(file), &name).await,
+        answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(ino(file), &name)).await,
             |value| send_xattr(reply, &value, room));
     }
 
