@@ -14,10 +14,11 @@ use shoal_format::{DiskAddr, Extent, ExtentSet, codec, journal};
 use crate::harness::Scratch;
 
 const DISK: u64 = 2 << 50;
-/// Half of it all is the reserve.
-const LEFT: u64 = 512 << 20;
+const LEFT: u64 = 64 << 20;
 
 /// Journals a record by which a checkpoint's area takes all but the last of each disk.
+///
+/// The reserve is larger than that. So the area gives some back, which counts as free but rests throughout the test.
 fn hoard(config: &Config) -> shoal_disk::Result<()> {
     let (_env, devices) = config.connect(Threads::NODE).unwrap();
     block_on(async {
@@ -28,9 +29,13 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
         let below = |disk| accounts.pool.within(Extent { start: DiskAddr::new(disk, 0), len: DISK - LEFT });
         let used = ExtentSet::from_iter((0..devices.len()).flat_map(below));
         let space = Turnover { helper: None, used, freed: accounts.checkpoint_areas[1].clone() };
-        let (record, at) =
-            (codec::encode(&Record::CheckpointGrown { area: 1, space }), recovered.journal_end);
-        let batch = journal::seal(volume.id(), at, term, &[], &record);
+        let freed = ExtentSet::from_iter([Extent { start: DiskAddr::new(0, 1 << 40), len: 2 << 30 }]);
+        let records = [
+            Record::CheckpointGrown { area: 1, space },
+            Record::CheckpointResized { area: 1, space: Turnover { freed, ..Turnover::default() } },
+        ];
+        let (records, at) = (records.map(|record| codec::encode(&record)).concat(), recovered.journal_end);
+        let batch = journal::seal(volume.id(), at, term, &[], &records);
         for (addr, piece) in (0..2).flat_map(|copy| volume.label().place(copy, at, batch.clone().into())) {
             volume.write(addr, piece).await?;
         }
@@ -42,9 +47,8 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
 fn the_last_mebibytes_of_two_disks_of_2_pib_hold_data_items_and_tags() {
     let scratch = Scratch::new();
     let [(_a, a), (_b, b)] = ["a", "b"].map(|name| scratch.store(name, "2PiB", "--no-tls"));
-    let config = format!(
-        "stores = ['{a}', '{b}']\ntls = false\n[settings]\npool_bytes = '32MiB'\nmerge_delay = '10ms'"
-    );
+    let settings = "pool_bytes = '32MiB'\nmerge_delay = '10ms'\nrest_time = '3600s'";
+    let config = format!("stores = ['{a}', '{b}']\ntls = false\n[settings]\n{settings}");
     fs::write(scratch.path("shoal.toml"), config).unwrap();
     scratch.ok("shoal mkfs --config shoal.toml; mkdir mnt");
     hoard(&Config::load(&scratch.path("shoal.toml")).unwrap()).unwrap();
