@@ -6,8 +6,9 @@ import os
 import resource
 import time
 
+import layout
 from client import Failed
-from jobs import NEW, count, empty, sync
+from jobs import NEW, count, empty, fill, find, set_tag, sync
 
 LOCKED_FILES, SHUFFLED_FILES, LONG_NAME = 1200, 260, "n" * 255
 
@@ -63,6 +64,28 @@ def fill_with_tags(c):
                 os.setxattr(file.fileno(), f"user.tag.k{key}", c.random.randbytes(1024))
 
     fill_with(c, make)
+
+
+def fill_behind_tags(c):
+    """One file gets megabytes of tags, and then data takes the rest. It is the first to be deleted, by any filler."""
+    with contextlib.suppress(Failed), c.call("fill"), open(f"fill/0{c.fresh()}", "xb") as file:
+        for key in range(c.random.choice([1000, 4000, 4000])):
+            c.board.begin(c.number)
+            os.setxattr(file.fileno(), f"user.tag.{key}", c.random.randbytes(1024))
+    fill(c)
+
+
+def annotate(c):
+    """Each commit has a long tag, and so adds much to the answers of a leader that is behind."""
+    path = c.random.choice(layout.POOL)
+    set_tag(c, path, path, "n", str(c.fresh()).ljust(1024, "x")), sync(c)
+
+
+def ask_widely(c):
+    query = ["has", "n"]
+    for _ in range(6):
+        query = ["or", query, query]
+    find(c, query, "pool", limit_s=20)
 
 
 def fill_with_names(c):

@@ -3,14 +3,43 @@
 import contextlib
 import os
 import shutil
+import subprocess
 import threading
 
+import syscalls
 from cluster import run
 from layout import NOBODY
 
 
 def without_loop_devices():
     run("mount", "--bind", os.devnull, "/dev/loop-control")
+
+
+def without_connections():
+    """So that no guard of a user's node can abort its connection."""
+    run("mount", "-t", "tmpfs", "none", "/sys/fs/fuse/connections")
+
+
+class Container:
+    """A process namespace for the nodes, from which they see none of their callers. Their mounts reach us all the same."""
+
+    def __init__(self, top):
+        run("mount", "--make-shared", top)
+        command = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation", "unchanged", "sh", "-c", "echo; while sleep 1000; do :; done"]
+        self.keeper = subprocess.Popen(command, stdout=subprocess.PIPE)
+        self.keeper.stdout.readline()
+
+    @contextlib.contextmanager
+    def entered(self):
+        """Meanwhile our children begin there. Gives the words to put before their commands."""
+        syscalls.start_children_in(f"/proc/{self.keeper.pid}/ns/pid_for_children")
+        try:
+            yield ["nsenter", f"--mount=/proc/{self.keeper.pid}/ns/mnt"]
+        finally:
+            syscalls.start_children_in("/proc/self/ns/pid")
+
+    def end(self):
+        self.keeper.kill()
 
 
 def for_a_user(cluster):

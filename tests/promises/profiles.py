@@ -1,6 +1,6 @@
 """Profiles: the shape and settings of a cluster, what its clients do, which faults strike, and which promises must get checks."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 # The weights of each kind of client's jobs, which worker.py finds by name.
 CREWS = {
@@ -36,10 +36,26 @@ CREWS = {
     "closer": dict(close_many=1),
     "trier": dict(try_crowded=1),
     "commuter": dict(commute=1),
+    "heavy_filler": dict(fill_behind_tags=1),
+    "annotator": dict(annotate=1),
+    "asker": dict(ask_widely=1),
+    "keeper": dict(keep_nameless=1),
+    "shutter": dict(shut_out=1),
+    "intruder": dict(intrude=1),
+    "onlooker": dict(look_on=1),
+    "flagger": dict(append_by_uring=4, append=4, write_in_place=2, read_cell=4, tail=2, sync=0.3),
+    "runner": dict(run_program=1),
+    "patcher": dict(open_program=10, chmod_program=1),
+    "mover": dict(new_directory=4, move=4, remove=2, sync=0.5),
+    "resident": dict(reside=1),
+    "resizer": dict(resize=1),
+    "last_loader": dict(load_last_page=1),
+    "last_sender": dict(send_last_page=1),
     "library": dict(node_write=20, node_ingest=0.5, node_look=30, node_read_replaced=10, node_retag=14, node_remove=8, node_sync=2, node_search=5),
 }  # fmt: skip
 SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3, "dealer": 0.1, "claimer": 0.1, "guard": 0.3, "squatter": 0.1,
-          "ouster": 0.1, "borrower": 0.1, "trier": 3}  # fmt: skip
+          "ouster": 0.1, "borrower": 0.1, "trier": 3, "annotator": 0.1, "asker": 100, "keeper": 10, "intruder": 0.1, "onlooker": 0.1, "patcher": 3, "mover": 2,
+          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1}  # fmt: skip
 WITHOUT_ROOT = CREWS | {"cells": CREWS["cells"] | dict(turn_gate=0)}
 
 # Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
@@ -82,6 +98,8 @@ class Profile:
     is_narrow: bool = False  # It owes checks only of what it `proves`.
     reaches: tuple = ()  # Events that the metrics must show.
     mounts: str = "root"  # Or "user", or "no-loop" for root's where there are no loop devices.
+    is_contained: bool = False  # The nodes have a process namespace of their own.
+    least_secs: int = 0  # It can't reach its events in less.
     libraries: int = 0
     nodes: int = 8
     servers: int = 3
@@ -109,6 +127,7 @@ NO_FILES = ("tag-saves", "rings", "search-own", "search-counts")
 RIVALS = (["dealer", "claimer", "lender", "ouster"], ["claimer", "borrower", "guard", "squatter"], ["claimer", "squatter", "storer", "copier"], ["claimer", "guard", "storer", "copier"])
 OWNERS = (["files", "cells", "mapper", "searcher", "sitter"], ["files", "cells", "mapper"], ["alone", "hermit"], ["reader", "sitter"])
 LIGHT = (["files", "cells"], ["files", "searcher"], ["alone"], ["reader", "searcher"])
+FOLLOWERS = (["appender", "tailer", "tailer"], ["tailer", "tailer", "tailer"], ["appender", "tailer", "mapper"], ["burst_appender", "burst_sender", "tailer"])
 SHORT_LEASE = dict(settings=("lease=1500ms",), lease=1.5)
 PROFILES = {
     "mixed": Profile("default settings, and all ordinary faults"),
@@ -128,7 +147,7 @@ PROFILES = {
                       gap=0.7, aims=dict(node=3, leader=2), faults=dict(pause=10, cut=5, outage=4, stutter=2, kill=1)),
     "starved": Profile("the same, with starved threads, suspended nodes, and wardens that can't give priorities", ("spliced-bytes", "fionread"), NO_FILES,
                        seats=ENDS, before_mount=("setpriv", "--bounding-set=-sys_nice"), faults=dict(starve_programs=8, starve=2, suspend=2, pause=1, kill=1)),
-    "suspends": Profile("nodes stand still along with their wardens", lacks=("rings",), seats=(BUSY, READING, READING, READING), settings=("lease=1500ms",), lease=1.5,
+    "suspends": Profile("nodes stand still along with their guards", lacks=("rings",), seats=(BUSY, READING, READING, READING), settings=("lease=1500ms",), lease=1.5,
                         gap=0.7, at_once=1, faults=dict(suspend=1)),
     "hungry": Profile("the usual calls, by starved threads", faults=dict(starve_programs=8, starve=3, pause=1, cut=1)),
     "leases": Profile("nodes are paused and cut off for about their lease, which is short", settings=("lease=1500ms", "absence_timeout=15s"), lease=1.5, gap=0.6, at_once=4,
@@ -150,7 +169,7 @@ PROFILES = {
                       seats=(["closer"], ["trier", "cells"], ["closer"], ["files"]), aims=dict(leader=4, node=1), faults=dict(stutter=6, pause=1, kill=1, reset=1), at_once=1),
     "tags": Profile("the volume is filled with tags, and emptied", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=4, size="128MiB", stores=1, scale=0.1,
                     seats=(["files", "cells"], ["tag_filler"], ["tag_filler", "searcher"], ["reader"]), faults=FAULTS | dict(compact=10), gap=6, at_once=1),
-    "names": Profile("likewise with long names, while merging is often held", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=4, size="128MiB", stores=1, scale=0.1,
+    "names": Profile("likewise with long names, while merging is often held", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=4, size="64MiB", stores=1, scale=0.1,
                      seats=(["files", "name_filler"], ["name_filler"], ["name_filler"], ["reader", "searcher", "name_filler"]), faults=FAULTS | dict(hold=60), gap=4, at_once=1),
     "holds": Profile("merging is held for most of a minute, under scattered renames", ("no-crash",), is_narrow=True, nodes=6, seats=LIGHT[:2] + (["shuffler"],) * 4,
                      faults=dict(hold_merging=1), gap=0.3, at_once=1),
@@ -165,6 +184,24 @@ PROFILES = {
                         seats=[those[:2] + ["commuter"] for those in OWNERS], aims=dict(node=1), faults=dict(kill=1), gap=1, **SHORT_LEASE),
     "library": Profile("library nodes work beside the mounts, and fail too", ("python",), is_narrow=True, nodes=4, libraries=4, seats=(BUSY, *LIGHT[1:]),
                        aims=dict(library=6, node=2, leader=3, standby=1, store=1)),
+    "answers": Profile("compaction is held under long tags and wide searches, below the limits of refusal", ("backlog",), is_narrow=True, nodes=3,
+                       seats=(["annotator", "files"], ["annotator"], ["asker", "searcher"]), faults=dict(hold_compaction_long=1), gap=0.3, at_once=1),
+    "nameless": Profile("nodes with files that have no name fall silent as the leader dies", ("unnamed-files",), is_narrow=True, nodes=4, drawn=dict(leader_locks_per_s=["0", "1G"]),
+                        seats=(["keeper", "reader"], ["keeper", "reader"], ["keeper", "reader"], ["files", "cells"]), aims=dict(node=1),
+                        faults=dict(pause_at_failover=4, pause=1, cut=1), gap=1, at_once=1, **SHORT_LEASE),
+    "heavy": Profile("files with megabytes of tags are deleted from a full volume", ("full-volume",), is_narrow=True, reaches=("volume_full",), nodes=3, size="96MiB", stores=1, scale=0.1,
+                     seats=(["heavy_filler"], ["heavy_filler"], ["filler", "reader"]), faults=FAULTS | dict(hold=0), gap=8, at_once=1),
+    "unseen": Profile("callers outside the nodes' process namespace race by rename, and against chmod and chown", ("one-winner", "permissions", "sticky", "set-id"), is_narrow=True,
+                      is_contained=True, nodes=4, gap=5, at_once=1, seats=(["dealer", "claimer", "lender", "shutter", "ouster"], ["claimer", "intruder", "onlooker", "borrower", "guard"],
+                                                                           ["claimer", "intruder", "onlooker", "squatter", "flagger"], ["claimer", "cells", "files"])),
+    "programs": Profile("programs are run and opened for writing, working directories moved and removed, and logs written by io_uring", ("programs", "fresh-names", "appends"), is_narrow=True,
+                        nodes=4, gap=5, at_once=1, seats=(["runner", "mover", "resident"], ["runner", "patcher", "flagger"], ["patcher", "mover", "flagger"], ["resident", "resident", "appender"])),
+    "ragged": Profile("a file is truncated and appended to beside loads and sendfile of its last page", ("no-hang", "mappings", "spliced-bytes"), is_narrow=True, nodes=3, faults={},
+                      seats=(["resizer", "last_loader"], ["resizer", "resizer", "last_sender", "last_sender"], ["resizer", "last_loader", "last_sender"])),
+    "killed": Profile("a user's nodes are killed as they follow logs, and nobody can abort their connections", ("no-hang", "any-mount"), is_narrow=True, mounts="user", nodes=4,
+                      crews=WITHOUT_ROOT, seats=FOLLOWERS, faults=dict(kill_and_watch=1), gap=2, at_once=1, **SHORT_LEASE),
+    "unguarded": Profile("root's are killed there along with all their guards", ("no-hang",), is_narrow=True, nodes=4, seats=FOLLOWERS, faults=dict(kill_with_guards=1), gap=2, at_once=1, **SHORT_LEASE),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip
+PROFILES["more_names"] = replace(PROFILES["names"], about="`names` on a larger volume, which takes 90 s at least", size="128MiB", least_secs=90)

@@ -99,6 +99,35 @@ def make_set_id(c):
         os.chmod("lent", c.random.choice([0o755, 0o4755]))
 
 
+def shut_out(c):
+    """Root closes a directory in which a user is busy. Nothing in it may change from then on."""
+    with c.call("chmod"):
+        os.chmod("drop", 0o777)
+    time.sleep(0.03)
+    with c.call("shut_out") as call:
+        os.chmod("drop", 0o700)
+        before = os.listdir("drop")
+        time.sleep(0.05)
+        call["late"] = sorted(set(os.listdir("drop")) ^ set(before))
+
+
+def intrude(c):
+    """It is slow to go on from the kernel's check to its request, if the machine has other work."""
+    c.state["nice"] = c.state.get("nice") or os.nice(19)
+    old, new = (f"drop/{c.random.randrange(20)}" for _ in range(2))
+    with c.call("intrude"):
+        for how in c.random.choices(["mkdir", "rmdir", "rename"], k=20):
+            with contextlib.suppress(PermissionError, FileNotFoundError, FileExistsError):
+                os.rename(old, new) if how == "rename" else getattr(os, how)(old)
+
+
+def look_on(c):
+    """A node that can't see its callers may take this for the start of their calls."""
+    with c.call("look_on"):
+        for path in c.random.choices([".", "drop", "queue", "taken"], k=20):
+            os.stat(path)
+
+
 def bursts():
     """The clients of a node go flat out at the same moments."""
     time.sleep(0.25 - time.monotonic() % 0.25)

@@ -5,7 +5,9 @@ import os
 import sys
 import time
 
+import corners
 import crowds
+import errands
 import jobs
 import layout
 import library
@@ -13,7 +15,7 @@ import rivals
 import syscalls
 from client import Client, Failed
 
-JOBS = vars(jobs) | vars(rivals) | vars(crowds) | vars(library)
+JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(crowds) | vars(library)
 
 
 def become(user, group):
