@@ -107,7 +107,7 @@ enum Command {
     Fstab(fstab::Helper),
     /// Started by `mount`
     #[command(hide = true)]
-    Warden,
+    Warden { keys: Option<std::path::PathBuf> },
     /// Run a benchmark
     #[command(subcommand)]
     Bench(shoal_bench::Bench),
@@ -139,7 +139,7 @@ impl Command {
             Command::Completions(completions) => completions.run(),
             Command::Manuals(manuals) => manuals.run(),
             Command::Fstab(helper) => helper.run(),
-            Command::Warden => Ok(shoal_fuse::run_warden()?),
+            Command::Warden { keys } => Ok(shoal_fuse::run_warden(keys.as_deref())?),
             Command::Bench(bench) => bench.run(),
         }
     }

@@ -90,7 +90,7 @@ impl Mount {
 
         // This very program, even if its file has been replaced since.
         let mut warden = Command::new("/proc/self/exe");
-        warden.arg0("shoal").arg("warden");
+        warden.arg0("shoal").arg("warden").args(config.keys.as_ref().map(std::path::absolute).transpose()?);
 
         let mut daemon = Daemon::start("mount", &self.daemon)?;
         let (env, devices) = config.connect(Threads::NODE)?;

@@ -18,6 +18,7 @@ mod time;
 mod timings;
 mod wire;
 
+use std::any::Any;
 use std::future::Future;
 use std::io;
 use std::pin::{Pin, pin};
@@ -37,6 +38,7 @@ pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use signal::Signal;
+pub use socket::Delivery;
 pub use spell::{Spell, Turn};
 pub use time::Instant;
 pub use timings::Timings;
@@ -45,8 +47,8 @@ pub use wire::Wire;
 /// A reliable, ordered connection.
 pub type Stream = Box<dyn Duplex>;
 
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin + Any {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Duplex for T {}
 
 #[async_trait]
 pub trait Listener: Send {

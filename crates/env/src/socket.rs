@@ -3,14 +3,17 @@
 //! A socket is watched by the runtime that made it, so a task on any other thread hears of a message only when that
 //! runtime's thread has a moment. And what a connection is for is known only after it has been accepted.
 
+use std::any::Any;
 use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+
+use crate::Stream;
 
 thread_local! {
     /// Whether a socket that is used on this thread is watched here from then on.
@@ -35,6 +38,27 @@ impl Socket {
             self.stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?)).transpose()?;
         }
         Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+    }
+}
+
+/// Tells whether a peer's kernel has acknowledged what was sent, as it does even for a process that is stopped.
+#[derive(Clone, Copy)]
+pub struct Delivery(Option<RawFd>);
+
+impl Delivery {
+    /// For a stream that hasn't been secured yet. It means nothing once that is dropped.
+    pub fn of(stream: &Stream) -> Self {
+        let socket = (&**stream as &dyn Any).downcast_ref::<Socket>();
+        Self(socket.and_then(|socket| socket.stream.as_ref()).map(AsRawFd::as_raw_fd))
+    }
+
+    /// Always true of a stream that isn't TCP.
+    pub fn is_complete(self) -> bool {
+        let mut left: libc::c_int = 0;
+        // SAFETY: this request only writes one `int`.
+        self.0.is_none_or(
+            |socket| unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut left) } == 0 && left == 0,
+        )
     }
 }
 

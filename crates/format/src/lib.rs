@@ -37,6 +37,7 @@ pub mod status;
 pub mod superblock;
 pub mod tag;
 mod varint;
+pub mod warden;
 pub mod wire;
 pub mod work;
 

@@ -80,6 +80,8 @@ pub enum Purpose {
     },
     /// A node's connection to a lock server. It gets no greeting.
     Locks(LocksHello),
+    /// The warden of this member's mount. [`crate::warden`] has the rest.
+    Warden(Incarnation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

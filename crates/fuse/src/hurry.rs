@@ -2,6 +2,7 @@
 //!
 //! One that the node hasn't sent yet is sent by the warden (`outbox`). One that is sent can't be taken back, so its
 //! caller is made to run: it gets nearly the highest priority on the machine, for about a millisecond at most.
+//! Where we may not give that, the leader waits with us until the caller has run by itself (`vouching`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,29 +16,34 @@ use crate::setters::Setter;
 const HIGHEST: i32 = 99;
 const LENT: u32 = 98;
 
-/// Returns once none of these answers can be taken in any more, or after `patience`.
-pub fn hurry(setters: &[Setter], patience: Duration) {
+/// Returns once none of these answers can be taken in any more, or after `patience`. Gives the threads that have yet to run.
+pub fn hurry(setters: &[Setter], patience: Duration) -> Vec<u32> {
     let until = RealHost::now() + patience;
-    make_all_run(setters.iter().map(|it| it.thread), patience);
+    let starved = make_all_run(setters.iter().map(|it| it.thread), patience);
     // We can neither hurry nor watch one from outside our process namespace.
     if setters.iter().any(|setter| setter.thread == 0) {
         std::thread::sleep(until - RealHost::now());
     }
+    starved
 }
 
-/// Returns once these threads have taken in what they have been sent, or after `patience`.
-pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) {
+/// Returns once these threads have taken in what they have been sent, or after `patience`. Gives those that may not have.
+pub fn make_all_run(threads: impl IntoIterator<Item = u32>, patience: Duration) -> Vec<u32> {
     let until = RealHost::now() + patience;
+    let runnable = BTreeSet::from_iter(threads).into_iter().filter(|thread| callers::is_runnable(*thread));
     std::thread::scope(|scope| {
-        for thread in BTreeSet::from_iter(threads).into_iter().filter(|thread| callers::is_runnable(*thread))
-        {
-            let _ = std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until));
-        }
-    });
+        let start = |thread| {
+            (thread, std::thread::Builder::new().spawn_scoped(scope, move || make_run(thread, until)))
+        };
+        let starved = Vec::from_iter(runnable.map(start)).into_iter().filter_map(|(thread, making)| {
+            (!making.is_ok_and(|making| making.join().unwrap_or(false))).then_some(thread)
+        });
+        starved.collect()
+    })
 }
 
-/// Without the right to set priorities, this only waits.
-fn make_run(thread: u32, until: Instant) {
+/// Without the right to set priorities, this only waits. False if its time ran out.
+fn make_run(thread: u32, until: Instant) -> bool {
     RealHost::put_first(HIGHEST);
     // Another mount's loan must not be taken for its own.
     let own = scheduling_of(thread).filter(|own| {
@@ -57,13 +63,15 @@ fn make_run(thread: u32, until: Instant) {
         );
     }
     callers::wait_until_it_has_run(thread, || RealHost::now() < until);
-    let Some(own) = own else { return };
+    let has_run = RealHost::now() < until;
+    let Some(own) = own else { return has_run };
     let take_back = |thread| scheduling_of(thread).filter(is_lent).map(|_| schedule(thread, own));
     take_back(thread);
     // A thread that runs another program takes its process's number.
     if let Some(process) = process.filter(|_| process_of(thread).is_none()) {
         take_back(process);
     }
+    has_run
 }
 
 /// Any thread may lower a real-time priority, so that says nothing. But only with privilege can it clear this flag.

@@ -52,6 +52,7 @@ mod shares;
 mod sightings;
 mod staggered;
 mod sweep;
+mod vouching;
 mod warden;
 mod whole_paths;
 
@@ -130,7 +131,8 @@ impl Mount {
             );
         }
         let open_files = Arc::new(OpenFiles::new()?);
-        let (revoker, warden) = (Revoker::new(node.env(), &at, open_files)?, Arc::<Warden>::default());
+        let (revoker, warden) =
+            (Revoker::new(node.env(), &at, open_files.clone())?, Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
         let rings = Rings::new(node.clone(), revoker.clone(), &at);
         let (connection, placed) = attach::attach(&at, options.restrictions)?;
@@ -165,6 +167,7 @@ impl Mount {
             }
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
+        ours.wait_for_welcome(&open_files);
         Ok(Mount { identity, placed, at, warden: ours, ended: ended.shared() })
     }
 

@@ -9,7 +9,7 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! word is the warden's, and the rest are entries of three: an inode's number or zero, and its last setter's thread and request.
+//! two words are the warden's, and the rest are entries of three: an inode's number or zero, and its last setter's thread and request.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -27,6 +27,7 @@ use crate::setters::Setter;
 
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
+const HEAD: usize = 2 * WORD;
 const ENTRY: usize = 3 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
@@ -63,7 +64,7 @@ impl AsFd for OpenFiles {
 impl OpenFiles {
     pub fn new() -> io::Result<Self> {
         let list = File::from(rustix::fs::memfd_create("open files", MemfdFlags::CLOEXEC)?);
-        list.set_len(WORD as u64)?;
+        list.set_len(HEAD as u64)?;
         Ok(list.into())
     }
 
@@ -89,7 +90,7 @@ impl OpenFiles {
         let list = || {
             let place = free_places.pop().unwrap_or_else(|| {
                 *places += 1;
-                WORD as u64 + (*places - 1) * ENTRY as u64
+                HEAD as u64 + (*places - 1) * ENTRY as u64
             });
             self.write(place, [ino.0, 0, 0]);
             Listed { readers: 0, place }
@@ -139,12 +140,25 @@ impl OpenFiles {
 
     /// The warden's word.
     pub fn acknowledged(&self) -> u64 {
-        let mut word = [0; WORD];
-        self.list.read_exact_at(&mut word, 0).map_or(0, |()| u64::from_ne_bytes(word))
+        self.read(0)
     }
 
     pub fn acknowledge(&self, word: u64) {
         self.write(0, [word]);
+    }
+
+    /// Whether any leader has ever heard from the warden.
+    pub fn was_welcomed(&self) -> bool {
+        self.read(WORD as u64) != 0
+    }
+
+    pub fn note_welcome(&self) {
+        self.write(WORD as u64, [1]);
+    }
+
+    fn read(&self, place: u64) -> u64 {
+        let mut word = [0; WORD];
+        self.list.read_exact_at(&mut word, place).map_or(0, |()| u64::from_ne_bytes(word))
     }
 
     fn write<const N: usize>(&self, place: u64, words: [u64; N]) {
@@ -154,8 +168,8 @@ impl OpenFiles {
     }
 
     fn entries(&self) -> Vec<[u64; 3]> {
-        let mut bytes = vec![0; self.list.metadata().map_or(WORD, |list| list.len() as usize) - WORD];
-        let _ = self.list.read_exact_at(&mut bytes, WORD as u64);
+        let mut bytes = vec![0; self.list.metadata().map_or(HEAD, |list| list.len() as usize) - HEAD];
+        let _ = self.list.read_exact_at(&mut bytes, HEAD as u64);
         let entries = bytes.as_chunks::<WORD>().0.as_chunks::<3>().0.iter();
         entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }

@@ -178,7 +178,10 @@ fn sleeps_of_other_threads() -> i64 {
 }
 
 fn waits_for_page(thread: i32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/self/task/{thread}/status"));
+    let read = |file| std::fs::read_to_string(format!("/proc/self/task/{thread}/{file}"));
+    // It is waiting for the file's list of mappings, and its page is still in some of them.
+    let is_unmapping = |place: String| place.starts_with("unmap_mapping") || place.contains("rwsem");
     // Waiting for a mutex of ours, it would be in state S.
-    status.map_or(true, |status| status.contains("State:\tD"))
+    read("status")
+        .map_or(true, |status| status.contains("State:\tD") && !read("wchan").is_ok_and(is_unmapping))
 }

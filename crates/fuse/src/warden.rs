@@ -6,6 +6,7 @@
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
+//! - **The leader waits** until it hears that both are done (`vouching`), however long they take.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection. If it is killed too, its `sentinel` does.
@@ -19,6 +20,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::pin::pin;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Weak};
@@ -38,12 +40,13 @@ use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
 use crate::attach::open_abort;
-use crate::hurry::hurry;
+use crate::hurry::{hurry, make_all_run};
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
+use crate::vouching::{Introduction, Voucher};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
@@ -122,6 +125,7 @@ enum Order {
     Renew(Lease),
     /// The kernel is waiting for these bytes, and won't get them under this lease.
     Unfilled(Ino, Range<u64>),
+    Call(Introduction),
 }
 
 /// The node's end. The signal is raised once the warden has died.
@@ -137,6 +141,8 @@ struct Post {
     renewed_late: Option<Lease>,
     /// How often that has happened.
     lapses: u64,
+    /// The last one that it was given, encoded.
+    introduction: Vec<u8>,
 }
 
 impl Post {
@@ -147,6 +153,14 @@ impl Post {
             if before != Lease::default() && since_boot(RealHost::now()) >= before.ends {
                 (self.renewed_late, self.lapses) = (Some(lease), self.lapses + 1);
             }
+        }
+    }
+
+    fn introduce(&mut self, introduction: Introduction) {
+        let encoded = codec::encode(&introduction);
+        if encoded != self.introduction {
+            self.introduction = encoded;
+            self.send(Order::Call(introduction));
         }
     }
 
@@ -174,7 +188,7 @@ impl Post {
 
     fn send(&mut self, order: Order) {
         let bytes = codec::encode(&order);
-        let framed = [&[bytes.len() as u8], &bytes[..]].concat();
+        let framed = [&(bytes.len() as u16).to_ne_bytes(), &bytes[..]].concat();
         if self.process.stdin.as_mut().is_some_and(|orders| orders.write_all(&framed).is_err()) {
             warn!("the warden is gone");
             self.process.stdin = None;
@@ -220,7 +234,8 @@ impl Warden {
             })
         };
         let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
-        *self.0.lock() = Some(Post { process, watched, lease, renewed_late, lapses });
+        *self.0.lock() =
+            Some(Post { process, watched, lease, renewed_late, lapses, introduction: Vec::new() });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
         Ok(())
     }
@@ -228,10 +243,12 @@ impl Warden {
     async fn report_lease(warden: Weak<Self>, node: Node, open_files: Arc<OpenFiles>) {
         loop {
             let (lease, length) = (Lease::of(&node), node.lease().1);
+            let introduction = Introduction::of(&node);
             let Some(warden) = warden.upgrade() else { return };
             let is_late = match &mut *warden.0.lock() {
                 Some(post) => {
                     post.report(lease);
+                    introduction.into_iter().for_each(|it| post.introduce(it));
                     let is_gone = post.process.stdin.is_none();
                     if post
                         .renewed_late
@@ -250,6 +267,17 @@ impl Warden {
             drop(warden);
             let interval = node.settings().heartbeat.min(length / 8);
             node.env().sleep(if is_late { interval / 16 } else { interval }).await;
+        }
+    }
+
+    /// Until then the leader wouldn't wait for it.
+    pub fn wait_for_welcome(&self, open_files: &OpenFiles) {
+        let until = RealHost::now() + MOST_PATIENCE * 5;
+        while !open_files.was_welcomed() && !self.has_died() {
+            if RealHost::now() > until {
+                return warn!("the mount's warden hasn't reached the leader yet");
+            }
+            std::thread::sleep(Duration::from_millis(2));
         }
     }
 
@@ -346,12 +374,12 @@ impl Warden {
 }
 
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.
-pub fn run() -> io::Result<()> {
+pub fn run(keys: Option<&Path>) -> io::Result<()> {
     // SAFETY: `Warden::start` put the connection there, and nothing else in this process knows of it.
     let connection = Arc::new(unsafe { File::from_raw_fd(CONNECTION) });
     rustix::io::fcntl_getfd(connection.as_fd())?;
     // SAFETY: likewise.
-    let open_files = OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) });
+    let open_files = Arc::new(OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) }));
     // SAFETY: likewise.
     let outbox = unsafe { File::from_raw_fd(OUTBOX) };
     // SAFETY: likewise.
@@ -359,8 +387,9 @@ pub fn run() -> io::Result<()> {
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
-        hurry(&open_files.setters(), patience);
+        hurry(&open_files.setters(), patience)
     };
+    let (mut voucher, mut absence_timeout) = (Voucher::new(keys, open_files.clone())?, Duration::ZERO);
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
@@ -369,11 +398,12 @@ pub fn run() -> io::Result<()> {
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
     // When files are next to be made endless.
     let mut lapse = None::<Duration>;
-    // Without a lease the node answers no more setters, so once is enough.
-    let mut has_hurried = false;
+    // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
+    let mut starved = None::<Vec<u32>>;
+    let mut is_swept = false;
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
-        let now = since_boot(RealHost::now());
+        let (now, question) = (since_boot(RealHost::now()), voucher.question());
         let mut events = [PollFd::new(&orders, PollFlags::IN), PollFd::new(&death, PollFlags::IN)];
         let due = lease.map(|lease| lease.closes).or(sweep.as_ref().map(|_| Duration::ZERO)).or(lapse);
         let patience = due.and_then(|due| due.saturating_sub(now).try_into().ok());
@@ -392,10 +422,13 @@ pub fn run() -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
-                    if !std::mem::replace(&mut has_hurried, true) {
-                        hurry_setters(PATIENCE);
-                    }
+                    let left =
+                        starved.map_or_else(|| hurry_setters(PATIENCE), |it| make_all_run(it, PATIENCE));
                     open_files.make_endless(&connection);
+                    if let Some(question) = question.filter(|_| sweep.is_none() && left.is_empty()) {
+                        voucher.answer(question);
+                    }
+                    starved = Some(left);
                     lapse = Some(since_boot(RealHost::now()) + AGAIN);
                 }
                 continue;
@@ -406,32 +439,46 @@ pub fn run() -> io::Result<()> {
             Some(Order::Forget(ino)) => _ = watched.remove(&ino),
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
-                (lapse, has_hurried) = (Some(renewed.ends), false);
+                (lapse, starved) = (Some(renewed.ends), None);
                 open_files.acknowledge(renewed.word());
             }
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
+            Some(Order::Call(introduction)) => {
+                absence_timeout = introduction.absence_timeout;
+                voucher.call(introduction);
+            }
             None => {
                 let mut last = Sweep::begin(&connection, &watched, RealHost::now());
-                while let Progress::More = last.step(&Unfilled::new()) {}
+                let mut steps = std::iter::repeat_with(|| last.step(&Unfilled::new()));
+                is_swept = matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done));
                 break;
             }
         }
     }
-    if !has_hurried {
-        let time_left =
-            lease.map_or(Duration::ZERO, |lease| lease.closes.saturating_sub(since_boot(RealHost::now())));
-        hurry_setters(time_left.clamp(PATIENCE, MOST_PATIENCE));
+    let began = RealHost::now();
+    let time_left = lease.map_or(Duration::ZERO, |lease| lease.closes.saturating_sub(since_boot(began)));
+    let mut starved = starved.unwrap_or_else(|| hurry_setters(time_left.clamp(PATIENCE, MOST_PATIENCE)));
+    // After the abort no size can be given.
+    let may_wait = || voucher.is_awaited() && (is_swept || voucher.question().is_some());
+    while !starved.is_empty() && may_wait() && RealHost::now() - began < absence_timeout {
+        starved = make_all_run(starved, MOST_PATIENCE);
     }
     open_files.make_endless(&connection);
+    if is_swept {
+        voucher.hang_up();
+    } else {
+        // The drops that the abort frees are still waited for.
+        std::mem::forget(voucher);
+    }
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
     io::stdout().write_all(b"1\n")
 }
 
 /// `None` once the node has closed its end.
 fn read_order(orders: &mut File) -> Option<Order> {
-    let (mut len, mut bytes) = ([0], [0; 255]);
+    let mut len = [0; 2];
     orders.read_exact(&mut len).ok()?;
-    let bytes = &mut bytes[..usize::from(len[0])];
-    orders.read_exact(bytes).ok()?;
-    codec::decode(bytes, "order").ok()
+    let mut bytes = vec![0; u16::from_ne_bytes(len).into()];
+    orders.read_exact(&mut bytes).ok()?;
+    codec::decode(&bytes, "order").ok()
 }

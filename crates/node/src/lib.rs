@@ -39,7 +39,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_disk::Device;
 use shoal_env::{Env, Instant, Lane, Task};
-use shoal_format::wire::Call;
+use shoal_format::wire::{Call, Hello, Purpose};
 use shoal_format::{Ino, Settings};
 
 pub use crate::cut_off::cut_off;
@@ -99,6 +99,13 @@ impl Node {
     /// Until when its locks, and all that an attached cache has, can be trusted; and how long the leader's leases are.
     pub fn lease(&self) -> (Instant, Duration) {
         self.core.with(|state| (state.lease_until, state.lease()))
+    }
+
+    /// Where its mount's warden finds the leader, and how it is to greet that.
+    pub fn introduction(&self) -> Option<(String, Hello)> {
+        let (leader, who) =
+            self.core.with(|state| Some((state.link.leader.clone(), state.life.as_ref()?.who)))?;
+        Some((leader, self.core.volume.hello(Purpose::Warden(who))))
     }
 
     /// Makes all that was done through this node durable, or fails. So it fails once after a write-back has.

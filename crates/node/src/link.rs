@@ -24,6 +24,8 @@ use crate::{Error, Result};
 pub struct Link {
     /// For each heartbeat to say.
     pub has_unsafe_sendfile: bool,
+    /// The leader that last welcomed us.
+    pub leader: String,
     outbox: Option<Outbox>,
     pending: BTreeMap<u64, Pending>,
     /// Requests that wait for a file to be closed everywhere. They are kept apart because there may be

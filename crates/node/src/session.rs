@@ -176,6 +176,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
     };
     let (term, who, lock_map) = (welcome.term, welcome.who, welcome.lock_map.clone());
     *unsettled = Some(welcome.who);
+    core.with(|state| state.link.leader.clone_from(&address));
     if !settle_in(core, welcome, outbox).await? {
         return Ok(());
     }

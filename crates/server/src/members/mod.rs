@@ -1,7 +1,8 @@
 //! What becomes of a node that goes silent.
 //!
 //! It is left alone until its lease is over *and* somebody needs its locks, so a pause usually costs
-//! nothing. An outage that hits everybody doesn't count against it (`outages`).
+//! nothing. An outage that hits everybody doesn't count against it (`outages`). Nor is it fenced while its kernel
+//! may still answer from its cache (`wardens`).
 //!
 //! Then, in this order: it is closed in the journal, which ends its commits; it is fenced
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
@@ -13,6 +14,7 @@ mod notices;
 mod outages;
 mod roster;
 mod stand_ins;
+mod wardens;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +39,7 @@ pub use self::roster::Roster;
 use self::roster::Seat;
 use self::stand_ins::StandIns;
 pub use self::stand_ins::record_open_files;
+use self::wardens::Wardens;
 use crate::events::{Accused, Events};
 use crate::journal::Journal;
 use crate::locks::{Awaited, Locks};
@@ -55,6 +58,7 @@ pub struct Members {
     events: Arc<Events>,
     pub roster: Mutex<Roster>,
     pub notices: Notices,
+    wardens: Wardens,
     pub lock_servers: LockServers,
     stand_ins: StandIns,
     /// A member has been closed.
@@ -90,6 +94,7 @@ impl Members {
             events,
             roster,
             notices,
+            wardens: Wardens::default(),
             lock_servers,
             stand_ins,
             closed,
@@ -223,8 +228,13 @@ fn judge(
     let patience = settings.lease.min(LONGEST_DEAFNESS);
     let is_anyone_missed = unclosed().any(|(_, seat)| silence(seat) > with_slack(patience));
     // An evicted node's silence is our own doing, and no sign that we are cut off.
-    let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who)).map(|(_, seat)| seat);
-    let heard = open().filter(|seat| seat.holder.is_some() && now - seat.last_heard <= patience / 2).count();
+    let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who));
+    let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
+        seat.holder.is_some() && now - seat.last_heard <= patience / 2
+            // Its machine answers, and the next leader would know nothing of that.
+            || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
+    };
+    let heard = open().filter(is_heard).count();
     let (most_are_silent, in_touch) = (2 * heard < open().count(), 2 * heard > open().count());
     if !is_anyone_missed {
         return Verdict::Close(Vec::new(), in_touch);
@@ -245,6 +255,8 @@ fn judge(
             "an operator has evicted it"
         } else if members.notices.has_untold_size(*who) && silence(seat) <= settings.absence_timeout {
             // Or the next holder could show an end that a later call elsewhere would miss.
+            continue;
+        } else if members.wardens.lingers(*who, seat) && silence(seat) <= settings.absence_timeout {
             continue;
         } else if is_needed && is_to_blame && seat.undeclared {
             "it didn't come back after a failover"

@@ -24,6 +24,8 @@ const COMMIT_OVERHEAD: u64 = 64;
 /// Whom a hello leaves connected.
 pub enum Peer {
     Node(Incarnation, Holder, Option<LockMap>),
+    /// The warden of this member's mount.
+    Warden(Incarnation),
     /// A standby that would grant locks at this address.
     LockServer(String),
     /// A member's connection for searches.
@@ -65,6 +67,7 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
             Hello { purpose: Purpose::ServeLocks { address }, .. } => {
                 return Ok(Some(Peer::LockServer(address)));
             }
+            Hello { purpose: Purpose::Warden(who), .. } => return Ok(Some(Peer::Warden(who))),
             Hello { purpose: Purpose::Locks(_), .. } => return Err(broken("a hello for a lock server")),
             Hello { purpose: Purpose::Order(order), .. } => {
                 Greeting::Obeyed(changes::obey(parts, order).await)
@@ -102,10 +105,10 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
 
 /// A peer that has only missed a restart of the store asks the disk who leads, and so learns of it, before it tries again.
 async fn has_our_disks(parts: &Parts, hello: &Hello) -> bool {
-    // A searcher has been welcomed here as a node.
+    // A searcher, or a warden's node, has been welcomed here as a node.
     let is_same_boot = || {
         hello.boot_id == parts.volume.arbiter().progress().boot_id
-            || matches!(hello.purpose, Purpose::Search(_))
+            || matches!(hello.purpose, Purpose::Search(_) | Purpose::Warden(_))
     };
     if hello.volume == parts.volume.id() && !is_same_boot() {
         // It may be we who have missed one.

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use shoal_disk::Volume;
-use shoal_env::{Env, FrameReader, Outbox, Side, Stream};
+use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Stream};
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
@@ -58,15 +58,16 @@ pub struct Parts {
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
 pub async fn secure(parts: Arc<Parts>, stream: Stream) -> io::Result<impl Future<Output = ()>> {
+    let delivery = Delivery::of(&stream);
     let stream = parts.env.secure(stream, Side::Server).await?;
     Ok(async move {
-        if let Err(error) = converse(&parts, stream).await {
+        if let Err(error) = converse(&parts, stream, delivery).await {
             debug!(%error, "a connection has ended");
         }
     })
 }
 
-async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
+async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io::Result<()> {
     let (env, patience) = (&parts.env, parts.settings.absence_timeout);
     let (mut reader, outbox, writing) = shoal_env::split(stream);
     outbox.send(&Invitation);
@@ -91,6 +92,7 @@ async fn converse(parts: &Arc<Parts>, stream: Stream) -> io::Result<()> {
             Some(Peer::Node(who, holder, lock_map)) => {
                 Session { parts, who, holder, lock_map, outbox }.run(reader).await
             }
+            Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery).await,
             Some(Peer::LockServer(address)) => {
                 parts.spreader.offer(address, reader, outbox);
                 Ok(())

@@ -80,7 +80,7 @@ def suspended_mapping():
 
 
 def multiplied_mapping():
-    """Takes 2 GB for page tables. Only the daemon is paused, and it hears of none but the first mapping."""
+    """Shoal waits for its warden here. It takes 2 GB for page tables. Only the daemon is paused, and it hears of none but the first mapping."""
     size, populate_read = 64 << 20, 22
     os.ftruncate(theirs := opened(B), size), os.pwrite(theirs, b"old", size - 3), os.fsync(theirs)
     view = mmap.mmap(opened(A, os.O_RDONLY), size, mmap.MAP_PRIVATE, mmap.PROT_READ)

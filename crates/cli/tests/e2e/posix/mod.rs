@@ -11,10 +11,10 @@ use crate::harness::Scratch;
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
         "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "preload", "setters",
-        "sizes", "space", "timeouts", "untold",
+        "sizes", "space", "timeouts", "untold", "wardens",
     ]
     .contains(&module);
-    if module == "pages" {
+    if ["pages", "wardens"].contains(&module) {
         // For this thread, and all that it starts.
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         Scratch::new().ok("ip link set lo up");
@@ -161,6 +161,13 @@ scenarios! {
         a_truncation_succeeds_though_its_node_stops_as_it_answers: "--nodes 2",
         a_link_succeeds_though_its_node_stops_as_it_answers: "--nodes 2 --set lock_idle_time=1h",
         a_create_succeeds_though_its_node_stops_as_it_answers: "--nodes 2 --set lock_idle_time=1h",
+    }
+    wardens {
+        nothing_changes_under_the_mappings_or_ends_of_suspended_nodes_though_they_are_most: "--nodes 3 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        a_machine_that_answers_nothing_is_not_waited_for: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
     }
     untold {
         no_call_shows_an_end_that_a_paused_follower_lacks: "--nodes 3 --set lease=60s",

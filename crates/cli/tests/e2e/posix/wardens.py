@@ -1,0 +1,104 @@
+"""Wardens that can't finish in time, and the leader's wait for them. Each scenario has a network of its own."""
+
+import contextlib
+import mmap
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import aio
+from cluster import *
+from ends import ways_to_read
+from pages import Pages, cut_off, paused
+from paused import outcome, parent_of
+from setters import chmod, starved
+from sizes import append
+
+A, B = M[0], M[-1]
+# Well over the lease that these scenarios are given.
+LONG = 6
+
+
+def with_warden(name):
+    node = pid_of(name)
+    return node, *(int(pid) for pid in os.listdir("/proc") if pid.isdigit() and parent_of(pid) == node)
+
+
+def nothing_changes_under_the_mappings_or_ends_of_suspended_nodes_though_they_are_most():
+    write(f"{M[1]}/log", b"first")
+    pages, ways, stopped = Pages(1), ways_to_read(B), with_warden("node-0") + with_warden("node-2")
+    log = os.open(f"{M[1]}/log", os.O_WRONLY | os.O_APPEND)
+    os.write(log, b""), same(pages.read(0), b"o")
+    with ThreadPoolExecutor(2) as pool, paused(*stopped):
+        changes = pool.submit(pages.overwrite, [0]), pool.submit(os.write, log, b"second")
+        same(wait(changes, 2 * LONG).done, set())
+    [change.result() for change in changes]
+    same((pages.read(0), {name: way() for name, way in ways.items()}), (b"n", dict.fromkeys(ways, b"second")))
+
+
+def a_machine_that_answers_nothing_is_not_waited_for():
+    """As when it has lost power."""
+    pages, (node, warden) = Pages(1), with_warden("node-0")
+    same(pages.read(0), b"o")
+    with cut_off(f"(?:{node}|{warden})"), paused(node, warden):
+        pages.overwrite([0])
+
+
+def an_eviction_ends_the_wait():
+    pages, stopped = Pages(1), with_warden("node-0")
+    same(pages.read(0), b"o")
+    evict = subprocess.Popen("read _; shoal evict --dir D node-0", shell=True, stdin=subprocess.PIPE)
+    with ThreadPoolExecutor(1) as pool, paused(*stopped):
+        writing = pool.submit(pages.overwrite, [0])
+        assert not wait([writing], LONG).done
+        evict.communicate(b"\n"), writing.result()
+    same(evict.returncode, 0)
+
+
+@contextlib.contextmanager
+def mount_that_lends_no_priority():
+    os.mkdir(mount := os.path.abspath("plain"))
+    plain = "prlimit --rtprio=0 setpriv --bounding-set=-sys_nice"
+    node = subprocess.Popen(f"{plain} shoal mount {mount} --config D/shoal.toml".split(), stderr=open("plain.log", "w"))
+    try:
+        eventually(lambda: b"is mounted" in read("plain.log"))
+        yield mount, node.pid
+    finally:
+        node.terminate(), node.send_signal(signal.SIGCONT), node.wait(), libc.umount2(mount.encode(), 2)
+
+
+def a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end():
+    write(f"{A}/log", b"first")
+    with mount_that_lends_no_priority() as (mount, node):
+        ways = ways_to_read(mount)
+        with ThreadPoolExecutor(1) as pool, starved(node, chmod(mount)):
+            os.kill(node, signal.SIGKILL)
+            wait([appending := pool.submit(append, f"{A}/log", b"second")], LONG)
+        appending.result()
+        same({name: outcome(way) for name, way in ways.items()}, dict.fromkeys(ways, "failed"))
+
+
+def a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end():
+    def prepare():
+        own = os.open(f"{mount}/log", os.O_RDONLY | os.O_DIRECT)
+
+        def call():
+            os.fchmod(own, 0o600)
+            if is_appended[0]:
+                same(aio.read(own, 100, 5), b"second")
+
+        return call
+
+    write(f"{A}/log", b"first")
+    is_appended = mmap.mmap(-1, 1)
+    with mount_that_lends_no_priority() as (mount, node), ThreadPoolExecutor(1) as pool:
+        with starved(node, prepare) as let_run:
+            # A node that is fenced with an unsaved change would end.
+            os.stat(f"{A}/log")
+            with paused(node):
+                appending = pool.submit(append, f"{A}/log", b"second")
+                is_appended[0] = len(wait([appending], LONG).done)
+                # The append doesn't need the node back. A false end comes at once.
+                let_run(), appending.result(), time.sleep(1)

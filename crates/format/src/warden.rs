@@ -1,0 +1,17 @@
+//! What the leader and a mount's warden say to each other, after a [hello](crate::wire::Purpose::Warden) that gets no greeting.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum ToWarden {
+    /// The leader now waits for this warden.
+    Welcome,
+    /// It is only for the machine's kernel to acknowledge.
+    Probe,
+    /// The node's lease is over. Answered by [`Cleared`] with the same number, which is never 0.
+    Ask(u64),
+}
+
+/// Since that question arrived, the kernel has been seen to have no page, ACL or end of a file that could go stale.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Cleared(pub u64);
