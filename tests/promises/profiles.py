@@ -179,6 +179,8 @@ PROFILES = {
                        aims=dict(node=1, leader=2), faults=dict(fail_flush=6, kill=1), gap=0.5, at_once=1),
     "users": Profile("the mounts are an ordinary user's", ("any-mount",), is_narrow=True, mounts="user", nodes=4, seats=OWNERS, crews=WITHOUT_ROOT,
                      faults=FAULTS | dict(kill_at_sync=15, unmount=4)),
+    "unheard": Profile("such mounts are killed as a sync returns", ("any-mount", "syncfs-saves"), is_narrow=True, mounts="user", nodes=6, seats=(OWNERS[2], OWNERS[2], OWNERS[1]), crews=WITHOUT_ROOT,
+                       gap=0.3, faults=dict(kill_at_sync=1), **SHORT_LEASE),
     "loopless": Profile("they are root's, with no loop devices", ("any-mount",), ("rings",), mounts="no-loop", nodes=5, faults=FAULTS | dict(kill_at_sync=15, unmount=4)),
     "remounts": Profile("a user's dead mounts are replaced, under programs that go by path", ("remounts",), is_narrow=True, mounts="user", nodes=4, crews=WITHOUT_ROOT,
                         seats=[those[:2] + ["commuter"] for those in OWNERS], aims=dict(node=1), faults=dict(kill=1), gap=1, **SHORT_LEASE),
