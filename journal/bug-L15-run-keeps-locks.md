@@ -4,15 +4,12 @@
 
 **The cause.** The first descriptor was still a placeholder. Swapping it opens the file, copies that descriptor over the placeholder and closes it, and any close ends a process's locks on the file.
 
-**The fix.** Before `fcntl` or `lockf` takes a lock, every placeholder of that file is swapped (`before_lock` in `preload/descriptors.rs`). If that fails, so does the lock, with `ENOLCK`.
-The file can get no new one afterwards, since opening it through the mount has ended its lease. Placeholders of other files stay, so a lock on a local file waits for no node.
+**What was tried first.** A file's placeholders were swapped before any lock on it, and then also before it was opened again. Each guard missed the next call that went past the C library:
+`run-keeps-raw-locks`, and then `run-keeps-locks-of-a-raw-open`. Doing without the close isn't possible, since no call opens a file at a chosen number.
 
-**The test.** The trial.
+**The fix.** The node knows that close for what it is. Just before it, the library names its thread in the ring (`preload/reopen.rs`). The node answers that thread's next `FLUSH` and ends no lock (`fuse/rings/swaps.rs`).
+The kernel keeps no `fcntl` locks of its own for a mount. Signals are blocked meanwhile, so the close can't be a handler's, and other threads' closes count as ever. Both guards are gone, but for `F_SETLEASE`.
 
-**Cost.** One `statx` for each lock call while the process has placeholders.
+**The tests.** Those three trials, and `run-ends-locks-when-due`, which also demands that the program's own close ends the lock, from another PID namespace too. Each was seen to fail before.
 
-**A lock by a raw system call.** An independent check ran that case, and the lock was lost (`run-keeps-raw-locks`, seen to fail). So a file's placeholders are now also swapped when the program
-opens it again through the mount (`before_open` in `preload/by_path.rs`). That takes one more `statx` for each such `open` while the process has placeholders.
-
-**What remains.** If that `open` goes past the C library too, the lock is still lost: `run-keeps-locks-of-a-raw-open`, expected to fail.
-Untried: have the node take the `FLUSH` of the library's own `close` for no close at all. That would make both guards needless.
+**Cost.** The node reads `/proc` twice for each swap, and looks at one word of each ring for each close. A lock or an `open` no longer takes a `statx`. The ring's version is 4.

@@ -38,7 +38,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - **Format 7 to 8.** There are new journal records, for a checkpoint's resizing and for open files, a checkpoint's index has levels, and a volume of one disk has receipts.
   A volume of format 7 opens, and its first leader relabels it. An older build can't open it then, nor a store's directory that this build has used.
 - **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
-- **Ring 2 to 3,** with a new handshake. The preloaded library must be of the node's build.
+- **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **Settings and files.** `kernel_cache_time` is gone and `backlog_state_bytes` is new. A server needs a writable `--state-dir`. `D/seen` and `D/lock` are new, and `cluster.toml` has one more optional field.
 
 ## Availability

@@ -63,6 +63,12 @@ impl Thread {
         numbers(&self.read("status"), "Uid:")?.get(3).copied()
     }
 
+    /// The number by which it knows itself, in its own PID namespace.
+    pub fn own_number(self) -> Option<u32> {
+        let status = self.read("status");
+        numbers(&status, "NSpid:").or_else(|| numbers(&status, "Pid:"))?.pop()
+    }
+
     /// Whether neither SELinux, AppArmor nor Smack has given it a label. Before a policy is loaded, SELinux says `kernel`.
     pub fn is_unconfined(self) -> bool {
         match std::fs::read(format!("/proc/{}/attr/current", self.0)) {

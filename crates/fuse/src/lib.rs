@@ -134,7 +134,7 @@ impl Mount {
         let (revoker, warden) =
             (Revoker::new(node.env(), &at, open_files.clone())?, Arc::<Warden>::default());
         let linger = Arc::<Linger>::default();
-        let rings = Rings::new(node.clone(), revoker.clone(), &at);
+        let rings = Rings::new(node.clone(), revoker.clone());
         let (connection, placed) = attach::attach(&at, options.restrictions)?;
         let terms = Terms::new(options, placed.on_block_device);
         let mounted =

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
-use shoal_ring::{BLANK_INO, Call};
+use shoal_ring::{Call, blank_of};
 
 use crate::by_descriptor;
-use crate::descriptors::{all_real, are_any, are_within_limits, make_file_real, real};
+use crate::descriptors::{all_real, are_any, are_within_limits, real};
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
 use crate::link::{Link, Machine, connect_to};
@@ -51,13 +51,7 @@ pub fn or_pass(from: usize, path: usize, answer: impl FnOnce() -> Answer) -> Ans
 
 fn may_end_at_placeholder(from: i32, path: usize) -> Option<bool> {
     let (device, ino) = follow(from, path)?;
-    Some(ino == BLANK_INO && home()?.may_have_ring_to(device))
-}
-
-/// For an `open` that we leave to the kernel. The new descriptor may take a lock by a call that we don't see.
-pub fn before_open(from: usize, path: usize) -> Answer {
-    let (device, ino) = are_any().then(|| follow(from as i32, path))??;
-    make_file_real(device, ino).and(None)
+    Some(ino == blank_of(ino) && home()?.may_have_ring_to(device))
 }
 
 /// The device and the inode that a path leads to.
@@ -163,8 +157,7 @@ pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
 
 pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
     match plain(flags).filter(|flags| flags.contains(OFlags::CREATE)) {
-        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None))
-            .or_else(|| before_open(from, path)),
+        Some(flags) => or_pass(from, path, || create(&place_for_new(from, path)?, flags, mode, None)),
         None => open_existing(from, path, flags),
     }
 }
@@ -175,13 +168,12 @@ pub fn create(place: &Place, flags: OFlags, mode: usize, onto: Option<i32>) -> A
 }
 
 pub fn open_existing(from: usize, path: usize, flags: usize) -> Answer {
-    let answer = match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
+    match plain(flags).filter(|flags| !flags.contains(OFlags::CREATE)) {
         Some(flags) => leased((from, path), flags.intersects(OFlags::RWMODE), |process, link, place| {
             process.open(link, place, flags, 0, None)
         }),
         None => pass(from, path),
-    };
-    answer.or_else(|| before_open(from, path))
+    }
 }
 
 /// `mknod`, with which `tar --xattrs` makes its files.

@@ -1,11 +1,11 @@
 //! Placeholders, and swapping them for real descriptors.
 //!
-//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of the mount's blank inode,
+//! A placeholder has the number that a real descriptor would. It is an `O_PATH` descriptor of its directory's blank,
 //! so a call that we miss can neither change nor learn anything. Its file stays open in the node until the real
 //! descriptor exists.
 //!
-//! Each has an *anchor*: an `O_PATH` descriptor of the file's directory, at a high number. That keeps the mount busy,
-//! and leads back to it whatever becomes of paths. A call on that number makes the file real, and so finds it free.
+//! Each has an *anchor*: an `O_PATH` descriptor of the file's directory, at a high number. That leads to the file's name,
+//! and keeps a number in hand for the swap. A call on that number makes the file real, and so finds it free.
 
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, fcntl_getfl, openat, seek};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_ring::{BLANK_INO, BLANK_NAME, Directory, FILES};
+use shoal_ring::{BLANK_NAME, Directory, FILES, blank_of};
 
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
@@ -23,7 +23,7 @@ use crate::link::Link;
 use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
 use crate::process::{DESCRIPTORS, Home, Process, home};
-use crate::reopen::reopen;
+use crate::reopen::{Reopened, reopen};
 
 #[derive(Clone, Copy)]
 pub struct Descriptor {
@@ -34,7 +34,7 @@ pub struct Descriptor {
     pub flags: OFlags,
     pub offset: u64,
     dir: Directory,
-    /// The same as `fd` if that has had to stand in for it.
+    /// The same as `fd` if it has had to be given up.
     pub anchor: i32,
 }
 
@@ -119,7 +119,7 @@ impl Process {
         Some(old)
     }
 
-    /// Does all of the file's together, since closing any one would have to end the process's locks on it.
+    /// Does all of the file's together, since closing any one would then have to end the process's locks on it.
     fn make_real(&mut self, at: usize) -> Result<(), Errno> {
         let Some(Descriptor { link, slot, .. }) = self.descriptors[at] else { return Ok(()) };
         for at in 0..self.descriptors.len() {
@@ -141,12 +141,11 @@ impl Process {
         Ok(())
     }
 
-    /// For a process that has no descriptor left. The placeholder becomes the anchor, which frees a number.
-    fn reopen_in_place_of_anchor(&mut self, at: usize, it: Descriptor) -> Result<Fd, Errno> {
-        if it.anchor == it.fd || !it.is_anchored() {
+    /// For a process that has no descriptor left.
+    fn reopen_in_place_of_anchor(&mut self, at: usize, it: Descriptor) -> Result<Reopened, Errno> {
+        if !it.is_anchored() {
             return Err(Errno::MFILE);
         }
-        replace(it.fd, borrow(it.anchor))?;
         self.home.is_placeholder[it.anchor as usize].store(false, SeqCst);
         it.close_anchor();
         let it = *self.descriptors[at].insert(Descriptor { anchor: it.fd, ..it });
@@ -166,7 +165,7 @@ impl Descriptor {
     }
 
     fn close_anchor(&self) {
-        if self.anchor != self.fd && self.is_anchored() {
+        if self.is_anchored() {
             // SAFETY: it is ours, and has been forgotten.
             unsafe { rustix::io::close(self.anchor) }
         }
@@ -174,10 +173,7 @@ impl Descriptor {
 
     /// Likewise for the placeholder.
     fn is_still_ours(&self) -> bool {
-        if self.anchor == self.fd {
-            return self.is_anchored();
-        }
-        let blank = Directory { ino: BLANK_INO, ..self.dir };
+        let blank = Directory { ino: blank_of(self.dir.ino), ..self.dir };
         identify(borrow(self.fd), c"", AtFlags::empty()).is_some_and(|found| found.1 == blank)
     }
 }
@@ -202,7 +198,7 @@ fn replace(fd: i32, by: BorrowedFd) -> Result<(), Errno> {
     dup3(by, &mut place, if closes { DupFlags::CLOEXEC } else { DupFlags::empty() })
 }
 
-fn with_a_spare_descriptor(mut open: impl FnMut() -> Result<Fd, Errno>) -> Result<Fd, Errno> {
+fn with_a_spare_descriptor<T>(mut open: impl FnMut() -> Result<T, Errno>) -> Result<T, Errno> {
     open().or_else(|error| {
         let limit = getrlimit(Resource::Nofile);
         if error != Errno::MFILE
@@ -234,9 +230,8 @@ pub fn real(fd: usize) -> Answer {
     with(fd, |_, _| None)
 }
 
-/// For a call that takes a lock or a lease through `fd`. To swap a placeholder is to close a descriptor of its file,
-/// which would end the process's locks on that. So the file's placeholders go first. It gets no more once it is open.
-pub fn before_lock(fd: usize) -> Answer {
+/// For a call that takes a lease through `fd`. The kernel goes by the file's other descriptors, so those must be real.
+pub fn before_lease(fd: usize) -> Answer {
     real(fd).or_else(|| {
         let fd = (are_any() && fd as i32 >= 0).then(|| borrow(fd as i32))?;
         let (device, file, _) = identify(fd, c"", AtFlags::empty())?;
@@ -245,7 +240,7 @@ pub fn before_lock(fd: usize) -> Answer {
 }
 
 /// `None` if the file has no placeholder.
-pub fn make_file_real(device: u64, ino: u64) -> Option<Result<(), Errno>> {
+fn make_file_real(device: u64, ino: u64) -> Option<Result<(), Errno>> {
     home().filter(|home| home.may_have_ring_to(device))?.with(|process| {
         let mut descriptors = process.descriptors.into_iter();
         let at = descriptors.position(|it| {

@@ -63,15 +63,14 @@ hooks! {
     read __read __read_chk pread pread64 __pread64 __pread_chk __pread64_chk readv preadv preadv64 preadv2 preadv64v2
     writev pwritev pwritev64 pwritev2 pwritev64v2 dprintf vdprintf __dprintf_chk __vdprintf_chk vmsplice
     dup fsync fdatasync syncfs sync_file_range ftruncate ftruncate64 fallocate fallocate64 readahead
-    flock fgetxattr fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
+    flock lockf lockf64 fgetxattr fremovexattr futimes fstatfs fstatfs64 fstatvfs fstatvfs64 fpathconf
     fchdir getdents64 open_by_handle_at tcgetattr tcsetattr tcgetpgrp
     send sendto recv recvfrom getsockname getpeername getsockopt => |a| real(a[0]);
     posix_fallocate posix_fallocate64 posix_fadvise posix_fadvise64 fdopen fdopendir ttyname ttyname_r
         => |a| real(a[0]).and(None);
-    lockf lockf64 => |a| fds::before_lock(a[0]);
     fcntl fcntl64 __fcntl => |a| match a[1] as i32 {
         libc::F_GETFD | libc::F_SETFD => None,
-        libc::F_SETLK | libc::F_SETLKW | libc::F_SETLEASE => fds::before_lock(a[0]),
+        libc::F_SETLEASE => fds::before_lease(a[0]),
         _ => real(a[0]),
     };
     dup2 __dup2 dup3 => |a| fds::before_dup2(a[0], a[1]);
@@ -124,7 +123,7 @@ fn raw_call(args: &Args) -> Answer {
     use libc::*;
     match args[0] as i64 {
         SYS_futex | SYS_gettid | SYS_getrandom | SYS_clock_gettime => None,
-        SYS_fcntl => fds::before_lock(args[1]),
+        SYS_fcntl => fds::before_lease(args[1]),
         SYS_vfork | SYS_clone | SYS_clone3 => start_child(),
         SYS_prctl => confine(args[1]),
         SYS_setuid

@@ -18,7 +18,6 @@ use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_ring::{ADDRESS_XATTR, Clock, Refusal, Shared, VERSION, Writer};
 
 use crate::fd::Fd;
-use crate::memory::Path;
 use crate::place::Place;
 use crate::process::{Home, Process, make_home};
 
@@ -57,8 +56,6 @@ pub struct Link {
     pub device: u64,
     pub shared: &'static Shared,
     pub writer: Writer,
-    /// Where the node has its mount.
-    pub mounted_at: Path,
 }
 
 impl Link {
@@ -123,14 +120,14 @@ pub fn connect_to(place: &Place) {
     let mut address = [0; 512];
     let connected = read_address(place, &mut address).and_then(|address| {
         let mut parts = address.strip_prefix(&VERSION.to_le_bytes())?.splitn(2, |byte| *byte == 0);
-        let (name, (device, mounted_at)) = (parts.next()?, parts.next()?.split_first_chunk()?);
+        let (name, device) = (parts.next()?, parts.next()?.first_chunk()?);
         // An overlay, or any other file system that is stacked on a mount, shows that mount's attributes.
         let home = (u64::from_le_bytes(*device) == place.device).then(make_home)??;
         // The node would take a second ring for a sign that the first is done with.
         if home.is_connecting.swap(true, SeqCst) {
             return Some(());
         }
-        let added = add_link(home, place.device, name, mounted_at);
+        let added = add_link(home, place.device, name);
         home.is_connecting.store(false, SeqCst);
         added
     });
@@ -145,15 +142,14 @@ fn read_address<'a>(place: &Place, room: &'a mut [u8]) -> Option<&'a [u8]> {
     Some(&room[..len])
 }
 
-fn add_link(home: &'static Home, device: u64, name: &[u8], mounted_at: &[u8]) -> Option<()> {
+fn add_link(home: &'static Home, device: u64, name: &[u8]) -> Option<()> {
     // A child of `vfork` gets none, and mustn't tell its parent that there is none to be had.
     if home.with(|process| Some(process.link_to(device).is_some())) != Some(false) {
         return Some(());
     }
     let (at, shared) = (home.with(|process| process.free_link())?, receive(name)?);
     home.with(|process| {
-        let mounted_at = Path::of(&[mounted_at, b"/"])?;
-        process.links[at] = Some(Link { device, shared, writer: Writer::default(), mounted_at });
+        process.links[at] = Some(Link { device, shared, writer: Writer::default() });
         home.devices[at].store(device, SeqCst);
         home.rings[at].store(std::ptr::from_ref(shared).cast_mut(), SeqCst);
         Some(())

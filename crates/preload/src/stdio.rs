@@ -50,7 +50,6 @@ fn write(stream: usize, data: usize, len: usize) -> Answer {
 
 pub fn open(path: usize, mode: usize) -> Answer {
     by_path::or_pass(libc::AT_FDCWD as usize, path, || open_new(path, mode))
-        .or_else(|| by_path::before_open(libc::AT_FDCWD as usize, path))
 }
 
 /// The C library would unwind a cancelled thread through our frames.

@@ -16,11 +16,11 @@ mod writer;
 
 pub use crate::call::{Call, Record, SetTime};
 pub use crate::file::{Cost, File, Maker};
-pub use crate::shared::{Gate, LeaseSlot, Name, Shared, Terms, Wish};
+pub use crate::shared::{Gate, LeaseSlot, Name, Shared, Swap, Terms, Wish};
 pub use crate::writer::{Clock, Directory, Refusal, Writer};
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.
-pub const VERSION: u64 = 3;
+pub const VERSION: u64 = 4;
 
 /// The room for calls, in words of eight bytes. The node applies all that it holds under its mutex.
 pub const RING_WORDS: usize = 32 << 10;
@@ -47,7 +47,11 @@ pub const BEST_IO_SIZE: u32 = 128 << 10;
 /// It is this byte, repeated until the name is longer than any file's, and then the inode's number in 16 hex digits.
 pub const TICKET_PREFIX: [u8; 256] = [b'#'; 256];
 
-/// In every directory of a mount this name, which is also too long for a file, leads to one inode that answers nothing.
-/// A program's placeholders are descriptors of that.
+/// In every directory of a mount this name, which is also too long for a file, leads to an inode that answers nothing.
+/// A program's placeholders are descriptors of such *blanks*.
 pub const BLANK_NAME: [u8; 256] = [b'?'; 256];
-pub const BLANK_INO: u64 = 1 << 63;
+
+/// The number of a directory's blank. No real inode's has either of these bits.
+pub const fn blank_of(dir: u64) -> u64 {
+    dir | 3 << 62
+}

@@ -43,6 +43,8 @@ pub struct Shared {
     pub waiting: AtomicU32,
     /// The number of the node's thread. The kernel clears that if it dies.
     pub keeper: AtomicU32,
+    /// The program's: a [`Swap`], or 0.
+    pub swap: AtomicU32,
     pub leases: [LeaseSlot; LEASES],
     pub words: [AtomicU64; RING_WORDS],
 }
@@ -61,6 +63,21 @@ impl Shared {
     pub fn is_kept(&self) -> bool {
         const THREAD_BITS: u32 = 0x3fff_ffff;
         self.keeper.load(SeqCst) & THREAD_BITS != 0
+    }
+}
+
+/// What the library is doing through the mount, to give a placeholder's number to a real descriptor.
+#[derive(Debug, Clone, Copy)]
+pub enum Swap {
+    Opening,
+    /// The descriptor that it opened, of which the program now has a copy.
+    Closing,
+}
+
+impl Swap {
+    /// `thread` is the number that it has in its own PID namespace.
+    pub fn by(self, thread: u32) -> u32 {
+        thread << 1 | self as u32
     }
 }
 

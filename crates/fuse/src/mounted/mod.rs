@@ -50,7 +50,7 @@ pub struct Mounted {
     warden: Arc<Warden>,
     pub held: Arc<Held>,
     pub linger: Arc<Linger>,
-    rings: Arc<Rings>,
+    pub rings: Arc<Rings>,
     pub terms: Terms,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
     listings: Budgets,

@@ -24,7 +24,7 @@ use crate::convert::{self, ino};
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
-use crate::rings::blank;
+use crate::rings::{blank, is_ticket};
 use crate::setters::{Proof, Setter};
 use crate::{control, locks};
 
@@ -74,8 +74,8 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if blank::is_name(name) {
-            return blank::send(reply);
+        if blank::is_name(name) && !is_ticket(ino(dir)) {
+            return blank::send_entry(reply, dir);
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await,
@@ -91,10 +91,11 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
-        if file == blank::INODE {
-            return reply.error(Errno::EPERM);
-        }
         let asker = Asker::of(request);
+        if blank::is(file) {
+            let may_pass = self.mounted.rings.is_reopening(asker);
+            return if may_pass { blank::send_attr(reply, file) } else { reply.error(Errno::EPERM) };
+        }
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
             None => unless_given_up(asker.thread, fs.get_mode(asker, ino(file))).await.map(|attr| (attr, None)),
@@ -110,7 +111,7 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
-        if file == blank::INODE {
+        if blank::is(file) {
             return reply.error(Errno::EPERM);
         }
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
@@ -215,7 +216,10 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| { fs.close(ino(file), handle); Ok(()) }, |()| { reply.ok(); drop(under_way) });
     }
 
-    fn flush(&self, _: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+        if self.mounted.rings.is_own_close(Asker::of(request)) {
+            return reply.ok();
+        }
         let process = locks::fcntl_owner(file, process);
         // The write-backs before it may not have waited for their commit.
         change!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),

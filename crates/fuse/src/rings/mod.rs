@@ -8,13 +8,12 @@ pub mod blank;
 mod keeper;
 mod memory;
 mod remounts;
+mod swaps;
 mod tickets;
 
 use std::io;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
@@ -39,7 +38,6 @@ const MAX_RINGS_OF_USER: usize = 64;
 pub struct Rings {
     node: Node,
     revoker: Revoker,
-    at: PathBuf,
     listener: Mutex<Option<(Arc<UnixListener>, String)>>,
     programs: Mutex<Vec<Arc<Program>>>,
     /// The user of each, and of those that are yet to map their rings.
@@ -48,21 +46,21 @@ pub struct Rings {
 }
 
 impl Rings {
-    pub fn new(node: Node, revoker: Revoker, at: &Path) -> Arc<Self> {
+    pub fn new(node: Node, revoker: Revoker) -> Arc<Self> {
         let (listener, programs, seats, turns) = Default::default();
-        Arc::new(Self { node, revoker, at: at.to_owned(), listener, programs, seats, turns })
+        Arc::new(Self { node, revoker, listener, programs, seats, turns })
     }
 
-    /// The version (8 bytes), the socket's abstract name, a NUL, our device (8 bytes), and where we are mounted.
+    /// The version (8 bytes), the socket's abstract name, a NUL, and our device (8 bytes).
     pub fn address(self: &Arc<Self>) -> io::Result<Vec<u8>> {
         let (major, minor) = *self.revoker.entrance.device.get().ok_or(io::ErrorKind::NotConnected)?;
-        let (device, at) = (rustix::fs::makedev(major, minor).to_le_bytes(), self.at.as_os_str().as_bytes());
+        let device = rustix::fs::makedev(major, minor).to_le_bytes();
         let mut listener = self.listener.lock();
         let (_, name) = match &mut *listener {
             Some(listening) => listening,
             none => none.insert(self.listen()?),
         };
-        Ok([&VERSION.to_le_bytes(), name.as_bytes(), b"\0", &device, at].concat())
+        Ok([&VERSION.to_le_bytes(), name.as_bytes(), b"\0", &device].concat())
     }
 
     fn listen(self: &Arc<Self>) -> io::Result<(Arc<UnixListener>, String)> {

@@ -1,12 +1,12 @@
 //! Gives a program a real descriptor for a file that it opened through its ring.
 //!
 //! Opening it by name fails once it has been moved, deleted or made read-only. So the program opens `TICKET/x` with
-//! `O_CREAT`, in any directory. We answer the ticket with a directory that doesn't exist, and the making of a file
+//! `O_CREAT`, in the placeholder's blank. We answer the ticket with a directory that doesn't exist, and the making of a file
 //! in that with the old one. The kernel checks no permissions on what it takes to be new, and nobody needs root.
 
 use shoal_format::{Ino, Timestamp};
 use shoal_node::{Attr, Error, FileType, Result};
-use shoal_ring::TICKET_PREFIX;
+use shoal_ring::{TICKET_PREFIX, blank_of};
 
 use super::Rings;
 use crate::owners::Asker;
@@ -14,6 +14,7 @@ use crate::owners::Asker;
 /// Such a directory's number is its file's with this bit, which no real one has.
 const TICKET: u64 = 1 << 63;
 
+/// Also true of a blank.
 pub fn is_ticket(dir: Ino) -> bool {
     dir.0 & TICKET != 0
 }
@@ -21,11 +22,14 @@ pub fn is_ticket(dir: Ino) -> bool {
 impl Rings {
     /// `None` for any lookup that has nothing to do with tickets.
     pub fn look_up_ticket(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Result<Attr>> {
-        if is_ticket(dir) {
-            return Some(Err(Error::NotFound));
+        let takes_tickets = !is_ticket(dir) || blank_of(dir.0) == dir.0;
+        let number = name.strip_prefix(&TICKET_PREFIX).and_then(|digits| str::from_utf8(digits).ok());
+        match number.and_then(|digits| u64::from_str_radix(digits, 16).ok()) {
+            Some(ino) if takes_tickets && self.has_open(asker, Ino(ino)) => {
+                Some(Ok(Self::ticket(asker, Ino(ino | TICKET))))
+            }
+            _ => is_ticket(dir).then_some(Err(Error::NotFound)),
         }
-        let ino = u64::from_str_radix(str::from_utf8(name.strip_prefix(&TICKET_PREFIX)?).ok()?, 16).ok()?;
-        self.has_open(asker, Ino(ino)).then(|| Ok(Self::ticket(asker, Ino(ino | TICKET))))
     }
 
     pub fn ticket(asker: Asker, ino: Ino) -> Attr {
