@@ -16,7 +16,15 @@ Copying a ring outside the mutex wouldn't do: shutting its gate is itself a writ
 The kernel locks the pages and takes them out of the node's mapping, so a thread that is starved there still stopped the node. In two runs it stood still for 6 s, and in one it was fenced.
 The trial is `huge-pages-in-ring`. Now the node keeps one page of each 2 MiB in a pipe. The kernel counts a page's references before it locks any, and gives up. That takes a descriptor for each ring.
 
-**What remains,** by reading alone: a thread that had passed that count before the node took the ring can still lock the first page for a moment, and might be starved just then. It has no trial.
-A ring of several files, each smaller than a huge page, would rule that out.
+**A collapse that began first.** A thread that had passed that count before the node took the ring could still unmap pages, and be starved just then. The count is also read without a lock, so it can be fooled.
+Files smaller than a huge page are no help: a sealed one of 1 MiB was collapsed, and grew to 2.
+
+So the first page of each 2 MiB is now a *guard*, in which nothing is kept, and the node pins the guards before the program has the file. A collapse goes through the pages in order, and counts each one's references again once it has locked and unmapped it.
+So it ends at the guard, whenever it began. Before the seal a program could punch a guard out. That takes the page out of the node's mapping too, so the node looks in its `pagemap` after sealing, and refuses such a ring.
+
+The node pays for the guards, 12 KiB. It frees those of a ring that it refuses. A program that prevents that by a seal of its own costs its user one of the 64 rings, until the mount ends.
+The trial is `collapse-before-the-node`, seen to fail. It shows that the node took a ring in which a collapse could begin, and doesn't starve one at the right moment.
+
+**What remains,** by reading alone. On a machine with several NUMA nodes, a `move_pages` that began before the node mapped the ring could unmap a page likewise. We had no such machine. Mapping every page first would stop it, but would bring S19 back.
 
 The fix also [made the node pay for every ring](bug-S19-rings-at-the-nodes-expense.md).

@@ -16,7 +16,7 @@ mod writer;
 
 pub use crate::call::{Call, Record, SetTime};
 pub use crate::file::{Cost, File, Maker};
-pub use crate::shared::{Gate, LeaseSlot, Name, Shared, Swap, Terms, Wish};
+pub use crate::shared::{Gate, HUGE_PAGE, LeaseSlot, Name, PAGE, Shared, Swap, Terms, Wish};
 pub use crate::writer::{Clock, Directory, Refusal, Writer};
 
 /// Changes with the layout, or with what a call means or costs. Both ends must have the same.

@@ -2,6 +2,7 @@
 //!
 //! The node believes nothing that it reads here. It keeps its own copy of all that it has written.
 
+use std::mem::offset_of;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
@@ -14,9 +15,32 @@ use crate::{Cost, FILES, LEASES, MAX_TAKEN, Maker, RING_WORDS};
 const FILTER_WORDS: usize = MAX_TAKEN / NAMES_IN_A_WORD;
 const NAMES_IN_A_WORD: usize = 4;
 
+/// The first page of each huge page's worth is a *guard*, in which nothing is kept (`fuse/rings/memory.rs`).
+pub const PAGE: usize = 4 << 10;
+pub const HUGE_PAGE: usize = 2 << 20;
+
+/// Two guards lie among the leases, and each spoils up to two places there.
+const PLACES: usize = LEASES + 4;
+const PLACE_OF_LEASE: [u16; LEASES] = {
+    let (mut places, mut lease, mut place) = ([0; _], 0, 0);
+    while lease < LEASES {
+        if has_no_guard(offset_of!(Shared, places) + place * size_of::<LeaseSlot>(), size_of::<LeaseSlot>()) {
+            (places[lease], lease) = (place as u16, lease + 1);
+        }
+        place += 1;
+    }
+    assert!(place <= PLACES && has_no_guard(offset_of!(Shared, words), 8 * RING_WORDS));
+    places
+};
+
+const fn has_no_guard(start: usize, len: usize) -> bool {
+    start % HUGE_PAGE >= PAGE && start % HUGE_PAGE + len <= HUGE_PAGE
+}
+
 /// All zeros is a ring with no leases.
 #[repr(C)]
 pub struct Shared {
+    _guard: [AtomicU64; PAGE / 8],
     /// A [`Gate`].
     pub gate: AtomicU64,
     /// The position up to which the node has read.
@@ -45,7 +69,7 @@ pub struct Shared {
     pub keeper: AtomicU32,
     /// The program's: a [`Swap`], or 0.
     pub swap: AtomicU32,
-    pub leases: [LeaseSlot; LEASES],
+    places: [LeaseSlot; PLACES],
     pub words: [AtomicU64; RING_WORDS],
 }
 
@@ -54,6 +78,10 @@ impl Shared {
     pub fn boxed() -> Box<Self> {
         // SAFETY: it is made of atomic integers alone.
         unsafe { Box::new_zeroed().assume_init() }
+    }
+
+    pub fn lease(&self, slot: usize) -> &LeaseSlot {
+        &self.places[usize::from(PLACE_OF_LEASE[slot])]
     }
 
     pub fn gate(&self) -> Gate {

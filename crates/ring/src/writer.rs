@@ -76,23 +76,23 @@ impl Writer {
 
     fn is_running(&self, shared: &Shared, lease: usize) -> bool {
         let (_, serial) = self.leases[lease];
-        serial != 0 && shared.leases[lease].serial.load(SeqCst) == serial
+        serial != 0 && shared.lease(lease).serial.load(SeqCst) == serial
     }
 
     fn lease_on(&self, shared: &Shared, dir: Directory, name: &[u8]) -> Result<(usize, Terms), Refusal> {
         let slots = [self.last_used].into_iter().chain(0..LEASES);
         let running = slots.filter(|lease| self.leases[*lease].0 == dir && self.is_running(shared, *lease));
-        let mut terms = running.map(|lease| (lease, shared.leases[lease].terms()));
+        let mut terms = running.map(|lease| (lease, shared.lease(lease).terms()));
         terms.find(|(_, terms)| terms.dir == dir.ino && terms.cover(name)).ok_or(Refusal::Mount)
     }
 
     fn vacancy(&self, shared: &Shared, dir: Directory, name: &[u8]) -> Result<(usize, Terms), Refusal> {
         let (lease, terms) = self.lease_on(shared, dir, name)?;
-        if shared.leases[lease].may_be_taken(name) { Err(Refusal::Mount) } else { Ok((lease, terms)) }
+        if shared.lease(lease).may_be_taken(name) { Err(Refusal::Mount) } else { Ok((lease, terms)) }
     }
 
     fn take(&mut self, shared: &Shared, lease: usize, name: &[u8]) {
-        shared.leases[lease].take(name);
+        shared.lease(lease).take(name);
         (self.added[lease], self.last_used) = (self.added[lease] + 1, lease);
     }
 
@@ -210,7 +210,7 @@ impl Writer {
         let (lease, _) = self.lease_on(shared, dir, name)?;
         let is_there = |file: &File| file.dir == dir.ino && file.name.get() == name;
         let found = (0..FILES).find(|slot| self.is_leased(shared, *slot) && is_there(self.file(*slot)));
-        if found.is_none() && shared.leases[lease].may_be_taken(name) {
+        if found.is_none() && shared.lease(lease).may_be_taken(name) {
             return Err(Refusal::Mount);
         }
         check(shared, clock, gate).map(|()| found)
@@ -239,7 +239,7 @@ impl Writer {
         let stale = shared.wishes.iter().filter(|wish| Wish(wish.load(SeqCst)).is_for(dir.ino, name));
         stale.for_each(|wish| wish.store(0, SeqCst));
         // A new lease would be no better, unless this one's filter has filled.
-        let has_room = |(lease, _): (usize, _)| self.added[lease] < shared.leases[lease].room();
+        let has_room = |(lease, _): (usize, _)| self.added[lease] < shared.lease(lease).room();
         if self.lease_on(shared, dir, name).is_ok_and(has_room) {
             return;
         }

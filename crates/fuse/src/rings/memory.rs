@@ -4,26 +4,37 @@
 //! but also any new mapping that can be written. So the program maps the file first. Then we seal it, bring in every
 //! page, and only then look at it.
 //!
+//! No seal keeps it from having the pages gathered into huge ones, which takes them out of our mapping one by one.
+//! The kernel begins with the first of each 2 MiB, and gives up there if that has a use which it can't account for.
+//! So those pages are *guards*: they hold nothing, and lie in a pipe of ours from before the program has the file.
+//!
 //! A page counts against the limits of whoever first touched it, for as long as anybody keeps the file. So the program
-//! must have touched them all.
+//! must have touched all the others, and we take the guards back from a ring that we refuse.
 
-use std::io::{self, IoSlice, PipeReader, Read};
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, PipeReader, Read};
 use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::ptr::null_mut;
 use std::sync::Arc;
 use std::time::Duration;
 
 use memmap2::{Advice, MmapRaw};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
+use rustix::fs::{
+    FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, fstat, ftruncate, memfd_create,
+};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use shoal_env::{Instant, RealHost};
-use shoal_ring::Shared;
+use shoal_ring::{HUGE_PAGE, PAGE, Shared};
 
 /// A program that hasn't mapped its ring by then will find that it can't, and use the mount.
 const TIME_TO_MAP: Duration = Duration::from_secs(5);
+
+/// The kind of error for a program that has made a ring unfit, and sealed in the guards that we paid for.
+pub const KEPT_GUARDS: ErrorKind = ErrorKind::QuotaExceeded;
 
 #[derive(Clone)]
 pub struct Memory {
@@ -43,19 +54,22 @@ impl Deref for Memory {
 impl Memory {
     /// Shares new memory with the other end of `stream`, which can hold this up.
     pub fn share(mut stream: &UnixStream) -> io::Result<Self> {
+        if rustix::param::page_size() != PAGE {
+            return Err(ErrorKind::Unsupported.into());
+        }
         let file = memfd_create("shoal-ring", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         ftruncate(&file, size_of::<Shared>() as u64)?;
         fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
         let mapping = MmapRaw::map_raw(&file)?;
+        let pins = pin_guards(&file, &mapping)?;
         send(stream, &file)?;
         // It says that it is done by ending its half of the stream.
-        stream.set_read_timeout(Some(TIME_TO_MAP))?;
-        let _ = stream.read(&mut [0]);
-        fcntl_add_seals(&file, SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
-        if fstat(&file)?.st_blocks * 512 < size_of::<Shared>() as i64 {
-            return Err(io::Error::other("it has left the ring's pages for us to pay for"));
+        let _ = stream.set_read_timeout(Some(TIME_TO_MAP)).and_then(|()| stream.read(&mut [0]));
+        if let Err(error) = seal(&file, &mapping) {
+            let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let punched = fallocate(&file, how, 0, mapping.len() as u64);
+            return Err(if punched == Err(rustix::io::Errno::PERM) { KEPT_GUARDS.into() } else { error });
         }
-        let pins = pin(&file)?;
         mapping.advise(Advice::PopulateWrite)?;
         // Against swapping, if we may.
         let _ = mapping.lock();
@@ -63,20 +77,47 @@ impl Memory {
     }
 }
 
-/// Keeps the program from having the pages gathered into huge ones, which takes them out of our mapping meanwhile.
-///
-/// The kernel doesn't begin that if one of them has a use that it can't account for. Lying in a pipe is such a use.
-fn pin(file: &OwnedFd) -> io::Result<PipeReader> {
-    const HUGE_PAGE: usize = 2 << 20;
+fn guards() -> impl Iterator<Item = usize> {
+    (0..size_of::<Shared>()).step_by(HUGE_PAGE)
+}
+
+fn pin_guards(file: &OwnedFd, mapping: &MmapRaw) -> io::Result<PipeReader> {
+    // Or we would pay for huge ones. A kernel without them refuses this.
+    let _ = mapping.advise(Advice::NoHugePage);
     let (pins, pipe) = io::pipe()?;
-    for mut at in (0..size_of::<Shared>() as i64).step_by(HUGE_PAGE) {
-        let (from, to) = (file.as_raw_fd(), pipe.as_raw_fd());
+    for guard in guards() {
+        mapping.advise_range(Advice::PopulateWrite, guard, PAGE)?;
+        let (from, mut at, to) = (file.as_raw_fd(), guard as i64, pipe.as_raw_fd());
         // SAFETY: both are open, and the offset outlives the call.
         if unsafe { libc::splice(from, &mut at, to, null_mut(), 1, libc::SPLICE_F_NONBLOCK) } < 0 {
             return Err(io::Error::last_os_error());
         }
     }
     Ok(pins)
+}
+
+/// Only the second look proves anything. The first comes while we can still free the guards.
+fn seal(file: &OwnedFd, mapping: &MmapRaw) -> io::Result<()> {
+    check(file, mapping)?;
+    fcntl_add_seals(file, SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
+    check(file, mapping)
+}
+
+fn check(file: &OwnedFd, mapping: &MmapRaw) -> io::Result<()> {
+    /// In an entry of `pagemap`: the page is there, or the kernel is moving it.
+    const MAPPED: u64 = 3 << 62;
+    if fstat(file)?.st_blocks * 512 < size_of::<Shared>() as i64 {
+        return Err(io::Error::other("it has left the ring's pages for us to pay for"));
+    }
+    // A page that is punched out leaves our mapping, and we have touched none since.
+    let (pages, mut entry) = (File::open("/proc/self/pagemap")?, [0; 8]);
+    for guard in guards() {
+        pages.read_exact_at(&mut entry, ((mapping.as_ptr().addr() + guard) / PAGE * 8) as u64)?;
+        if u64::from_ne_bytes(entry) & MAPPED == 0 {
+            return Err(io::Error::other("it has replaced one of the ring's guards"));
+        }
+    }
+    Ok(())
 }
 
 /// With the time, so that a program whose clock is set apart from ours can tell.

@@ -99,6 +99,10 @@ impl Rings {
         std::thread::Builder::new().name("ring".into()).spawn(move || {
             if let Err(error) = rings.keep(peer.pid, user, stream) {
                 debug!(%error, "a program got no ring");
+                // The library never does that. It costs its user a seat for good, which bounds what we pay.
+                if error.kind() == memory::KEPT_GUARDS {
+                    return;
+                }
             }
             let mut seats = rings.seats.lock();
             let seat = seats.iter().position(|uid| *uid == user.uid).expect("it was given one");

@@ -51,7 +51,7 @@ impl Ring {
             if !ring.shared.is_kept() {
                 return Ok(None);
             }
-            let slot = &ring.shared.leases[lease.slot];
+            let slot = ring.shared.lease(lease.slot);
             // A shared directory is one of many that get a name now and then.
             let room = if lease.is_joint { taken.len() + NAMES_AHEAD } else { MAX_TAKEN };
             slot.offer(&lease.terms, room);
@@ -68,7 +68,7 @@ impl Ring {
         self.with(|state, at| {
             let ring = &mut state.rings.all[at];
             if ring.names.in_slot(wish.slot()).is_some_and(|lease| lease.serial == wish.serial()) {
-                ring.shared.leases[wish.slot()].serial.store(wish.serial(), SeqCst);
+                ring.shared.lease(wish.slot()).serial.store(wish.serial(), SeqCst);
             }
         });
     }

@@ -90,7 +90,7 @@ impl Lessee {
     fn end_names(&mut self, dirs: Directories, is_over: impl Fn(&NameLease) -> bool) {
         for slot in self.names.remove(dirs, is_over) {
             debug_assert!(!self.is_open);
-            self.shared.leases[slot].serial.store(0, SeqCst);
+            self.shared.lease(slot).serial.store(0, SeqCst);
         }
     }
 
@@ -140,7 +140,7 @@ impl Rings {
             ring.end_files(|file| used.clone().any(|keys| file.overlaps(keys)));
             for key @ &Key { ino, kind, .. } in written.clone() {
                 let leases = ring.names.within(ino..=ino).filter(|lease| lease.keys.contains(key));
-                leases.for_each(|lease| ring.shared.leases[lease.slot].take(&key.rest));
+                leases.for_each(|lease| ring.shared.lease(lease.slot).take(&key.rest));
                 // A transaction that changes a directory's names changes nothing else of it but its times and link count.
                 let changes_names = || written.clone().any(|key| (key.ino, key.kind) == (ino, Kind::Entry));
                 ring.end_names(ino..=ino, |_| kind == Kind::Xattr || kind == Kind::Inode && !changes_names());

@@ -93,7 +93,7 @@ fn a_node_that_is_fenced_with_nothing_in_a_ring_joins_again_without_its_leases()
         node.process.relieve();
         cluster.world.sleep(5 * SECOND).await;
         assert_eq!(node.process.count(Mark::Rejoined), 1);
-        assert!(program.shared.leases.iter().all(|lease| lease.serial.load(SeqCst) == 0));
+        assert!((0..shoal_ring::LEASES).all(|slot| program.shared.lease(slot).serial.load(SeqCst) == 0));
         assert_eq!(program.call(new_file(dir, "taken")).await, Err(Error::Exists));
     });
 }
