@@ -13,7 +13,11 @@ A filter also outlasts `exec`, so the library now stands aside if it starts unde
 
 **Cost.** A call still takes a few KiB of the program's stack, for a path. Every program reads `/proc/self/status` as it starts, and one in a sandbox is no faster than on the mount.
 
-**What remains.** A filter that root has set without that flag, as for a container, can't be told from a harsh one. It must allow `statx`, `setxattr` and the library's other calls, or refuse them without killing. The trial `run-under-roots-filter` shows that.
-Standing aside under any filter would mend it, and end `shoal run` in containers.
+**A filter of root's** comes without that flag, and a container's can't be told from a harsh one (`run-under-roots-filter`, seen to fail). Standing aside under all would end `shoal run` in containers.
+So the library now stands aside under any filter that hasn't been tried. `shoal run` tries its own, in a process that makes each of the library's calls and may die of that, and passes on how many there were.
+A filter that is added later makes the number differ. Nor does the library make any call before it has looked, as it did for another library's constructor.
+
+`run-tries-its-filters` checks that a harmless filter keeps the ring. It also traces a program with and without the library, so the list of calls can't fall behind.
+That costs a process at each start under a filter. A bare `LD_PRELOAD` under one is no faster than the mount, and `shoal run` itself must be allowed to start a process there.
 
 An independent check read the fix and ran its trials again. It tried no new case.

@@ -61,4 +61,4 @@ What is now refused:
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.
   A Python `Mount` must be opened again after a remount.
-- **Rings.** A node needs its own `pagemap` in `/proc` to lend any. `shoal run` stands aside under an overlay, in a directory that the program may not list, and in a sandbox with seccomp and no new privileges.
+- **Rings.** A node needs its own `pagemap` in `/proc` to lend any. `shoal run` stands aside under an overlay, in a directory that the program may not list, and under a seccomp filter that it hasn't tried: in a sandbox, or with a bare `LD_PRELOAD`.

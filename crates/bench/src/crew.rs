@@ -48,7 +48,7 @@ impl<M: DeserializeOwned + Send + 'static> Crew<M> {
         let ((sender, inbox), mut command) = (mpsc::channel(), Command::new(std::env::current_exe()?));
         command.args(["bench", subcommand]).stdin(Stdio::piped()).stdout(Stdio::piped());
         if via == Via::Preload {
-            command.env("LD_PRELOAD", shoal_cluster::preload_list()?);
+            command.envs(shoal_cluster::preload_variables()?);
         }
         let (workers, replaced, dismissed) = Default::default();
         let mut crew = Self { command, workers, replaced, sender, inbox, dismissed };

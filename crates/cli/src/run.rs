@@ -20,8 +20,7 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<()> {
         let (program, arguments) = self.command.split_first().expect("it is required");
-        let error =
-            Command::new(program).args(arguments).env("LD_PRELOAD", shoal_cluster::preload_list()?).exec();
+        let error = Command::new(program).args(arguments).envs(shoal_cluster::preload_variables()?).exec();
         // As a shell does.
         let code = if error.kind() == ErrorKind::NotFound { 127 } else { 126 };
         Err(Exit::with(code, format!("can't run {}: {error}", program.display())))

@@ -43,7 +43,7 @@ use serde::Serialize;
 use shoal_env::Threads;
 use shoal_format::status::Status;
 
-pub use crate::preload::preload_list;
+pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
 pub use check::{check, check_with};
 pub use config::{Config, status};

@@ -16,7 +16,7 @@ use crate::fd::Fd;
 use crate::link::{Link, Machine, connect_to};
 use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
-use crate::process::{Process, home, is_off};
+use crate::process::{Process, home, is_off, may_make_files};
 
 /// Those that a placeholder can stand for.
 const PLAIN: OFlags = OFlags::RWMODE
@@ -152,7 +152,7 @@ fn plain(flags: usize) -> Option<OFlags> {
 
 /// Where a file is about to be made, if that may be on a mount that gives rings.
 pub fn place_for_new<'a>(from: usize, path: usize) -> Option<Place<'a>> {
-    if is_off() { None } else { Place::find(from as i32, memory::string(path)?) }
+    if may_make_files() { Place::find(from as i32, memory::string(path)?) } else { None }
 }
 
 pub fn open(from: usize, path: usize, flags: usize, mode: usize) -> Answer {
@@ -189,9 +189,12 @@ pub fn make(from: usize, path: usize, mode: usize) -> Answer {
 /// `mkstemp`. The C library's own would open the file without passing us.
 pub fn make_temporary(template: usize, flags: usize) -> Answer {
     const LETTERS: &[u8] = b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
-    let flags = plain(flags)? & !OFlags::RWMODE | OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
+    let flags = plain(flags).filter(|_| may_make_files())? & !OFlags::RWMODE
+        | OFlags::RDWR
+        | OFlags::CREATE
+        | OFlags::EXCL;
     let (stem, mut random) = (memory::string(template)?.strip_suffix(b"XXXXXX")?, [0; 6]);
-    getrandom(&mut random, GetRandomFlags::NONBLOCK).ok().filter(|_| !is_off())?;
+    getrandom(&mut random, GetRandomFlags::NONBLOCK).ok()?;
     let ending = random.map(|byte| LETTERS[usize::from(byte) % LETTERS.len()]);
     let path = Path::of(&[stem, &ending])?;
     let fd =

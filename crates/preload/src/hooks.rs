@@ -157,9 +157,11 @@ extern "C" fn before_fork() {
 
 /// Looking a function up takes locks and memory, which a signal's handler or a child of `vfork` can't have.
 extern "C" fn start() {
+    confinement::rehearse_if_asked();
     if confinement::is_inherited() {
         process::turn_off();
     }
+    process::note_start();
     // SAFETY: every thread has an `errno`, and the handler is a plain function.
     unsafe {
         let errno = *libc::__errno_location();

@@ -29,6 +29,8 @@ pub const DESCRIPTORS: usize = 4096;
 static HOME: AtomicPtr<Home> = AtomicPtr::new(null_mut());
 /// Its children inherit this, as they do what it stands for.
 static IS_OFF: AtomicBool = AtomicBool::new(false);
+/// Other libraries are started before ours, and may make calls before we know whether the process is confined.
+static HAS_STARTED: AtomicBool = AtomicBool::new(false);
 /// A child may be running in our memory. Until then no call need ask the kernel whose it is.
 static MAY_BE_SHARED: AtomicBool = AtomicBool::new(false);
 
@@ -149,6 +151,14 @@ pub fn share_memory() {
 
 pub fn is_off() -> bool {
     IS_OFF.load(SeqCst)
+}
+
+pub fn note_start() {
+    HAS_STARTED.store(true, SeqCst);
+}
+
+pub fn may_make_files() -> bool {
+    HAS_STARTED.load(SeqCst) && !is_off()
 }
 
 /// For a process that changes who it is, or confines itself. One thread may do that alone, and a lease is for all.

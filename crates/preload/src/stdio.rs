@@ -12,7 +12,7 @@ use rustix::fs::OFlags;
 use rustix::mm::{Advice, MprotectFlags, madvise, mprotect};
 
 use crate::entry::{Answer, Hook, find, hook};
-use crate::process::home;
+use crate::process::{home, may_make_files};
 use crate::{by_descriptor, by_path, descriptors, memory};
 
 /// Where a `FILE` has these. Programs have them compiled in, so they can't move.
@@ -78,7 +78,8 @@ fn open_new(path: usize, mode: usize) -> Answer {
                 _ => None,
             },
         );
-    let flags = flags.filter(|_| letters.len() <= 3 && memory::string(path) != Some(b"/dev/null"))?;
+    let flags = flags.filter(|_| letters.len() <= 3 && may_make_files())?;
+    memory::string(path).filter(|path| *path != b"/dev/null")?;
     let place = by_path::place_for_new(libc::AT_FDCWD as usize, path)?;
     // A stream comes first, since there is no going back once the file has been made.
     let null_mode = if flags.contains(OFlags::CLOEXEC) { c"we" } else { c"w" };

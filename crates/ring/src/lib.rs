@@ -55,3 +55,9 @@ pub const BLANK_NAME: [u8; 256] = [b'?'; 256];
 pub const fn blank_of(dir: u64) -> u64 {
     dir | 3 << 62
 }
+
+/// With the first in its environment a process only makes each system call of the library's, and exits with that code.
+/// The second has the number of seccomp filters under which one has done so (`preload/confinement.rs`).
+pub const REHEARSAL_VARIABLE: &std::ffi::CStr = c"SHOAL_RUN_REHEARSAL";
+pub const REHEARSAL_CODE: i32 = 83;
+pub const TRIED_FILTERS_VARIABLE: &std::ffi::CStr = c"SHOAL_RUN_TRIED_FILTERS";
