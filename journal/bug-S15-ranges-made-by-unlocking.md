@@ -10,6 +10,6 @@ Ranges count against the user who took their owner's first. A user may have the 
 
 **Tests.** The trial, and a unit test of the shares. By hand, three users and root took all 589,824 ranges, and the node outlasted a failover.
 
-**Cost.** A hello can be a little over twice as long. Somebody with twenty user numbers can still use up what users other than root share.
+**Cost.** A hello can be a little over twice as long. Twenty users together can still use up what all but root share. [One with many ids](bug-S17-all-the-opens.md) counts once.
 
 An independent check only read the fix, and found no fault.

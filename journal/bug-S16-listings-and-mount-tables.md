@@ -11,4 +11,4 @@ A table of mounts is read a line at a time, and refused once that user's tables 
 
 **Cost.** For a user beyond 128 MiB, a `seekdir` back among names that have changed is refused sooner. A caller with a table beyond its budget can't search or tag in bulk, and gets no lease on a ring.
 
-An independent check read the fix. A budget is for one user id, so somebody who has a range of them in `/etc/subuid` has as many budgets; that wasn't run.
+An independent check read the fix. It found that somebody with a range of user ids had as many budgets, which is [mended too](bug-S17-all-the-opens.md).

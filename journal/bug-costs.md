@@ -57,7 +57,7 @@ What is now refused:
 - **Disks.** Restoring a backup needs `--accept-rollback`. After the first store moves, added disks must be named once.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
-- **Calls.** An append through `io_uring` can get `EAGAIN` after another node's. `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user.
+- **Calls.** An append through `io_uring` can get `EAGAIN` after another node's. `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.
   A Python `Mount` must be opened again after a remount.

@@ -6,6 +6,7 @@
 //! It caches no file data except for mappings (`revoker`), so reads and writes are coherent across
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
 
+mod accounts;
 mod appenders;
 mod attach;
 mod background;

@@ -33,7 +33,7 @@ pub struct Entry {
 
 /// `process` is a number, or `self`. Mounts that aren't beneath its root are left out.
 pub fn read(process: impl std::fmt::Display) -> io::Result<Vec<Entry>> {
-    let budget = BUDGETS.of(user_of(&process)?);
+    let budget = BUDGETS.of(crate::accounts::of(user_of(&process)?, &process));
     let mut text = BufReader::new(File::open(format!("/proc/{process}/mountinfo"))?);
     let (mut table, mut length) = (Vec::new(), 0);
     loop {

@@ -19,6 +19,11 @@ impl Asker {
         Self { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid(), thread: request.pid() }
     }
 
+    /// The user whose budgets it draws on.
+    pub fn account(self) -> u32 {
+        crate::accounts::of(self.uid, self.thread)
+    }
+
     /// As a search judges it. The kernel checks nothing there, so one that we can't see is refused.
     pub fn caller(self) -> Result<Caller> {
         const UNSEEN: Error =

@@ -1,46 +1,67 @@
-//! Who has which files open for reading, so that a user who fills the list of them (`open_files`) is the only one refused.
+//! Who has what open, so that a user who opens too much is the only one refused.
 //!
-//! Beyond the list's bound there is a reserve, for users who have few.
+//! Every handle holds memory of ours. Files that are open for reading are also in a list with a bound (`open_files`).
+//! Beyond that there is a reserve, for users who have few.
 
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use shoal_format::Ino;
 
-#[derive(Default)]
-pub struct Shares(Mutex<Readers>);
+/// Of all kinds, for each user but root.
+const MOST_HANDLES: usize = 1 << 18;
 
 #[derive(Default)]
-struct Readers {
-    of_handles: HashMap<u64, u32>,
-    /// How many handles each user has of each file.
-    of_users: HashMap<u32, HashMap<Ino, u32>>,
+pub struct Shares(Mutex<Tables>);
+
+#[derive(Default)]
+struct Tables {
+    /// Each one's user, and its file if it can read that.
+    of_handles: HashMap<u64, (u32, Option<Ino>)>,
+    of_users: HashMap<u32, Share>,
+}
+
+#[derive(Default)]
+struct Share {
+    handles: usize,
+    /// How many of them can read each file.
+    read: HashMap<Ino, u32>,
 }
 
 impl Shares {
-    pub fn add(&self, uid: u32, ino: Ino, handle: u64) {
-        let mut readers = self.0.lock();
-        readers.of_handles.insert(handle, uid);
-        *readers.of_users.entry(uid).or_default().entry(ino).or_default() += 1;
+    pub fn add(&self, uid: u32, read: Option<Ino>, handle: u64) {
+        let Tables { of_handles, of_users } = &mut *self.0.lock();
+        of_handles.insert(handle, (uid, read));
+        let share = of_users.entry(uid).or_default();
+        share.handles += 1;
+        read.inspect(|ino| *share.read.entry(*ino).or_default() += 1);
     }
 
-    pub fn remove(&self, ino: Ino, handle: u64) {
-        let Readers { of_handles, of_users } = &mut *self.0.lock();
-        let Some(uid) = of_handles.remove(&handle) else { return };
-        let files = of_users.get_mut(&uid).expect("it has this handle");
-        if *files.entry(ino).and_modify(|handles| *handles -= 1).or_default() == 0 {
-            files.remove(&ino);
+    pub fn remove(&self, handle: u64) {
+        let Tables { of_handles, of_users } = &mut *self.0.lock();
+        let Some((uid, read)) = of_handles.remove(&handle) else { return };
+        let share = of_users.get_mut(&uid).expect("it has this handle");
+        share.handles -= 1;
+        if let Some(ino) = read
+            && *share.read.entry(ino).and_modify(|handles| *handles -= 1).or_default() == 0
+        {
+            share.read.remove(&ino);
         }
-        if files.is_empty() {
+        if share.handles == 0 {
             of_users.remove(&uid);
         }
+    }
+
+    /// Only the opens that are under way can overstep the bound.
+    pub fn may_open(&self, uid: u32) -> bool {
+        uid == 0 || self.0.lock().of_users.get(&uid).is_none_or(|share| share.handles < MOST_HANDLES)
     }
 
     /// Whether this user may add to a list that has `listed` files, and is full at `bound`.
     ///
     /// Each may have a quarter of what is left of the reserve, so it takes dozens to use that up. Root has some even then.
     pub fn may_use_reserve(&self, uid: u32, listed: usize, bound: usize) -> bool {
-        let own = self.0.lock().of_users.get(&uid).map_or(0, HashMap::len);
+        let own = self.0.lock().of_users.get(&uid).map_or(0, |share| share.read.len());
         let left = (bound + bound / 2).saturating_sub(listed);
         own < left / 4 || uid == 0 && own < bound / 4
     }
@@ -56,7 +77,7 @@ mod tests {
         let mut fill = |uid| {
             let before = listed;
             while listed < bound || shares.may_use_reserve(uid, listed, bound) {
-                shares.add(uid, Ino(listed as u64), listed as u64);
+                shares.add(uid, Some(Ino(listed as u64)), listed as u64);
                 listed += 1;
             }
             listed - before
@@ -66,7 +87,7 @@ mod tests {
         (10..1000).for_each(|uid| _ = fill(uid));
         assert_eq!(fill(0), bound / 4);
         assert!(listed < 2 * bound);
-        (0..listed as u64).for_each(|handle| shares.remove(Ino(handle), handle));
+        (0..listed as u64).for_each(|handle| shares.remove(handle));
         assert!(shares.0.lock().of_users.is_empty());
     }
 }

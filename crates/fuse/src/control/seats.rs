@@ -19,7 +19,7 @@ pub struct Seat(Seats, u32);
 
 impl Seats {
     pub fn take(&self, asker: Asker) -> Result<Seat, Error> {
-        let uid = asker.uid;
+        let uid = asker.account();
         let mut taken = self.0.lock();
         let count = taken.entry(uid).or_default();
         if *count >= SEATS && !asker.is_root() {

@@ -72,8 +72,8 @@ impl Mounted {
         }
         if reads {
             self.revoker.setters.add_reader(ino);
-            self.shares.add(uid, ino, handle.0);
         }
+        self.shares.add(uid, reads.then_some(ino), handle.0);
         (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
     }
 
@@ -82,19 +82,20 @@ impl Mounted {
         let may_use_reserve = |listed, bound| self.shares.may_use_reserve(uid, listed, bound);
         let has_room = flags & libc::O_ACCMODE == libc::O_WRONLY
             || self.revoker.open_files.has_room(ino, || self.node.lease().1, may_use_reserve);
-        if has_room { Ok(()) } else { Err(Error::TooManyOpen) }
+        if has_room && self.shares.may_open(uid) { Ok(()) } else { Err(Error::TooManyOpen) }
     }
 
     pub async fn create_unnamed(&self, asker: Asker, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
-        self.check_room(new.owner.uid, None, flags)?;
+        self.check_room(asker.account(), None, flags)?;
         self.node.create_unnamed_as(&self.actor(asker, [dir]), dir, new).await
     }
 
     pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
-        self.check_room(asker.uid, Some(ino), flags)?;
+        let account = asker.account();
+        self.check_room(account, Some(ino), flags)?;
         self.node.open(ino).await?;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
-        let (FileHandle(handle), needs_recount) = self.new_handle(asker.uid, ino, flags);
+        let (FileHandle(handle), needs_recount) = self.new_handle(account, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
@@ -137,11 +138,11 @@ impl Mounted {
         self.use_handle(ino, handle);
         if reads {
             self.revoker.open_files.remove_reader(ino);
-            self.shares.remove(ino, handle.0 & !KEEPS_PAGES);
             if !self.revoker.open_files.has_readers(ino) {
                 self.revoker.page_readers.forget(ino);
             }
         }
+        self.shares.remove(handle.0 & !KEEPS_PAGES);
         self.node.close(ino);
     }
 
@@ -165,7 +166,7 @@ impl Mounted {
         new: New<'_>,
         flags: i32,
     ) -> Result<Attr> {
-        self.check_room(new.owner.uid, None, flags)?;
+        self.check_room(asker.account(), None, flags)?;
         if is_ticket(dir) {
             return Box::pin(self.rings.redeem(asker, dir)).await;
         }
@@ -202,15 +203,18 @@ impl Mounted {
         })
     }
 
-    pub fn open_dir(&self, uid: u32) -> FileHandle {
-        let handle = FileHandle(self.next_handle());
+    pub fn open_dir(&self, uid: u32) -> Result<FileHandle> {
+        let handle =
+            self.shares.may_open(uid).then(|| FileHandle(self.next_handle())).ok_or(Error::TooManyOpen)?;
+        self.shares.add(uid, None, handle.0);
         let (listing, conversation) = (Listing::new(self.listings.of(uid)), Conversation::default());
         self.dirs.lock().insert(handle.0, Arc::new(OpenDir { listing, conversation }.into()));
-        handle
+        Ok(handle)
     }
 
     pub fn close_dir(&self, handle: FileHandle) {
         self.dirs.lock().remove(&handle.0);
+        self.shares.remove(handle.0);
     }
 
     pub fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {

@@ -57,8 +57,8 @@ impl Mounted {
     }
 
     /// No other node can change such a file yet.
-    pub fn created_unnamed(&self, reply: ReplyCreate, attr: &Attr, flags: i32) {
-        let (handle, _) = self.new_handle(attr.uid, attr.ino, flags);
+    pub fn created_unnamed(&self, reply: ReplyCreate, account: u32, attr: &Attr, flags: i32) {
+        let (handle, _) = self.new_handle(account, attr.ino, flags);
         self.created_as(reply, attr, &convert::attr(attr), (handle, flags));
     }
 

@@ -157,7 +157,7 @@ impl Filesystem for Requests {
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
         change!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
-            |attr| fs.created(reply, setter, asker.uid, attr, flags).await);
+            |attr| fs.created(reply, setter, asker.account(), attr, flags).await);
     }
 
     fn tmpfile(
@@ -167,7 +167,7 @@ impl Filesystem for Requests {
         let (asker, new) = (Asker::of(request), convert::new(FileType::RegularFile, mode, umask, owner));
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.create_unnamed(asker, ino(dir), new, flags).await,
-            |attr| fs.created_unnamed(reply, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
+            |attr| fs.created_unnamed(reply, asker.account(), &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -244,7 +244,7 @@ impl Filesystem for Requests {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let lock = locks::lock(locks::fcntl_owner(file, owner), pid, start..=end, kind);
-        let (by, wait) = ((Asker::of(request).uid, by), wait.then(|| request.request_id()));
+        let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
@@ -254,7 +254,7 @@ impl Filesystem for Requests {
         wait: bool, reply: ReplyEmpty,
     ) {
         let lock = locks::lock(locks::flock_owner(file, by), pid, 0..=i64::MAX as u64, kind);
-        let (by, wait) = ((Asker::of(request).uid, by), wait.then(|| request.request_id()));
+        let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
         answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
     }
@@ -333,7 +333,10 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(self.mounted.open_dir(Asker::of(request).uid), FopenFlags::empty());
+        match self.mounted.open_dir(Asker::of(request).account()) {
+            Ok(handle) => reply.opened(handle, FopenFlags::empty()),
+            Err(error) => reply.error(convert::errno(&error)),
+        }
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

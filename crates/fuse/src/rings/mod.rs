@@ -89,9 +89,10 @@ impl Rings {
         if !Thread(peer.pid.as_raw_nonzero().get() as u32).is_in_our_namespace() {
             return Err(io::Error::other("it has other numbers for users than ours"));
         }
+        let account = crate::accounts::of(user.uid, peer.pid.as_raw_nonzero());
         let mut seats = self.seats.lock();
         if seats.len() >= MAX_RINGS
-            || seats.iter().filter(|uid| **uid == user.uid).count() >= MAX_RINGS_OF_USER
+            || seats.iter().filter(|uid| **uid == account).count() >= MAX_RINGS_OF_USER
         {
             return Err(io::Error::other("there are too many"));
         }
@@ -105,10 +106,10 @@ impl Rings {
                 }
             }
             let mut seats = rings.seats.lock();
-            let seat = seats.iter().position(|uid| *uid == user.uid).expect("it was given one");
+            let seat = seats.iter().position(|uid| *uid == account).expect("it was given one");
             seats.swap_remove(seat);
         })?;
-        seats.push(user.uid);
+        seats.push(account);
         Ok(())
     }
 
