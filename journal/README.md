@@ -180,7 +180,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L26](bug-L26-give-up-grows.md): `shoal give-up` also took keys that were found while it asked
 - [L27](bug-L27-shard-end.md): a helping server's bad `Shard::end` made every leader panic
 - [L28](bug-L28-unnamed-files-behind-a-fence.md): a node that was paused, fenced and back lost its open files that had no name
-- [L29](bug-L29-failed-unlink-keeps-the-reserve.md): a failed unlink of a file with megabytes of tags keeps other nodes from deleting
+- [L29](bug-L29-failed-unlink-keeps-the-reserve.md): a failed unlink of a file with megabytes of tags kept other nodes from deleting
 - [L30](bug-L30-disk-of-an-abandoned-past.md): the disk from before a restore was served again
 - [L31](bug-L31-renamed-over-a-mount.md): the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
 - [L32](bug-L32-up-at-a-new-address.md): when `shoal up` moved its stores, the fixes of L21 and L22 went wrong

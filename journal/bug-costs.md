@@ -39,6 +39,8 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
   A volume of format 7 opens, and its first leader relabels it. An older build can't open it then, nor a store's directory that this build has used.
 - **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
+- **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
+  A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
 - **Settings and files.** `kernel_cache_time` is gone and `backlog_state_bytes` is new. A server needs a writable `--state-dir`. `D/seen` and `D/lock` are new, and `cluster.toml` has one more optional field.
 
 ## Availability
@@ -53,7 +55,7 @@ What waits longer:
 
 What is now refused:
 
-- **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. Deleting much from a full volume while merging or compaction is held gives `ENOSPC` until it is released.
+- **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`. After the first store moves, added disks must be named once.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.

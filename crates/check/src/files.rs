@@ -8,7 +8,7 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_NAME, SECTOR, SPAN_BYTES};
-use shoal_format::tag::XATTR_PREFIX;
+use shoal_format::tag::{NAMELESS_XATTR, XATTR_PREFIX};
 use shoal_format::{Extent, Ino, Key, Kind, Ledger, Malformed, Ptr, Tag};
 use smallvec::SmallVec;
 
@@ -146,9 +146,18 @@ impl File {
         let (ino, Tally { problems, totals, balance, tag }) = (self.ino, tally);
         demand!(problems, !is_repeat, Inode, "inode {ino} has the attribute {} twice", name.escape_ascii());
         match name.strip_prefix(XATTR_PREFIX).map(|key| Tag::spell(key, value, tag)) {
-            Some(Ok(())) if self.live().is_some() => {
-                totals.tags += 1;
+            Some(Ok(())) if self.inode.as_ref().is_some_and(Inode::is_indexed) => {
+                totals.tags += u64::from(self.live().is_some());
                 balance.add(&Fact::Tag { ino, tag }, -1);
+            }
+            None if name == NAMELESS_XATTR => {
+                demand!(
+                    problems,
+                    self.live().is_none(),
+                    Tag,
+                    "inode {ino} has a name, but is marked as having none"
+                );
+                balance.add(&Fact::Tag { ino, tag: Tag::NAMELESS.as_bytes() }, -1);
             }
             Some(Err(why)) => {
                 found!(problems, Tag, "{} of inode {ino} can't be indexed: {why}", name.escape_ascii())

@@ -78,7 +78,9 @@ fn decode<'k>(
     list: &mut Vec<(Ino, Change)>,
 ) -> Result<&'k [u8], Malformed> {
     let (tag, last) = postings::decode_key(key)?;
-    Tag::vet(tag).map_err(|_| Malformed("tag"))?;
+    if tag != Tag::NAMELESS.as_bytes() {
+        Tag::vet(tag).map_err(|_| Malformed("tag"))?;
+    }
     postings::decode(last, value.ok_or(Malformed("list: a tombstone"))?, list)?;
     Ok(tag)
 }

@@ -132,6 +132,8 @@ pub enum Mark {
     /// A standby did, from its copy of the leader's state.
     SearchAnsweredByStandby,
     VolumeFull,
+    /// A node gave back what it had of the reserve.
+    ReserveReturned,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.
     Unbalanced,

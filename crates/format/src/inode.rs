@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, Malformed};
+use crate::tag::NAMELESS_XATTR;
 use crate::{Ino, Timestamp};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
@@ -28,7 +29,7 @@ pub struct Inode {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// Zero once the last name is gone: the file then has an orphan item, and is in no index.
+    /// Zero once the last name is gone: the file then has an orphan item, and no search finds it.
     /// A directory's is 2 and its subdirectories, less those counted in its stamps.
     pub nlink: u32,
     pub rdev: u32,
@@ -150,6 +151,11 @@ impl Inode {
 
     pub fn is_dir(&self) -> bool {
         self.file_type == FileType::Directory
+    }
+
+    /// Whether its tags are in the index.
+    pub fn is_indexed(&self) -> bool {
+        self.nlink > 0 || self.xattrs.get(NAMELESS_XATTR).is_some()
     }
 
     pub fn encode(&self) -> Vec<u8> {

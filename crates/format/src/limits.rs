@@ -1,7 +1,7 @@
 //! The limits that are part of the format. Those that can be tuned are in [`crate::Settings`].
 
 /// The version of everything on the disk. A volume with a later one is refused.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 /// The oldest that can still be read. Its first leader relabels it, since no older program could then follow.
 pub const OLDEST_FORMAT: u32 = 7;
 

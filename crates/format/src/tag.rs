@@ -19,6 +19,10 @@ use crate::limits::{MAX_NAME, MAX_TAG_VALUE};
 /// The extended attributes whose names start with this are tags.
 pub const XATTR_PREFIX: &[u8] = b"user.tag.";
 
+/// A file has this attribute, in its inode, if it had too many tags to take out of the index along with its last name.
+/// No program can see or set it. It stands for [`Tag::NAMELESS`].
+pub const NAMELESS_XATTR: &[u8] = b"nameless";
+
 /// What a rank starts with.
 pub(crate) const RANKED: [u8; 2] = [0, 1];
 const RANK_BYTES: usize = 6;
@@ -38,6 +42,10 @@ pub enum BadTag {
 pub struct Tag(Bytes);
 
 impl Tag {
+    /// Marks a file that searches must leave out, whatever other tags it still has. Its key is empty, so it
+    /// sorts first, and no query can name it.
+    pub const NAMELESS: Self = Self(Bytes::from_static(&[0, 0, 0]));
+
     pub fn new(key: &[u8], value: &[u8]) -> Result<Self, BadTag> {
         let mut bytes = Vec::with_capacity(key.len() + value.len() + 3);
         Self::spell(key, value, &mut bytes)?;
@@ -84,7 +92,8 @@ impl Tag {
 
     /// The tag that an extended attribute stands for, or `None` if it is an ordinary attribute.
     pub fn of_xattr(name: &[u8], value: &[u8]) -> Option<Result<Self, BadTag>> {
-        name.strip_prefix(XATTR_PREFIX).map(|key| Self::new(key, value))
+        let nameless = || (name == NAMELESS_XATTR).then_some(Ok(Self::NAMELESS));
+        name.strip_prefix(XATTR_PREFIX).map(|key| Self::new(key, value)).or_else(nameless)
     }
 
     /// The bytes by which the index sorts.

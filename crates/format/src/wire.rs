@@ -380,9 +380,9 @@ impl ToNode {
                 Reply::Matched(Matched { inos, trails, .. }) => {
                     inos.is_sorted_by(|a, b| a < b) && [0, inos.len()].contains(&trails.len())
                 }
-                Reply::Snapshot { sources, .. } => {
-                    sources.iter().all(|tag| tag.recent.is_sorted_by(|a, b| a.0 < b.0))
-                }
+                Reply::Snapshot { sources, .. } => sources.iter().all(|tag| {
+                    tag.recent.is_sorted_by(|a, b| a.0 < b.0) && tag.origins.len() == tag.bodies.len()
+                }),
                 _ => true,
             },
             ToNode::LocksMoved | ToNode::Pong => true,
@@ -413,6 +413,9 @@ pub enum Call {
     Commit(Commit, Vec<Progress>, DirectoryChanges),
     /// [`Reply::Space`] or [`Reply::Full`].
     Space(SpaceCall),
+    /// Gives back space that is unused, if there have been just so many grants for each purpose. So a call that is sent
+    /// again can't take the same space out of a later grant. [`Reply::Done`].
+    ReturnSpace { space: ExtentSet, heard: [u64; 3] },
     /// Answered by a [`Grant`] with `fresh` set, or by [`Reply::Inodes`] if the locks are spread.
     Inodes { count: u64 },
     /// To a lock server, for numbers that were given under the same map. Answered by a [`Grant`] with `fresh` set, or by
@@ -675,11 +678,17 @@ pub enum Sought {
     Stretch(Range<Position>),
 }
 
+/// Which sorted file a body is of: its first and last commits, and its tier. A file that takes another's place differs in one of those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin(pub CommitNo, pub CommitNo, pub u8);
+
 /// All the index entries that were [`Sought`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sources {
     /// For each body that may hold some, the parts that may, in order. The oldest body is first.
     pub bodies: Vec<Vec<Part>>,
+    /// One for each of those.
+    pub origins: Vec<Origin>,
     /// Those that the server found in chunks, summed and in inode order.
     pub recent: Vec<(Ino, Change)>,
 }

@@ -297,9 +297,12 @@ impl State {
             (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
                 self.size_announced(ino, id, &reply)
             }
-            (ToServer::Call { call: Call::Announce(_, Notice::Shorter), .. }, _) => {
-                self.signals.progress.raise()
-            }
+            (
+                ToServer::Call {
+                    call: Call::Announce(_, Notice::Shorter) | Call::ReturnSpace { .. }, ..
+                },
+                _,
+            ) => self.signals.progress.raise(),
             (ToServer::Call { call: Call::FileLock(call), .. }, Reply::Done) => self.file_locks.apply(&call),
             _ => {}
         }

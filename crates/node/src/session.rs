@@ -311,6 +311,7 @@ pub async fn keep_house(core: Arc<Core>) {
                 }
                 if state.link.is_connected() && state.ending.is_none() {
                     drop(state.heartbeat());
+                    state.return_idle_reserve();
                 }
                 state.shed_locks();
             });

@@ -68,7 +68,7 @@ impl Stream {
     }
 
     /// Takes more entries of an exact tag. [`Stream::skip_to`] must follow, unless nothing is passed yet.
-    pub fn add(&mut self, Sources { bodies, recent }: Sources) {
+    pub fn add(&mut self, Sources { bodies, recent, .. }: Sources) {
         let Feed::Tag(tag) = &self.feed else { unreachable!("a sweep has all its sources from the start") };
         let bodies = bodies.into_iter().map(|parts| Lists::new(&self.volume, parts, Scope::Tag(tag.clone())));
         self.bodies.extend(bodies.chain([Lists::of_entries(&self.volume, recent)]));

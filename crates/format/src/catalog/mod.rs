@@ -116,6 +116,12 @@ impl SortedFile {
 }
 
 impl Catalog {
+    /// Whether the index has any entries for [`Tag::NAMELESS`], even ones that cancel.
+    pub fn may_hide_files(&self) -> bool {
+        let mut firsts = self.files.iter().flat_map(SortedFile::bodies).filter_map(|body| body.first());
+        firsts.any(|segment| segment.part.first.0.starts_with(Tag::NAMELESS.as_bytes()))
+    }
+
     /// Refuses a record that doesn't fit the catalog. It changes nothing, so that the accounts can be asked too.
     pub fn judge(&self, record: &Record) -> Result<Option<Effect>, Refusal> {
         match record {

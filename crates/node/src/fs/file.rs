@@ -6,13 +6,14 @@ use shoal_format::inode::Inode;
 use shoal_format::item::Stamp;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
-use shoal_format::{Ino, Key, Kind};
+use shoal_format::tag::Change;
+use shoal_format::{Ino, Key, Kind, Tag};
 
 use crate::Error;
 use crate::txn::{Step, Txn};
 
 /// Spilled attributes that one step of a deletion removes.
-const DESTROY_STEP: usize = 32;
+pub const DESTROY_STEP: usize = 32;
 
 pub struct File {
     pub ino: Ino,
@@ -113,7 +114,12 @@ impl File {
         self.inline.clear();
         self.trim(txn)?;
         if self.spilled_names > 0 {
-            for (key, _) in txn.scan(&range::kind(self.ino, Kind::Xattr), DESTROY_STEP)? {
+            for (key, value) in txn.scan(&range::kind(self.ino, Kind::Xattr), DESTROY_STEP)? {
+                if self.is_indexed()
+                    && let Some(tag) = Tag::of_xattr(&key.rest, &value)
+                {
+                    txn.index(tag?, self.ino, Change::Removed);
+                }
                 self.spilled_names -= key.rest.len() as u32 + 1;
                 txn.delete(key)?;
             }
@@ -121,6 +127,9 @@ impl File {
         if self.trimming || self.spilled_names > 0 {
             self.store(txn)?;
             return Ok(false);
+        }
+        if self.is_indexed() {
+            self.index_all(txn, Change::Removed)?;
         }
         self.stamps.drain(..).try_for_each(|key| txn.delete(key))?;
         txn.delete(Key::inode(self.ino))?;

@@ -80,7 +80,7 @@ impl File {
             return self.store(txn);
         }
 
-        self.index_all(txn, Change::Removed)?;
+        self.hide_from_searches(txn)?;
         self.nlink = 0;
         // If we hold this key exclusively, no other node has the file open. If we don't, finding out
         // could take as long as they keep it so.

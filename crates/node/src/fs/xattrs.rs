@@ -2,14 +2,18 @@
 //!
 //! Small ones live in the inode, and the rest in items of their own. A tag's index entry is written
 //! in the same transaction as the attribute, and only while the file has a name.
+//!
+//! A file may have megabytes of tags, and deleting must fit a small reserve. So one that has more than a step's worth keeps
+//! them in the index when it loses its last name, beside [`Tag::NAMELESS`], and they go as it is destroyed.
 
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_NAME, MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 use shoal_format::lock::Intent;
-use shoal_format::tag::{Change, XATTR_PREFIX};
-use shoal_format::{Ino, Key, Kind, Tag};
+use shoal_format::tag::{Change, NAMELESS_XATTR, XATTR_PREFIX};
+use shoal_format::{Ino, Key, KeyRange, Kind, Tag};
 
 use super::access::is_acl;
+use super::file::DESTROY_STEP;
 use super::{ACCESS_ACL, Actor, File, SET_GID};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
@@ -49,9 +53,14 @@ impl File {
         }
         for (value, change) in [(old.as_deref(), Change::Removed), (value, Change::Added)] {
             if let Some(tag) = value.and_then(|value| Tag::of_xattr(name, value)).transpose()?
-                && self.nlink > 0
+                && self.is_indexed()
             {
                 txn.index(tag, self.ino, change);
+                if self.nlink == 0 {
+                    // These cancel, but tell this node's own searches that the file is not to be found.
+                    txn.index(Tag::NAMELESS, self.ino, Change::Removed);
+                    txn.index(Tag::NAMELESS, self.ino, Change::Added);
+                }
             }
         }
 
@@ -76,9 +85,24 @@ impl File {
         }
     }
 
+    fn spilled_tags(&self) -> KeyRange {
+        Key::xattr(self.ino, XATTR_PREFIX)..Key::xattr(self.ino, b"user.tag/")
+    }
+
+    /// For a file that is losing its last name. The caller stores the inode.
+    pub fn hide_from_searches(&mut self, txn: &mut Txn) -> Step<()> {
+        if self.spilled_names == 0 || txn.scan(&self.spilled_tags(), DESTROY_STEP + 1)?.len() <= DESTROY_STEP
+        {
+            return self.index_all(txn, Change::Removed);
+        }
+        self.xattrs.insert(NAMELESS_XATTR, b"");
+        txn.index(Tag::NAMELESS, self.ino, Change::Added);
+        Ok(())
+    }
+
     /// Puts all the file's tags into the index, or takes them out.
     pub fn index_all(&self, txn: &mut Txn, change: Change) -> Step<()> {
-        let tags = Key::xattr(self.ino, XATTR_PREFIX)..Key::xattr(self.ino, b"user.tag/");
+        let tags = self.spilled_tags();
         let spilled = if self.spilled_names > 0 { txn.scan(&tags, usize::MAX)? } else { Vec::new() };
         let all = self.xattrs.iter().chain(spilled.iter().map(|(key, value)| (&key.rest[..], &value[..])));
         for tag in all.filter_map(|(name, value)| Tag::of_xattr(name, value)) {
@@ -122,7 +146,8 @@ impl Node {
         let (mut kept, mut left) = (Vec::new(), range::kind(ino, Kind::Xattr));
         let listing = self.core.transact(Effect::Reads, |txn| {
             let file = File::load(txn, ino, Intent::Pass)?;
-            let mut names = Vec::from_iter(file.xattrs.iter().map(|(name, _)| name.to_vec()));
+            let inline = file.xattrs.iter().filter(|(name, _)| *name != NAMELESS_XATTR);
+            let mut names = Vec::from_iter(inline.map(|(name, _)| name.to_vec()));
             let (mut keys, mut bytes) = (left.clone(), 0);
             if file.spilled_names == 0 {
                 return Ok(names);

@@ -162,7 +162,13 @@ impl Counts {
                 Terms::open(&core.volume, sources.swap_remove(0).bodies, rest).await
             }
         };
-        match async { self.gather(batch, terms?).await }.await {
+        let walking = async {
+            if self.sifter().passes_all() {
+                self.snapshots.read_nameless(&self.core).await?;
+            }
+            self.gather(batch, terms?).await
+        };
+        match walking.await {
             Err(Mismatch(ptr)) => Ok(Walked::Until(ptr)),
             walked => Ok(walked?),
         }
@@ -173,13 +179,20 @@ impl Counts {
         while entries < BATCH {
             let Some(mut piece) = terms.next().await? else { return Ok(Walked::All) };
             let (key, value) = tag::split(piece.tag);
+            if piece.tag == Tag::NAMELESS.as_bytes() {
+                continue;
+            }
             let name = if self.by_value { Cow::Owned(tag::unescape(value)) } else { key.into() };
             if batch.counts.last().is_none_or(|last| last.name != *name) {
                 batch.counts.push(Count { name: name.into_owned(), files: 0 });
             }
             let place = batch.counts.len() - 1;
-            if self.sifter().passes_all() {
+            let nameless = self.snapshots.nameless();
+            if self.sifter().passes_all() && nameless.is_empty() {
                 batch.counts[place].files += piece.count();
+            } else if self.sifter().passes_all() {
+                batch.counts[place].files +=
+                    piece.files()?.iter().filter(|ino| !nameless.contains(ino)).count() as u64;
             } else {
                 batch.unsifted.extend(piece.files()?.into_iter().map(|ino| (ino, place)));
             }

@@ -310,9 +310,16 @@ impl Search {
             let wanted = if self.is_steady { self.left } else { u64::MAX };
             let (most, mut until) = (self.batch.min(wanted.try_into().unwrap_or(usize::MAX)), None);
             let is_patient = || core.env.now() < *until.get_or_insert(core.env.now() + GATHERING);
-            match matches.gather(most, is_patient).await {
-                Ok(inos) => {
+            let gathering = async {
+                if !self.sifter().reads_inodes() {
+                    self.snapshots.read_nameless(&core).await?;
+                }
+                matches.gather(most, is_patient).await
+            };
+            match gathering.await {
+                Ok(mut inos) => {
                     let after = inos.last().copied().unwrap_or(matches.progress());
+                    inos.retain(|ino| !self.snapshots.nameless().contains(ino));
                     return Ok((inos, after, matches));
                 }
                 Err(Mismatch(ptr)) => suspect = Some(ptr),

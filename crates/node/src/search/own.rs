@@ -83,7 +83,8 @@ impl Own {
                 _ => None,
             }
         });
-        match copied {
+        // Which files have no name is learnt from the index alone.
+        match copied.filter(|changes| changes.iter().all(|(tag, ..)| *tag != Tag::NAMELESS)) {
             Some(changes) => Ok(changes),
             None => self.commit(core).await.map(|()| Vec::new()),
         }

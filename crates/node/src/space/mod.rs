@@ -6,11 +6,12 @@
 mod fit;
 mod holes;
 mod inos;
+mod lent;
 mod room;
 
 use std::sync::Arc;
 
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::free::is_large;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
@@ -42,6 +43,8 @@ pub struct Purse {
     log_low: u64,
     /// The log space came out of the server's reserve, and is only for deleting.
     on_reserve: bool,
+    /// When an operation that may use the reserve last wanted space.
+    last_deleting: Instant,
     /// The last grant of log space had extents that aren't large, and some grant had.
     is_in_crumbs: bool,
     has_had_crumbs: bool,
@@ -86,6 +89,9 @@ pub enum Shortfall {
 impl State {
     /// Checks that the open set can grow by items of `cost` in all, none above `greatest_cost`.
     pub fn check_log_space(&mut self, cost: u64, greatest_cost: u64, effect: Effect) -> Step<()> {
+        if effect != Effect::Adds {
+            self.purse.last_deleting = self.env.now();
+        }
         let (open, log, own_greatest) = (&self.items.open, &self.purse.log, greatest_cost);
         let (cost, greatest_cost) = (open.cost + cost, open.greatest_cost.max(greatest_cost));
         let (usual, in_crumbs) =
@@ -158,6 +164,9 @@ impl State {
 
     pub fn receive_space(&mut self, SpaceCall { purpose, heard, is_loan, .. }: SpaceCall, reply: &Reply) {
         self.signals.progress.raise();
+        if is_loan || purpose == SpaceUse::Deleting {
+            self.purse.last_deleting = self.env.now();
+        }
         let Reply::Space(space) = reply else { return };
         let purse = &mut self.purse;
         // Two calls that were unanswered together are given the same grant.
@@ -245,7 +254,10 @@ impl Core {
     /// False if the volume is full.
     async fn ask(&self, wish: Wish) -> Result<bool> {
         let purpose = if let Wish::Grant(purpose, _) = wish { purpose } else { SpaceUse::Data };
-        let is_asking = |call: &Call| matches!(call, Call::Space(asked) if asked.purpose == purpose);
+        let is_asking = |call: &Call| match call {
+            Call::Space(asked) => asked.purpose == purpose,
+            other => matches!(other, Call::ReturnSpace { .. }),
+        };
         let mut joined = false;
         let asking = self.wait(|state| {
             if state.link.awaits(is_asking) {

@@ -42,7 +42,7 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
         let can_finish = |job: &Job| job.begun || job.space_needed(&budget) <= budget.spare(Need::Compacting);
         let jobs = Vec::from_iter(jobs.into_iter().take_while(can_finish));
         let Some((oldest, newest)) =
-            jobs.first().zip(jobs.last()).filter(|_| !compactor.tools.holds.holds(Work::Compacting))
+            jobs.first().zip(jobs.last()).filter(|_| !compactor.tools.allocator.holds_back(Work::Compacting))
         else {
             drop(working);
             env.sleep(look_interval(settings.compact_delay)).await;

@@ -19,7 +19,6 @@ pub use self::purge::run as purge_when_due;
 pub use self::reindex::{examine, run as rebuild_when_damaged};
 use crate::backlog::Backlog;
 use crate::journal::Journal;
-use crate::pace::Holds;
 use crate::space::Allocator;
 use crate::view;
 use crate::workers::Workers;
@@ -31,7 +30,6 @@ pub struct Tools {
     pub volume: Volume,
     /// With connections of its own, since a compaction waits for each read, and flushes several times a second.
     pub index_volume: Volume,
-    pub holds: Holds,
     pub published: view::Reader,
     pub journal: Arc<Journal>,
     pub allocator: Arc<Allocator>,

@@ -94,7 +94,7 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
 fn is_free(compactor: &Compactor) -> bool {
     let files = &compactor.tools.published.read().state.catalog.files;
     let is_being_made = |file: &SortedFile| file.is_unfinished() && file.tier != SortedFile::FROZEN;
-    !compactor.tools.holds.holds(Work::Compacting) && !files.iter().any(is_being_made)
+    !compactor.tools.allocator.holds_back(Work::Compacting) && !files.iter().any(is_being_made)
 }
 
 /// Whether half the entries would cancel. Then a purge reads at most two for each that it drops.

@@ -130,7 +130,7 @@ async fn rebuild(compactor: &Arc<Compactor>, loan: &Arc<Loan>, catalog: &Catalog
     Ok(())
 }
 
-/// Writes the tags of all files that have a name, as segments that overlap one another.
+/// Writes the tags of all files that belong in the index, as segments that overlap one another.
 async fn write_tags(
     compactor: &Compactor,
     loan: &Arc<Loan>,
@@ -143,7 +143,7 @@ async fn write_tags(
         let batch = scan.next_batch().await?;
         for (key, value) in batch.iter().flatten() {
             let inode = (key.kind == Kind::Inode).then(|| Inode::decode(value)).transpose()?;
-            let inode = inode.filter(|inode| inode.nlink > 0).inspect(|_| named = Some(key.ino));
+            let inode = inode.filter(Inode::is_indexed).inspect(|_| named = Some(key.ino));
             let spilled =
                 (key.kind == Kind::Xattr && named == Some(key.ino)).then(|| (&key.rest[..], &value[..]));
             let xattrs = inode.iter().flat_map(|inode| inode.xattrs.iter()).chain(spilled);

@@ -141,7 +141,7 @@ async fn write(
         // When space is short, the next slice may need what this one frees.
         let must_wait = compactor.tools.allocator.is_low()
             || compactor.tools.allocator.is_short()
-            || compactor.tools.holds.holds(Work::Compacting);
+            || compactor.tools.allocator.holds_back(Work::Compacting);
         if jobs.is_empty() || must_wait || env.now() >= end {
             return Ok(());
         }

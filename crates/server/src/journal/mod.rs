@@ -118,6 +118,16 @@ impl Journal {
         record: Record,
         look: impl Fn(&Accounts) -> T,
     ) -> Result<(T, Ticket), Refusal> {
+        self.enqueue_if(record, |_| true, look).await
+    }
+
+    /// The same, but it is refused unless the accounts just before it pass a test.
+    pub async fn enqueue_if<T>(
+        &self,
+        record: Record,
+        is_due: impl Fn(&Accounts) -> bool,
+        look: impl Fn(&Accounts) -> T,
+    ) -> Result<(T, Ticket), Refusal> {
         let encoded = codec::encode(&record);
         if encoded.len() as u64 > self.max_record() {
             return Err(Refusal(format!("a record of {} bytes is too long for the journal", encoded.len())));
@@ -142,6 +152,9 @@ impl Journal {
                 return None;
             }
             let (record, encoded) = waiting.take()?;
+            if !is_due(&queue.ahead.accounts) {
+                return Some(Err(Refusal("the record is out of date".into())));
+            }
             Some(queue.ahead.apply(&record).map(|_| {
                 queue.scales.note(&record, &queue.ahead.catalog);
                 queue.records.push_back((record, encoded, needed));

@@ -26,7 +26,6 @@ use self::damage::Requests;
 pub use self::damage::{report as damage_report, try_again};
 pub use self::schedule::run;
 use crate::journal::Journal;
-use crate::pace::Holds;
 use crate::space::{Allocator, Loan, Need};
 use crate::view;
 use crate::workers::{Done, Links, Slot, Workers};
@@ -36,7 +35,6 @@ pub struct Tools {
     pub env: Env,
     pub settings: Settings,
     pub links: Links,
-    pub holds: Holds,
     pub published: view::Reader,
     pub journal: Arc<Journal>,
     pub allocator: Arc<Allocator>,

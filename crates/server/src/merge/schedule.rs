@@ -88,7 +88,7 @@ pub async fn run(merger: Arc<Merger>) -> Result<()> {
 impl Scheduler {
     fn turn(&mut self) {
         let merger = self.merger.clone();
-        let Tools { env, settings, published, holds, allocator, workers, .. } = &merger.tools;
+        let Tools { env, settings, published, allocator, workers, .. } = &merger.tools;
         let (now, is_short) = (env.now(), allocator.is_short());
         let is_hurried = self.catch_up(now);
         let arrivals: Vec<_> = {
@@ -99,7 +99,7 @@ impl Scheduler {
         if is_short {
             workers.take_space_back();
         }
-        if !holds.holds(Work::Merging) {
+        if !allocator.holds_back(Work::Merging) {
             self.spread_new_inodes(now);
             // Near the backlog's limits, the older half doesn't wait for its time.
             let runs = &self.backlog.runs;

@@ -31,6 +31,10 @@ pub async fn first_matches(searches: &Searches, volume: &Volume, asked: Matching
     let (mut snapshot, items, news) = {
         let published = searches.published.read();
         let Some(snapshot) = Snapshot::of(searches, &published, &sought) else { return Reply::Busy };
+        // A node that reads the inodes sees for itself which files have no name.
+        if !wants_trails && published.state.catalog.may_hide_files() {
+            return Reply::Done;
+        }
         let news =
             searches.recent.lock().fetch(&searches.env, volume, &published, searches.settings.page_bytes);
         (snapshot, published.items(), news)

@@ -144,7 +144,8 @@ pub async fn answer(
         searches.upper.lock().fetch(&searches.env, &searches.threads.volumes[place], &published);
     }
     let mut reply = match call {
-        Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS => {
+        // One more is for the files that have no name.
+        Call::Snapshot(sought) if sought.len() <= MAX_QUERY_TAGS + 1 => {
             snapshot::take(searches, volume, &meter, &sought).await?
         }
         Call::Match(asked) if asked.is_sound() => matching::first_matches(searches, volume, asked).await,

@@ -129,8 +129,8 @@ impl Recent {
 }
 
 impl Chunks {
-    /// Those that may have `tag`.
-    pub async fn with(&self, volume: &Volume, tag: &Tag, settings: &Settings) -> Vec<Part> {
+    /// Those that may have `tag`, and their commits.
+    pub async fn with(&self, volume: &Volume, tag: &Tag, settings: &Settings) -> (Vec<CommitNo>, Vec<Part>) {
         let hash = xxh3_64(tag.as_bytes());
         // So many may not all fit the cache, and then a look costs a read.
         let are_many = self.0.len() as u64 >= settings.backlog_chunks / 6;
@@ -153,16 +153,16 @@ impl Chunks {
                     }
                 }
             }
-            parts.push(chunk.part.clone());
+            parts.push((chunk.commit, chunk.part.clone()));
         }
         let built = join_all(to_build.iter().map(|chunk| build(volume, chunk.part.root))).await;
         for (chunk, built) in to_build.into_iter().zip(built) {
             // The search will meet any damage again, and deal with it.
             if built.ok().is_none_or(|built| chunk.filter.get_or_init(|| built).may_have(hash)) {
-                parts.push(chunk.part.clone());
+                parts.push((chunk.commit, chunk.part.clone()));
             }
         }
-        parts
+        parts.into_iter().unzip()
     }
 }
 

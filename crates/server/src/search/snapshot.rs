@@ -6,7 +6,7 @@ use std::io;
 use futures::future::join_all;
 use shoal_disk::{Meter, Volume};
 use shoal_env::Mark;
-use shoal_format::wire::{Cost, Reply, Sought, Sources, View};
+use shoal_format::wire::{Cost, Origin, Reply, Sought, Sources, View};
 use shoal_format::{Ino, KeyRange};
 use shoal_tags::{entries_of, parts_for};
 
@@ -43,9 +43,11 @@ impl Snapshot {
         let (files, chunks) = (&published.state.catalog.files, published.chunks());
         let sources = sought.iter().map(|sought| {
             let count = files.len() - if let Sought::Tag(_) = sought { chunks } else { 0 };
-            let bodies =
-                files.range(..count).flat_map(|file| file.bodies()).map(|body| parts_for(body, sought));
-            Sources { bodies: bodies.filter(|parts| !parts.is_empty()).collect(), ..Sources::default() }
+            let bodies = files.range(..count).flat_map(|file| {
+                file.bodies().map(|body| (Origin(file.first, file.last, file.tier), parts_for(body, sought)))
+            });
+            let (origins, bodies) = bodies.filter(|(_, parts)| !parts.is_empty()).unzip();
+            Sources { bodies, origins, recent: Vec::new() }
         });
         let chunks = searches.recent.lock().chunks(published);
         Some(Self { sources: sources.collect(), chunks, end: published.state.accounts.next_ino })
@@ -66,11 +68,14 @@ impl Snapshot {
         let (all, most) = (&self.chunks, MAX_RECENT.min(MAX_RECENT_IN_ALL / sought.len().max(1)));
         let with_recent = sought.iter().zip(self.sources).map(|(sought, mut sources)| async move {
             let Sought::Tag(tag) = sought else { return sources };
-            let chunks = all.with(volume, tag, &searches.settings).await;
+            let (commits, chunks) = all.with(volume, tag, &searches.settings).await;
             match entries_of(volume, &chunks, tag, most).await {
                 Ok(Some(recent)) => sources.recent = recent,
                 // The node will meet any trouble that we met, and knows what to do about it.
-                Ok(None) | Err(_) => sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk])),
+                Ok(None) | Err(_) => {
+                    sources.bodies.extend(chunks.into_iter().map(|chunk| vec![chunk]));
+                    sources.origins.extend(commits.into_iter().map(|commit| Origin(commit, commit, 0)));
+                }
             }
             sources
         });

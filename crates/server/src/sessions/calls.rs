@@ -44,6 +44,10 @@ impl Session<'_> {
                 Err(error) => return Err(broken(error)),
             },
             Call::Space(call) => space::grant(&parts.allocator, self.who, call).await,
+            Call::ReturnSpace { space, heard } => {
+                space::take_back(&parts.allocator, self.who, space, heard).await;
+                Ok(Reply::Done)
+            }
             Call::Inodes { count } => return self.grant_inodes(id, count).await,
             Call::Claim(_) => return Err(broken("a call for a lock server")),
             Call::CompactIndex => {

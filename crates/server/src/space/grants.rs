@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_env::{Instant, Mark};
+use shoal_format::accounts::Accounts;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::wire::{Reply, SpaceCall, SpaceUse};
@@ -75,12 +76,24 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
         };
         drop(loan);
         // Waiting doesn't join fragments up.
-        if is_within_budget && least > SECTOR || !is_worth_waiting(allocator, is_deleting, began) {
+        if !is_worth_waiting(allocator, is_deleting, began) || is_within_budget && least > SECTOR {
             env.mark(Mark::VolumeFull);
             return Ok(Reply::Full);
         }
         env.sleep(LOOK).await;
     }
+}
+
+/// Takes back what a node hasn't used of the reserve, unless that was done already.
+pub async fn take_back(allocator: &Allocator, by: Incarnation, space: ExtentSet, heard: [u64; 3]) {
+    let (journal, record) = (&allocator.journal, Record::SpaceReturned { by, space });
+    let has_had_no_more = |accounts: &Accounts| {
+        accounts
+            .open(by)
+            .is_ok_and(|member| member.last_grants.iter().zip(heard).all(|(had, heard)| had.0 == heard))
+    };
+    let _done_before = journal.enqueue_if(record, has_had_no_more, |_| ()).await;
+    journal.durable(journal.ahead(|_| ()).1).await;
 }
 
 #[derive(PartialEq)]
@@ -120,8 +133,11 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
 }
 
 /// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
-/// A deletion waits for as long as any work is being done, since it has no other way out.
+/// A deletion waits for as long as any work is being done, since it has no other way out. That work is no longer held.
 fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, since: Instant) -> bool {
+    if is_deleting {
+        allocator.press();
+    }
     let (lent, _) = allocator.journal.ahead(|accounts| {
         accounts.members.values().filter(|member| member.is_helper).map(|member| member.grant.bytes()).sum()
     });

@@ -37,7 +37,7 @@ use self::discards::Discards;
 pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
-pub use self::grants::{class_lengths, grant, restock, wait_for_room};
+pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_room};
 pub use self::pool::{Need, Pool, Resort};
 use crate::journal::{Journal, Ticket};
 use crate::pace::{Holds, Work};
@@ -80,6 +80,8 @@ struct State {
     /// When a merge, and a slice of a compaction, were last published.
     merged: Instant,
     compacted: Instant,
+    /// Until when holds give way, because a deletion has lacked space.
+    pressed_until: Instant,
 }
 
 impl Allocator {
@@ -105,6 +107,7 @@ impl Allocator {
             refills: 0,
             merged: now,
             compacted: now,
+            pressed_until: now,
         };
         Self {
             env: env.clone(),
@@ -121,10 +124,24 @@ impl Allocator {
 
     pub fn budget(&self) -> Budget {
         let (sizes, compacted) = (self.journal.sizes(), self.state.lock().compacted);
-        let can_compact = self.holds.holds(Work::Compacting) || self.env.now() < compacted + LULL;
+        let can_compact = self.holds_back(Work::Compacting) || self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
         let is_stalled = !sizes.can_merge && !can_compact;
         Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand }
+    }
+
+    /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.
+    pub fn holds_back(&self, work: Work) -> bool {
+        self.holds.holds(work) && self.env.now() >= self.state.lock().pressed_until
+    }
+
+    /// A deletion lacks space.
+    fn press(&self) {
+        let (was_held, now) = (self.holds_back(Work::Compacting), self.env.now());
+        let state = &mut *self.state.lock();
+        // Or deleting would take its last share before compaction had had a turn.
+        state.compacted = if was_held { now } else { state.compacted };
+        state.pressed_until = now + LULL;
     }
 
     /// For each batch that is published.

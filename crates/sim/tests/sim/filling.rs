@@ -65,7 +65,7 @@ impl Story {
     }
 }
 
-fn letters(random: &mut impl RngExt, count: usize) -> String {
+pub fn letters(random: &mut impl RngExt, count: usize) -> String {
     (0..count).map(|_| char::from(random.random_range(b'0'..=b'z'))).collect()
 }
 

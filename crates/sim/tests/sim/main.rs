@@ -9,6 +9,7 @@ mod changes;
 mod checkpoints;
 mod compaction;
 mod crowds;
+mod deleting;
 mod failover;
 mod fencing;
 mod filling;

@@ -22,9 +22,7 @@ async fn set_tagged(cluster: &Cluster, writer: &Client, ino: Ino, is_tagged: boo
     files.iter().flat_map(|file| file.segments()).map(|segment| segment.part.root).next()
 }
 
-/// Expected to fail: this is what is left of W16.
 #[test]
-#[should_panic(expected = "a sound block was called damaged")]
 fn an_index_block_that_is_reused_twice_within_a_search_is_not_called_damaged() {
     let mut shape = small();
     (shape.settings.search_leader_matches, shape.settings.lease) = (0, 600 * SECOND);
@@ -32,6 +30,8 @@ fn an_index_block_that_is_reused_twice_within_a_search_is_not_called_damaged() {
         let (medium, searcher) = (cluster.medium(0), reader.process.machine);
         let file = tagged_file(&writer, "sought").await;
         let set = async |is_tagged| set_tagged(cluster, &writer, file, is_tagged).await;
+        // Or the audit would have to wait out their long leases.
+        let leave = async || assert_eq!(futures::join!(writer.leave(), reader.leave()), (Ok(()), Ok(())));
         let mut roots = Vec::new();
         let root = loop {
             assert_eq!(set(false).await, None);
@@ -39,7 +39,7 @@ fn an_index_block_that_is_reused_twice_within_a_search_is_not_called_damaged() {
             if roots.iter().filter(|earlier| **earlier == root).count() == 4 {
                 break root;
             } else if roots.len() == ROUNDS {
-                return;
+                return leave().await;
             }
             roots.push(root);
         };
@@ -77,5 +77,6 @@ fn an_index_block_that_is_reused_twice_within_a_search_is_not_called_damaged() {
         });
         assert!(!matches!(hits, Err(Error::Disk(_))), "a sound block was called damaged: {hits:?}");
         hits.unwrap();
+        leave().await;
     });
 }

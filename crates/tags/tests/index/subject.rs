@@ -128,7 +128,7 @@ impl Subject {
         assert!(recent.as_ref().is_none_or(|recent| recent.len() <= limit));
         let files = files.range(..if recent.is_some() { older } else { files.len() });
         let bodies = files.flat_map(|file| file.bodies()).map(|body| parts_for(body, sought)).collect();
-        Sources { bodies, recent: recent.unwrap_or_default() }
+        Sources { bodies, recent: recent.unwrap_or_default(), ..Sources::default() }
     }
 
     pub async fn clause(&self, condition: &Condition, limit: usize) -> Clause {

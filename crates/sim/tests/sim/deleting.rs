@@ -1,0 +1,153 @@
+//! Deleting goes on on a full volume, whatever the file, the other nodes and the operator.
+
+use shoal_env::Mark;
+use shoal_format::Filter;
+use shoal_node::{Caller, Query, Rename};
+use shoal_server::Work;
+use shoal_sim::model::Op;
+
+use super::filling::letters;
+use super::*;
+
+fn usual() -> Shape {
+    Shape { settings: Settings::default(), ..small() }
+}
+
+fn in_root(name: &str) -> (Ino, String) {
+    (Ino::ROOT, name.into())
+}
+
+async fn fill_up(cluster: &Cluster, node: &Client) {
+    fill(node, "ballast", &Blob::noise(&mut cluster.world.random(), 1 << 18)).await;
+}
+
+/// By whatever doesn't read inodes: the files with `a=x`, by the tag and by a prefix, and the count of each key.
+async fn counted(node: &Client) -> ([usize; 2], Vec<(Vec<u8>, u64)>) {
+    let mut found = [0; 2];
+    for (found, filter) in found.iter_mut().zip(["a=x", "a=*"]) {
+        let query = Query::new(Filter::parse(filter).unwrap());
+        let mut search = node.node.search(Query { paths: false, ..query });
+        while let Some(hits) = search.next().await.unwrap() {
+            *found += hits.len();
+        }
+    }
+    let (mut counts, mut keys) = (node.node.counts(None, Ino::ROOT, Caller::ROOT), Vec::new());
+    while let Some(some) = counts.next().await.unwrap() {
+        keys.extend(some.into_iter().map(|count| (count.name, count.files)));
+    }
+    (found, keys)
+}
+
+#[test]
+fn a_file_with_megabytes_of_tags_is_deleted_or_replaced() {
+    for is_replaced in [false, true] {
+        play(0..1, usual(), async |cluster, [first]| {
+            let (file, mut random) = (tagged_file(&first, "tagged").await, cluster.world.random());
+            first.create(Ino::ROOT, "plain", FileType::Regular).await.unwrap();
+            for key in 0..4000 {
+                first.tag(file, &key.to_string(), &letters(&mut random, 1024)).await.unwrap();
+            }
+            first.sync().await.unwrap();
+            drained(cluster).await;
+            fill_up(cluster, &first).await;
+            let (before, other) = (drained(cluster).await, cluster.join(1).await.unwrap());
+            let replace = Op::Rename { from: in_root("plain"), to: in_root("tagged"), how: Rename::Replace };
+            other.call(if is_replaced { replace } else { Op::Unlink(in_root("tagged")) }).await.unwrap();
+            other.sync().await.unwrap();
+            assert_eq!(counted(&first).await, ([0; 2], Vec::new()));
+            cluster.until("it is gone", |status| status.inodes < before.inodes).await;
+        });
+    }
+}
+
+/// It is open on another node, so it stays as it is for as long as we like.
+#[test]
+fn a_file_whose_tags_outlast_its_name_is_found_by_no_search() {
+    play(0..4, small(), async |cluster, [holder, deleter]| {
+        let (file, _) = (tagged_file(&holder, "many").await, tagged_file(&holder, "other").await);
+        for key in 0..100 {
+            holder.tag(file, &format!("k{key}"), &"v".repeat(100)).await.unwrap();
+        }
+        holder.call(Op::Open(file)).await.unwrap();
+        holder.sync().await.unwrap();
+        let only_the_other = ([1; 2], vec![(b"a".to_vec(), 1)]);
+        deleter.call(Op::Unlink(in_root("many"))).await.unwrap();
+        for node in [&deleter, &holder] {
+            assert_eq!(counted(node).await, only_the_other);
+            assert_eq!(node.search(tag("a=x")).await.unwrap().len(), 1);
+        }
+        assert_eq!(state(cluster).await.catalog.ledgers.tags.count, 103, "the tags are still in the index");
+
+        holder.call(Op::ListXattrs(file)).await.unwrap();
+        for (key, value) in [("a", "y"), ("a", "x"), ("k1", "w"), ("new", "x")] {
+            holder.tag(file, key, value).await.unwrap();
+            assert_eq!(counted(&holder).await, only_the_other);
+        }
+        drained(cluster).await;
+        assert_eq!(counted(&deleter).await, only_the_other);
+        assert_eq!(cluster.check().await.tags, 1);
+
+        // A new index must have the old one's ledger.
+        let files = state(cluster).await.catalog.files;
+        for root in files.iter().flat_map(|file| file.segments()).map(|segment| segment.part.root) {
+            cluster.medium(0).write(root.addr.offset() / SECTOR * SECTOR, &[0xa5; SECTOR as usize]).unwrap();
+        }
+        let reader = cluster.join(2).await.unwrap();
+        let _damaged = reader.node.counts(None, Ino::ROOT, Caller::ROOT).next().await;
+        cluster.until("rebuilt", |_| cluster.world.count(Mark::IndexRebuilt) > 0).await;
+        assert_eq!(counted(&deleter).await, only_the_other);
+        holder.close(file);
+        cluster.world.sleep(SECOND).await;
+        deleter.sync().await.unwrap();
+        assert_eq!(counted(&holder).await, only_the_other);
+    });
+}
+
+/// Together they are granted more than the reserve holds, and their deletions free nothing.
+#[test]
+fn nodes_that_have_stopped_deleting_keep_none_of_the_reserve() {
+    const NODES: usize = 240;
+    play(0..1, usual(), async |cluster, [first]| {
+        for index in 0..NODES {
+            first.create(Ino::ROOT, &format!("f{index}"), FileType::Regular).await.unwrap();
+        }
+        fill_up(cluster, &first).await;
+        let mut nodes = Vec::new();
+        for index in 0..NODES {
+            let node = cluster.join(100 + index).await.unwrap();
+            node.call(Op::Unlink(in_root(&format!("f{index}")))).await.unwrap();
+            node.sync().await.unwrap();
+            nodes.push(node);
+        }
+        assert!(cluster.world.count(Mark::ReserveReturned) > 0);
+    });
+}
+
+#[test]
+fn a_hold_gives_way_to_deletions_that_lack_space_and_to_nothing_else() {
+    play(0..1, usual(), async |cluster, [node]| {
+        let mut random = cluster.world.random();
+        let names = Vec::from_iter((0..4000).map(|_| letters(&mut random, 250)));
+        for name in &names {
+            let file = node.create(Ino::ROOT, name, FileType::Regular).await.unwrap();
+            node.tag(file, "k", &letters(&mut random, 1000)).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, true));
+        let merged = state(cluster).await.catalog.main.floor;
+        fill_up(cluster, &node).await;
+        assert_eq!(state(cluster).await.catalog.main.floor, merged);
+
+        for name in &names {
+            cluster.promptly("deleting", node.call(Op::Unlink(in_root(name)))).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        cluster.world.sleep(10 * SECOND).await;
+        node.call(Op::Unlink(in_root("ballast"))).await.unwrap();
+        node.sync().await.unwrap();
+        cluster.world.sleep(30 * SECOND).await;
+        assert!(cluster.status().await.unwrap().backlog.runs > 0, "the hold is still there");
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
+    });
+}
