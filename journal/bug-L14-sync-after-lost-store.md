@@ -4,10 +4,14 @@
 
 **Cause.** The kernel was given the error, and tells only those who sync that very file. The node kept no note of it.
 
-**Fix.** The node notes each write-back that fails. Its next sync of any kind fails, or else its exit does.
+**Fix.** The mount notes each write-back that fails (`fuse/losses.rs`). Every descriptor that was open then, of any file or directory, fails its next sync, and so does the next `syncfs`.
+One that is opened later fails if no other has, as on Linux. The node's exit fails too, unless a sync of that very file has.
 
-**Test.** The trial `sync-after-lost-store`.
+The first fix failed only one sync. An independent check saw that another program's could use it up.
 
-**Cost.** That one `EIO` can go to a program which has nothing to do with the file.
+`shoal down` also exited with 0, and a warning, when a node was fenced or had no disk and lost its changes. A node that is stopping now keeps in its pid file whether all is saved.
+`down` exits with 1 unless each node that it stopped has said so, whether that exited or had to be killed. A node that was dead before has told of its loss by its own exit and its dead mount.
 
-An independent check read the fix. Only one sync fails: if another program's comes first, the program that stored hears of it only by syncing that file, or perhaps from the kernel's `syncfs`.
+**Tests.** The trials `sync-after-lost-store`, `every-sync-after-lost-store` and `down-after-lost-store`; `down_fails_if_a_node_turns_out_to_be_fenced_with_unsaved_changes`, and `with_no_store_down_fails_only_if_something_was_unsaved`.
+
+**Cost.** An `EIO` goes once to each program with a descriptor open, though it may have nothing to do with the file.

@@ -57,6 +57,7 @@ What is now refused:
 
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`. After the first store moves, added disks must be named once.
+- **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
 - **Calls.** An append through `io_uring` can get `EAGAIN` after another node's. `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use nix::sys::signal::{SigSet, Signal};
-use shoal_cluster::{Loss, PidFile};
+use shoal_cluster::PidFile;
 use shoal_env::{Env, Listener, Task};
 use shoal_format::Term;
 
@@ -89,8 +89,8 @@ impl Daemon {
         self.pid_file.iter_mut().for_each(|file| file.set_leading(term));
     }
 
-    pub fn set_loss(&mut self, loss: Loss) {
-        self.pid_file.iter_mut().for_each(|file| file.set_loss(loss));
+    pub fn set_saved(&mut self, is_saved: bool) {
+        self.pid_file.iter_mut().for_each(|file| file.set_saved(is_saved));
     }
 
     /// Resolves once the process has been asked to stop.

@@ -6,13 +6,14 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
-use shoal_cluster::Loss;
 use shoal_env::Threads;
 use shoal_fuse::{Options, Restrictions};
 use shoal_node::Node;
@@ -21,6 +22,9 @@ use crate::Exit;
 use crate::daemon::{self, Daemon, reach_stores};
 use crate::metrics;
 use crate::reach::Reach;
+
+/// How often a node that is leaving looks whether it has anything left to save.
+const SAVING: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
 pub struct Mount {
@@ -61,6 +65,18 @@ pub fn volume_name(stores: &[String]) -> String {
     let mut stores = stores.to_vec();
     stores.sort();
     stores.join(",")
+}
+
+/// Meanwhile the pid file says what killing the node would lose.
+async fn leave(node: &Node, daemon: &mut Daemon) -> shoal_node::Result<()> {
+    let mut leaving = pin!(node.leave());
+    loop {
+        match node.env().timeout(SAVING, &mut leaving).await {
+            Ok(left) => return left,
+            // Only once it takes no more changes can that last.
+            Err(_) => daemon.set_saved(node.check_running().is_err() && !node.has_unsaved()),
+        }
+    }
 }
 
 impl Mount {
@@ -113,17 +129,21 @@ impl Mount {
             daemon.set_ready();
 
             let mut is_unguarded = false;
-            let left = futures::select_biased! {
-                error = node.failed().fuse() => Err(error),
-                _ = daemon.unless_stopped(mount.ended()).fuse() => node.leave().await,
+            let failure = futures::select_biased! {
+                error = node.failed().fuse() => Some(error),
+                _ = daemon.unless_stopped(mount.ended()).fuse() => None,
                 () = mount.warden_died().fuse() => {
                     is_unguarded = true;
-                    node.leave().await
+                    None
                 }
             };
+            let left = match failure {
+                Some(error) => Err(error),
+                None => leave(&node, &mut daemon).await,
+            };
+            // An abort takes the stores that the kernel hasn't written back.
+            daemon.set_saved(!(node.has_unsaved() || node.has_writable_pages(None) && mount.is_aborted()));
             if let Err(error) = left {
-                let is_store = matches!(error, shoal_node::Error::StoreLost(_));
-                daemon.set_loss(if is_store { Loss::Store } else { Loss::Failure });
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };
                 return Err(Exit::with(code, format!("{at} is dead: {error}")));

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use nix::sys::signal::Signal;
 
 use crate::manifest::{Name, Role};
-use crate::{Bar, Cluster, Loss, in_parallel, mounts, open_lock, wait_until};
+use crate::{Bar, Cluster, in_parallel, mounts, open_lock, wait_until};
 
 /// Those that were asked to stop are killed once none of them has for this long. It allows for a failover.
 const GRACE: Duration = Duration::from_secs(15);
@@ -17,6 +17,7 @@ const HOPELESS_GRACE: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Stops everything and unmounts. Nodes sync first, if the rest of the cluster is there to let them.
+    /// It fails, having done all that, if one of them couldn't.
     pub fn down(&self) -> Result<()> {
         let lock = open_lock(&self.dir)?;
         // An `up` or `restart` that holds the lock for longer is stuck, and fails once its processes die.
@@ -29,17 +30,19 @@ impl Cluster {
         stopped.and(all.report_losses(&nodes))
     }
 
-    /// Of nodes that we have stopped. One that had already failed gets a warning, like one that had to be killed.
+    /// Of nodes that we have stopped.
     fn report_losses(&self, nodes: &[Name]) -> Result<()> {
-        let first_with = |loss| nodes.iter().find(|&&name| self.sight(name).record.loss == Some(loss));
-        if let Some(name) = first_with(Loss::Failure) {
-            tracing::warn!("{name} couldn't sync, and what it hadn't synced is lost; see its log");
-        }
-        match first_with(Loss::Store) {
-            Some(name) => {
-                bail!("all is stopped, but {name} couldn't save a store to a mapped file; see its log")
-            }
-            None => Ok(()),
+        let has_lost = |name: &&Name| {
+            let record = self.sight(**name).record;
+            record.ready && record.saved != Some(true)
+        };
+        match Vec::from_iter(nodes.iter().filter(has_lost))[..] {
+            [] => Ok(()),
+            [name] => bail!("all is stopped, but {name} couldn't save all its changes; see its log"),
+            [name, ref others @ ..] => bail!(
+                "all is stopped, but {name} and {} more couldn't save all their changes; see their logs",
+                others.len()
+            ),
         }
     }
 
@@ -98,6 +101,12 @@ impl Cluster {
             stopping.advance(before - alive.len());
         }
         drop(stopping);
+        // On a busy machine a node may not have said yet whether it has anything to lose.
+        let has_said = |&name: &Name| {
+            let seen = self.sight(name);
+            name.role != Role::Node || !seen.is_alive() || !seen.record.ready || seen.record.saved.is_some()
+        };
+        wait_until(GRACE, || alive.iter().all(has_said));
         for &name in &alive {
             self.sight(name).signal(Signal::SIGKILL);
         }

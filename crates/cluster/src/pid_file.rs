@@ -28,17 +28,9 @@ pub struct Record {
     pub leading: bool,
     /// The last in which this server led, in this life or an earlier one.
     pub term: Term,
+    /// Whether a node has all its changes saved. It says so once it is stopping, since `down` isn't its parent and may kill it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub loss: Option<Loss>,
-}
-
-/// Why a node has exited without saving everything. `down` isn't its parent, and gets no exit code.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Loss {
-    /// A mapped page couldn't be written back, and no sync has said so.
-    Store,
-    /// It was fenced or evicted, or its disks have failed.
-    Failure,
+    pub saved: Option<bool>,
 }
 
 /// The process's own end. It must not open the file a second time: closing that would unlock it.
@@ -71,9 +63,10 @@ impl PidFile {
         self.publish();
     }
 
-    pub fn set_loss(&mut self, loss: Loss) {
-        self.record.loss = Some(loss);
-        self.publish();
+    pub fn set_saved(&mut self, is_saved: bool) {
+        if self.record.saved.replace(is_saved) != Some(is_saved) {
+            self.publish();
+        }
     }
 
     fn publish(&self) {

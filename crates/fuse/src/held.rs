@@ -21,6 +21,7 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 
+use crate::losses::Losses;
 use crate::warden::Lease;
 
 /// Resolves once a write-back, and all that were held before it, have been made or have failed.
@@ -31,6 +32,7 @@ pub struct Held {
     last: Mutex<Option<Done>>,
     /// The kernel hasn't heard of these. Each stays until it forgets the file.
     failures: Mutex<BTreeMap<Ino, Error>>,
+    pub losses: Losses,
 }
 
 impl Held {
@@ -43,10 +45,11 @@ impl Held {
 
     /// [`Node::write_back`], except that it returns as soon as the lease closes.
     pub async fn write_back(self: &Arc<Self>, node: &Node, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
-        let (accepted, earlier, writer) = (node.accept_write_back(ino)?, self.last(), node.clone());
+        let accepted = node.accept_write_back(ino).inspect_err(|why| self.losses.note(why))?;
+        let (earlier, writer, held) = (self.last(), node.clone(), self.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            writer.write_back(accepted, offset, data).await
+            writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))
         };
         let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {
             Either::Left((written, _)) => return written,
@@ -72,6 +75,7 @@ impl Held {
 
     /// For a sync of the whole mount.
     pub fn check_all(&self) -> Result<()> {
+        self.losses.check_syncfs()?;
         self.failures.lock().values().next().cloned().map_or(Ok(()), Err)
     }
 

@@ -27,6 +27,7 @@ mod known;
 mod linger;
 mod listing;
 mod locks;
+mod losses;
 mod marks;
 mod measuring;
 mod mount_table;

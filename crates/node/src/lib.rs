@@ -108,14 +108,8 @@ impl Node {
         Some((leader, self.core.volume.hello(Purpose::Warden(who))))
     }
 
-    /// Makes all that was done through this node durable, or fails. So it fails once after a write-back has.
+    /// Makes all that was done through this node durable, or fails. A write-back that has failed is for its caller to report.
     pub async fn sync(&self) -> Result<()> {
-        self.save().await?;
-        self.report_lost_stores()
-    }
-
-    /// The same, for a caller that has nobody to tell of a lost store. That is left for the next sync.
-    pub async fn save(&self) -> Result<()> {
         // It has been refusing changes, and the kernel may have made some that no program heard fail.
         if self.core.with(|state| state.leaving) {
             return Err(Error::Left);
@@ -162,6 +156,15 @@ impl Node {
         self.core.call(Call::Leave { has_orphans }).await?;
         self.core.with(|state| state.end(Ending::Left));
         Ok(())
+    }
+
+    /// Whether anything might be lost if the process ended now.
+    pub fn has_unsaved(&self) -> bool {
+        self.core.with(|state| {
+            state.drain_rings();
+            let has_lost = matches!(state.ending, Some(Ending::Failed(Error::Lost)));
+            has_lost || state.items.owes_changes() || state.promises.may_have_stores()
+        })
     }
 
     /// Fails if it is leaving, has left or has failed.

@@ -166,6 +166,29 @@ fn down_saves_what_was_never_synced() {
 }
 
 #[test]
+fn down_fails_if_a_node_turns_out_to_be_fenced_with_unsaved_changes() {
+    let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {NO_TIMED_COMMITS}"));
+    cluster.ok("echo synced > D/mnt/0/file; sync D/mnt/0/file; echo unsynced >> D/mnt/0/file");
+    cluster.signal(&["node-0"], SIGSTOP);
+    assert_eq!(cluster.ok("cat D/mnt/1/file"), "synced\n");
+    let down = cluster.run("shoal down --dir D");
+    let said = String::from_utf8_lossy(&down.stderr);
+    assert!(down.status.code() == Some(1) && said.contains("node-0 couldn't save"), "{said}");
+    cluster.down_and_check();
+}
+
+#[test]
+fn with_no_store_down_fails_only_if_something_was_unsaved() {
+    for (last, code) in [("sync D/mnt/0/file", 0), ("true", 1)] {
+        let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {NO_TIMED_COMMITS}"));
+        cluster.ok(&format!("echo data > D/mnt/0/file; {last}"));
+        cluster.signal(&["store-0"], SIGKILL);
+        assert_eq!((cluster.run("shoal down --dir D").status.code(), cluster.mounts()), (Some(code), 0));
+        cluster.down_and_check();
+    }
+}
+
+#[test]
 fn a_volume_spans_its_stores() {
     let cluster = Scratch::on_disk().with_cluster("--nodes 2 --stores 3 --size 384MiB --power-loss");
     // More than any two of them hold.

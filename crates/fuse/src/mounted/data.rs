@@ -69,7 +69,7 @@ impl Mounted {
     pub async fn write(
         &self,
         asker: Asker,
-        ino: Ino,
+        (ino, by): (Ino, FileHandle),
         offset: u64,
         data: Bytes,
         how: WriteFlags,
@@ -91,7 +91,7 @@ impl Mounted {
         self.size_known(ino).await?;
         // `O_SYNC` includes this bit.
         if flags & libc::O_DSYNC != 0 {
-            self.node.sync().await?;
+            self.sync(by).await?;
         }
         self.commit_if_due().await?;
         self.outlast_lapse(asker, ino, lapses).await;
@@ -115,9 +115,12 @@ impl Mounted {
         }
     }
 
-    pub async fn sync_file(&self, asker: Asker, ino: Ino) -> Result<()> {
+    pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {
         let lapses = self.warden.lapses();
-        self.node.sync_file(ino).await.and(self.held.check(ino))?;
+        self.node.sync_file(ino).await?;
+        self.report_losses(by)
+            .and(self.held.check(ino))
+            .inspect_err(|_| self.node.note_loss_reported(ino))?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
     }

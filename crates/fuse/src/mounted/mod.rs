@@ -12,7 +12,6 @@ mod setting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use shoal_env::Lane;
@@ -65,7 +64,6 @@ pub struct Mounted {
     copiers: Copiers,
     appenders: Arc<Appenders>,
     measuring: futures::lock::Mutex<()>,
-    last_handle: AtomicU64,
 }
 
 impl Mounted {
@@ -77,7 +75,7 @@ impl Mounted {
         rings: Arc<Rings>,
         terms: Terms,
     ) -> Self {
-        let (held, dirs, known, moves, retries, seats, measuring, last_handle) = Default::default();
+        let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
         let locks = Locks::attach(&node, revoker.entrance.clone());
         let appenders = Arc::default();
         let holding_back =
@@ -106,7 +104,6 @@ impl Mounted {
             copiers: Copiers::default(),
             appenders,
             measuring,
-            last_handle,
         }
     }
 

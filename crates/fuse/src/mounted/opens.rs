@@ -1,7 +1,6 @@
 //! Handles, and an `open` that creates. Only a directory's handle has any state of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
@@ -29,6 +28,10 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
+fn serial_of(handle: FileHandle) -> u64 {
+    handle.0 % (1 << 48)
+}
+
 fn use_of(handle: FileHandle) -> Option<Use> {
     [(RUNS, Use::Running), (WRITES, Use::Writing)]
         .into_iter()
@@ -43,7 +46,7 @@ pub struct OpenDir {
 
 impl Mounted {
     fn next_handle(&self) -> u64 {
-        self.last_handle.fetch_add(1, Ordering::Relaxed) + 1
+        self.held.losses.next_serial()
     }
 
     /// Also says whether this is the moment to find out what size the kernel has.
@@ -143,6 +146,7 @@ impl Mounted {
             }
         }
         self.shares.remove(handle.0 & !KEEPS_PAGES);
+        self.held.losses.close(serial_of(handle));
         self.node.close(ino);
     }
 
@@ -154,7 +158,16 @@ impl Mounted {
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
     pub(super) async fn sync_if_asked(&self, by: FileHandle) -> Result<()> {
-        if has(by, SYNCS) { self.node.sync().await } else { Ok(()) }
+        if has(by, SYNCS) { self.sync(by).await } else { Ok(()) }
+    }
+
+    pub async fn sync(&self, by: FileHandle) -> Result<()> {
+        self.node.sync().await?;
+        self.report_losses(by)
+    }
+
+    pub(super) fn report_losses(&self, to: FileHandle) -> Result<()> {
+        self.held.losses.check(serial_of(to))
     }
 
     /// The kernel has just found the name missing, but another node may have made it since.
@@ -215,6 +228,7 @@ impl Mounted {
     pub fn close_dir(&self, handle: FileHandle) {
         self.dirs.lock().remove(&handle.0);
         self.shares.remove(handle.0);
+        self.held.losses.close(serial_of(handle));
     }
 
     pub fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {

@@ -70,7 +70,7 @@ impl Filesystem for Requests {
     /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
     fn destroy(&self) {
         self.mounted.held.last().map(block_on);
-        let _ = block_on(self.mounted.node.save());
+        let _ = block_on(self.mounted.node.sync());
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -286,7 +286,7 @@ impl Filesystem for Requests {
         let (requests, fs) = (self.clone().ahead_if(is_write_back), self.mounted.clone());
         let under_way = is_write_back.then(|| fs.locks.background.begin());
         requests.run(async move {
-            match fs.write(asker, ino(file), offset, data, how, flags).await {
+            match fs.write(asker, (ino(file), by), offset, data, how, flags).await {
                 Ok(()) => reply.written(len),
                 Err(error) => reply.error(convert::errno(&error)),
             }
@@ -319,17 +319,17 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.node.seek(ino(file), offset, whence).await, |found| reply.offset(found));
     }
 
-    fn fsync(&self, request: &Request, file: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, request: &Request, file: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
         let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.sync_file(asker, ino(file)).await, |()| reply.ok());
+        answer!(self, reply, |fs| fs.sync_file(asker, ino(file), by).await, |()| reply.ok());
     }
 
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.node.sync().await, |()| reply.ok());
+    fn fsyncdir(&self, _: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
+        answer!(self, reply, |fs| fs.sync(by).await, |()| reply.ok());
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.node.sync().await.and(fs.held.check_all()), |()| reply.ok());
+        answer!(self, reply, |fs| { fs.node.sync().await?; fs.held.check_all() }, |()| reply.ok());
     }
 
     fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -194,10 +194,10 @@ impl Node {
     /// that we hold is refused, since it could undo another node's write.
     pub fn accept_write_back(&self, ino: Ino) -> Result<WriteBack> {
         self.core.with(|state| {
-            state.check_alive()?;
+            state.check_alive().inspect_err(|why| _ = state.promises.pages.lost.insert(ino, why.clone()))?;
             if !state.promises.may_be_dirty(ino) {
                 tracing::error!(?ino, "refused to write back a mapped page whose lock has gone");
-                state.promises.pages.lost = Some(Error::Stale);
+                state.promises.pages.lost.insert(ino, Error::Stale);
                 return Err(Error::Stale);
             }
             Ok(WriteBack { ino, _pages: state.use_pages(ino, PageUse::WritingBack) })
@@ -222,7 +222,7 @@ impl Node {
                 Ok(end)
             });
             let note_loss =
-                |why: &Error| self.core.with(|state| state.promises.pages.lost = Some(why.clone()));
+                |why: &Error| self.core.with(|state| _ = state.promises.pages.lost.insert(ino, why.clone()));
             from = writing.await.inspect_err(note_loss)?;
         }
         Ok(())

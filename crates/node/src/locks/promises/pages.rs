@@ -58,8 +58,8 @@ pub struct Pages {
     is_fenced: bool,
     /// The node is about to leave, and gives no more pages that could be stored to.
     pub are_closed: bool,
-    /// Why a write-back failed, until a sync has said so. The kernel tells only those who still have the file open.
-    pub lost: Option<Error>,
+    /// Why write-backs failed, until a sync of that very file has said so. Otherwise the node does, as it leaves.
+    pub lost: BTreeMap<Ino, Error>,
 }
 
 impl Pages {
@@ -85,6 +85,11 @@ impl Promises {
     /// If so, we hold the file exclusively, and go on doing so until the pages have gone.
     pub fn may_be_dirty(&self, ino: Ino) -> bool {
         self.made.get(&key_of(ino)).is_some_and(|promise| promise.outdated != Outdated::No)
+    }
+
+    /// Whether there may be stores to a mapping that the node hasn't taken in.
+    pub fn may_have_stores(&self) -> bool {
+        !self.pages.lost.is_empty() || self.outdated_within(&range::all()).any(|key| key.kind == Kind::Span)
     }
 
     /// Whether somebody is waiting for any file's pages to go, that may be dirty.
@@ -239,8 +244,13 @@ impl Core {
 
 impl Node {
     pub(crate) fn report_lost_stores(&self) -> Result<()> {
-        let lost = self.core.with(|state| state.promises.pages.lost.take());
+        let lost = self.core.with(|state| state.promises.pages.lost.values().next().cloned());
         lost.map_or(Ok(()), |why| Err(Error::StoreLost(why.into())))
+    }
+
+    /// A sync of this file has failed, because one of its write-backs did.
+    pub fn note_loss_reported(&self, ino: Ino) {
+        self.core.with(|state| state.promises.pages.lost.remove(&ino));
     }
 
     /// One of the handles that `ino` is open with could map it for writing.
