@@ -8,11 +8,12 @@
 If it is killed too, as with a whole cgroup, `shoal mount` finds in `/proc` that only killed processes hold the connection, and aborts it before it touches the mount. That needs Linux 6.16. `shoal restart` aborts it on any kernel.
 Notifying through a cloned descriptor was considered, but requests that haven't been read end only with the last descriptor.
 
-**What is left.** An ordinary user can abort a connection only if `/sys/fs/fuse/connections` is mounted, as it is under systemd. Without that, a user's killed node can still stick, and the mount warns of it as it starts.
-Not tried: having the warden send `NOTIFY_RESEND`, and fail every request that it then reads.
+An ordinary user can abort a connection only if `/sys/fs/fuse/connections` is mounted, as it is under systemd. Without that, the warden sends `NOTIFY_RESEND` and fails every request
+that it then reads, until the dead node's threads and its own have ended (`fuse/last_requests.rs`). Its exit then ends the connection. That needs Linux 6.9, and the warden alive.
 
-**Tests.** The trials `kill-node-and-warden` and `kill-node-and-all-its-guards`.
+**What is left.** If all three are killed, calls hang until the next `shoal mount` or `umount -f`: the trial `killed-node-with-no-guard`, which is expected to fail.
 
-**Cost.** One more process and one more thread for each mount. If all three are killed, calls still hang until the next `shoal mount` or `umount -f`.
+**Tests.** The trials `kill-node-and-warden`, `kill-node-and-all-its-guards` and `killed-users-node`.
 
-An independent check saw both remainders hang a mount at the first try. Their trials are expected to fail: `killed-node-with-no-guard` (all three are killed) and `killed-users-node`.
+**Cost.** One more process and one more thread for each mount.
+

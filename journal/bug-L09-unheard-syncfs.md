@@ -7,12 +7,13 @@
 **Fix.** Such a mount commits each change before it answers (`change!` in `fuse/requests/`, and writes), and lends no rings. So those calls have nothing left to save. A batch of tags is committed on every mount.
 `--only-fsync-saves` turns it off. The benchmarks other than `faults` save by `fsync`, and give that flag to a cluster that they start.
 
-**What is left.** The kernel starts writing back a mapping's dirty pages at `syncfs`, but doesn't wait for them. A write-back is committed before its answer, so `munmap` and `close` save. It isn't if a recall
-or a closing lease is waiting for it, since pages are then dropped one at a time. The commit follows at once, and a `close` waits for it.
-Both lose stores after a `syncfs` that returned 0: the trials `syncfs-of-a-mapping` and `syncfs-after-unmapping`, which are expected to fail. Save a mapping by `msync` or `fsync` there.
-The first seems beyond a daemon, which hears neither of the store nor of the call. For the second, holding back the answer would leave the warden's sweep unfinished, and so end the mount in every outage; that is untried.
+A mapping's write-back is committed before its answer, so `munmap` and `close` save. At first it wasn't if a recall or a closing lease was waiting, since pages are then dropped one at a time,
+and `munmap` and `syncfs` could return 0 before the commit. But whatever waits for a file's write-backs waits for all of them. So one stays unanswered until the others are committed,
+and a second drop goes on behind it (`fuse/anchors.rs`). The warden goes round that one, as it does round a page that is being read.
 
-**Tests.** The trials `syncfs-unheard` and `umount-without-loop`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
+**What is left.** `syncfs` doesn't wait for stores to a mapping that is *still mapped*: the trial `syncfs-of-a-mapping`, which is expected to fail. Save a mapping by `msync` or `fsync` there.
+
+**Tests.** The trials `syncfs-unheard`, `umount-without-loop`, `syncfs-after-unmapping` and `unmapping-behind-a-drop`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
 `without_a_loop_device_syncfs_saves` no longer accepts a warning in place of the data.
 
 `shoal bench faults` took any successful sync as proof that its mount was alive. An unheard `syncfs` succeeds on a dead mount, which no daemon can change, and truthfully, since all that was answered is saved.

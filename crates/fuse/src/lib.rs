@@ -7,6 +7,7 @@
 //! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
 
 mod accounts;
+mod anchors;
 mod appenders;
 mod attach;
 mod background;
@@ -24,6 +25,7 @@ mod hurry;
 mod kept_modes;
 mod kept_sizes;
 mod known;
+mod last_requests;
 mod linger;
 mod listing;
 mod locks;

@@ -62,7 +62,7 @@ struct Patience {
 }
 
 impl Patience {
-    /// Once false, it stays so.
+    /// Once false, it stays so until there are new drops.
     fn lasts(&mut self) -> bool {
         if self.quiet_looks >= QUIET_LOOKS || RealHost::now() >= self.until {
             return false;
@@ -100,6 +100,16 @@ impl Sweep {
         while !sweep.left.is_empty() && sweep.drop_until_stuck() {}
         sweep.sleepers.clear();
         sweep
+    }
+
+    /// Starts more drops that the node will keep going. They are left alone like the first.
+    pub fn go_on(&mut self, drops: Vec<Pages>) {
+        if !drops.is_empty() {
+            let left = std::mem::replace(&mut self.left, drops);
+            while !self.left.is_empty() && self.drop_until_stuck() {}
+            self.left.extend(left);
+            self.patience.quiet_looks = 0;
+        }
     }
 
     /// Goes round one more drop that is stuck.

@@ -9,7 +9,7 @@
 //! - **The leader waits** until it hears that both are done (`vouching`), however long they take.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
-//!   errors. So the warden, having dropped what it must, ends the mount's connection. If it is killed too, its `sentinel` does.
+//!   errors. So the warden, having dropped what it must, ends the mount's connection, or fails its `last_requests`. If it is killed too, its `sentinel` does.
 //!
 //! It never asks whether the node runs. One that does keeps its mount by keeping the sweep from waiting:
 //! it says which pages it has been asked for and won't fill, and answers write-backs at once (`held`).
@@ -41,6 +41,7 @@ use tracing::warn;
 
 use crate::attach::open_abort;
 use crate::hurry::{hurry, make_all_run};
+use crate::last_requests::LastRequests;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
 use crate::revoker::Revoker;
@@ -126,6 +127,8 @@ enum Order {
     /// The kernel is waiting for these bytes, and won't get them under this lease.
     Unfilled(Ino, Range<u64>),
     Call(Introduction),
+    /// A write-back that ends here won't be answered under this lease, but the file's others will.
+    GoOnBehind(Ino, u64),
 }
 
 /// The node's end. The signal is raised once the warden has died.
@@ -358,6 +361,14 @@ impl Warden {
         select(pin!(serving), pin!(warning)).map(|first| first.factor_first().0).await
     }
 
+    /// For a write-back that stays unanswered while the lease is closed (`anchors`).
+    pub fn go_on_behind(&self, node: &Node, ino: Ino, end: u64) {
+        if let Some(post) = &mut *self.0.lock() {
+            post.report(Lease::of(node));
+            post.send(Order::GoOnBehind(ino, end));
+        }
+    }
+
     /// The kernel no longer has these files.
     pub fn forget(&self, inos: impl Iterator<Item = Ino>) {
         if let Some(post) = &mut *self.0.lock() {
@@ -384,6 +395,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let outbox = unsafe { File::from_raw_fd(OUTBOX) };
     // SAFETY: likewise.
     let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) });
+    let last_requests = LastRequests::of_parent();
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
@@ -396,6 +408,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
     // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
+    let mut behind_anchors = Vec::new();
     // When files are next to be made endless.
     let mut lapse = None::<Duration>;
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
@@ -415,6 +428,9 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
             [false, false] => {
                 if let Some(lease) = lease.take() {
                     sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
+                }
+                if let Some(sweep) = &mut sweep {
+                    sweep.go_on(std::mem::take(&mut behind_anchors));
                 }
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
                     Some(Progress::TooLate) => break,
@@ -440,8 +456,11 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
                 (lapse, starved) = (Some(renewed.ends), None);
+                behind_anchors.clear();
                 open_files.acknowledge(renewed.word());
             }
+            Some(Order::GoOnBehind(ino, from)) => behind_anchors
+                .extend(watched.get(&ino).filter(|end| from < **end).map(|end| (ino, from..*end))),
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             Some(Order::Call(introduction)) => {
                 absence_timeout = introduction.absence_timeout;
@@ -471,7 +490,9 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         std::mem::forget(voucher);
     }
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
-    io::stdout().write_all(b"1\n")
+    let aborted = io::stdout().write_all(b"1\n");
+    last_requests.fail(&connection, death.as_fd());
+    aborted
 }
 
 /// `None` once the node has closed its end.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, WriteFlags};
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, select};
+use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
@@ -76,8 +77,9 @@ impl Mounted {
         flags: i32,
     ) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let end = offset + data.len() as u64;
             self.held.write_back(&self.node, ino, offset, data).await?;
-            return self.commit_pages_if_due(ino).await;
+            return Box::pin(self.commit_pages_if_due(ino, end)).await;
         }
         if asker.thread == 0 {
             self.revoker.seekers.lock_was_taken(ino);
@@ -103,16 +105,32 @@ impl Mounted {
         Ok(())
     }
 
-    /// The kernel drops pages one by one, and waits for each write-back. So this holds up neither a recall, which
-    /// ends in a commit anyway, nor the warden as the lease closes.
-    async fn commit_pages_if_due(&self, ino: Ino) -> Result<()> {
-        if !self.terms.commits_each_change() || self.node.are_pages_going(ino) {
+    /// For a write-back that ends at `end`. It holds up neither a recall nor the warden as the lease closes (`anchors`).
+    async fn commit_pages_if_due(&self, ino: Ino, end: u64) -> Result<()> {
+        if !self.terms.commits_each_change() {
             return Ok(());
         }
-        match select(Box::pin(self.node.commit_now()), Box::pin(Lease::closing(&self.node))).await {
-            Either::Left((committed, _)) => committed,
-            Either::Right(_) => Ok(()),
+        let commit = || async {
+            OptionFuture::from(self.held.last()).await;
+            self.node.commit_now().await
+        };
+        if !self.node.are_pages_revoked(ino)
+            && let Either::Left((committed, _)) =
+                select(Box::pin(commit()), Box::pin(Lease::closing(&self.node))).await
+        {
+            return committed;
         }
+        if !self.anchors.take(ino) {
+            return Ok(());
+        }
+        let behind = end.next_multiple_of(rustix::param::page_size() as u64);
+        if Lease::is_closed(&self.node) {
+            self.warden.go_on_behind(&self.node, ino, behind);
+        } else {
+            let node = self.node.clone();
+            self.node.env().detach(Lane::Prompt, async move { node.drop_tail(ino, behind).await });
+        }
+        self.anchors.hold(ino, commit).await
     }
 
     pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {

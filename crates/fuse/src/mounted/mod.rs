@@ -20,6 +20,7 @@ use shoal_node::{Actor, Node};
 
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
+use crate::anchors::Anchors;
 use crate::appenders::Appenders;
 use crate::budget::Budgets;
 use crate::control::Seats;
@@ -48,6 +49,7 @@ pub struct Mounted {
     kept_modes: KeptModes,
     warden: Arc<Warden>,
     pub held: Arc<Held>,
+    anchors: Anchors,
     pub linger: Arc<Linger>,
     pub rings: Arc<Rings>,
     pub terms: Terms,
@@ -88,6 +90,7 @@ impl Mounted {
             revoker,
             warden,
             held,
+            anchors: Anchors::default(),
             linger,
             rings,
             terms,

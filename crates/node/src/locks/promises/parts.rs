@@ -54,9 +54,12 @@ impl Node {
 
     /// Whether something is waiting for pages of this file to go.
     pub fn are_pages_going(&self, ino: Ino) -> bool {
-        self.core.with(|State { promises, .. }| {
-            promises.pages.has(ino, &PageUse::Dropping)
-                || promises.made.get(&key_of(ino)).is_some_and(|promise| promise.revoking.is_some())
-        })
+        self.core.with(|state| state.promises.pages.has(ino, &PageUse::Dropping))
+            || self.are_pages_revoked(ino)
+    }
+
+    /// The same, for all of them.
+    pub fn are_pages_revoked(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.made.get(&key_of(ino)).is_some_and(|it| it.revoking.is_some()))
     }
 }
