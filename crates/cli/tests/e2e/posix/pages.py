@@ -170,6 +170,7 @@ def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
         same(pages.cached(clean), [])
     with fails("ENOTCONN"):
         os.fsync(pages.ours)
+    eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
 
 
 def fill(mount):

@@ -121,6 +121,7 @@ def a_paused_nodes_stores_go_with_its_lock_and_its_other_pages_are_never_read_st
     same(ask_then_resume(pid, calls, b"fuse|filemap_fault"), dict.fromkeys(calls, "failed"))
     found = read(there)
     same((found[:2], found[:: 20 * page]), (b"on", b"ooooo" + b"n" * 10))
+    eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == pid))
 
 
 def a_dead_nodes_mapped_pages_are_never_read_stale():
