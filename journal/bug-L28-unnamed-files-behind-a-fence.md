@@ -4,15 +4,20 @@
 
 **Cause.** Such a file lives while somebody holds its `Open` key, and a fence handed on every lock at once.
 
-**Fix.** A node tells the leader which files it has opened and closed, with each heartbeat, commit and answer to a recall. When the leader fences it for others' sake, a *stand-in* takes over just those keys, until `absence_timeout` (`server/members/stand_ins.rs`). A node that is back locks them again itself. One that leaves or is evicted gets no stand-in.
-Once a node has been silent for two heartbeats its list goes into the journal, and a new leader starts with a stand-in for each such list.
+**Fix.** No file that a fenced node *may* have open is freed until it is back, or `absence_timeout` is over.
 
-The node's locks alone don't say what is open: one range may cover thousands of files. Putting off every deletion within its ranges would have held a dead node's space, and a full volume, for a minute.
+- The record that closes such a node, `Away`, says how long it has. So every leader and lock server knows of it before any of its locks is handed on.
+- A table of locks grants no `Open` key exclusively within the ranges that the node held. One that never heard those, as after a failover, keeps every file that there was at the fence (`server/locks/table/away.rs`).
+  Names go at once, and only the freeing waits. A node that already held a file exclusively still frees it.
+- A node that is back gets more time until it has locked its open files again, and then ends the wait. An eviction ends it too.
+- The journal is told how much time is left, so failovers don't start it again (`server/members/away.rs`).
 
-**Still open.** If the leader dies before it has noticed the silence, the files are lost as before. That would take a record for every `open`, or putting off all deletions after such a failover; neither was built. Nor is there a stand-in on lock servers, which are off by default, or for a file opened in the node's last heartbeat with no commit since. The journal's lists hold 16,384 files in all, and fewer in a small journal.
+**What else was tried.** The first fix had each node send the leader a list of its open files, which went into the journal once it was silent. That kept no file needlessly, but the list was always late.
+It missed a file opened in the last heartbeat, a leader that died at the same moment, lock servers, and any file beyond 16,384. An exact list would take a durable record for every `open`. The lists are gone.
 
-**Test.** The trials `unnamed-files-behind-a-fence` and `-a-failover`, and `a_node_that_is_fenced_and_comes_back_still_has_its_open_files` in `sim/fencing.rs`. `unnamed-files-behind-a-sudden-failover` is expected to fail.
+**What no fix can give.** A node that stays away beyond `absence_timeout` looks like a dead one, whose space must come back. Its nameless files may be gone, and then give `ESTALE`.
 
-**Cost.** The space of a nameless file that a dead node had open returns after `absence_timeout`, where it could after a lease, and each failover starts that time again. Format 8 has one more record. Protocol 10 has one more small message, sent only when the open files have changed.
+**Test.** `sim/absences.rs`; `a_node_that_is_fenced_and_comes_back_still_has_its_open_files` in `sim/fencing.rs`; the trials `unnamed-files-behind-a-fence`, `-a-failover` and `-a-sudden-failover`.
 
-An independent check fenced one node three times running, the last followed by two failovers, and its nameless files were still there. Beside a stand-in, truncating, unlinking, renaming, locking and running the open files waited for the fence and no longer.
+**Cost.** For up to `absence_timeout` after a node dies, deleting a file that it had lately used gives no space back. If the leader changes or the locks move meanwhile, that goes for most files.
+A full volume stays full for so long, and each such deletion waits in its node's memory. Writers of those files get one lock for each. Format 9 has two more records and a list in the checkpoint; protocol 11 has `Returned` in place of the lists.

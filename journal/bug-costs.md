@@ -38,6 +38,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - **Format 7 to 8.** There are new journal records, for a checkpoint's resizing and for open files, a checkpoint's index has levels, and a volume of one disk has receipts.
   A volume of format 7 opens, and its first leader relabels it. An older build can't open it then, nor a store's directory that this build has used.
 - **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
+- **Format 8 to 9, protocol 10 to 11.** The records `Away` and `StillAway` and the message `Returned` replace the lists of open files (L28).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
@@ -52,7 +53,7 @@ What waits longer:
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
 - When most nodes die at once, the others wait one more lease for their locks. After a failover, a dead node's locks come a little later.
-- A dead node's nameless files keep their space for `absence_timeout`. `give-up` reads every inode.
+- Deleted files that a dead node may have had open keep their space for `absence_timeout`, and after a failover that is most files (L28). `give-up` reads every inode.
 
 What is now refused:
 

@@ -136,11 +136,8 @@ impl Accounts {
                 self.take_from_grant(*by, space)?;
                 self.resting.insert_all(space);
             }
-            Record::Closed { who, has_orphans } => {
-                self.open(*who)?;
-                let member = self.member(*who)?;
-                (member.standing, member.unswept) = (Standing::Closed, *has_orphans);
-            }
+            Record::Closed { who, has_orphans } => self.close(*who, *has_orphans)?,
+            Record::Away { who, .. } => self.close(*who, true)?,
             Record::Reclaimed { who, space } => self.reclaim(*who, space)?,
             Record::Swept { who } => {
                 let member = self.member(*who)?;
@@ -187,10 +184,7 @@ impl Accounts {
             Record::Checkpointing { under_way } => self.checkpointing = *under_way,
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
             Record::LongestLease { length } => self.longest_lease = *length,
-            Record::IndexFrozen { .. } => {}
-            Record::OpenFiles { files, .. } => {
-                require!(files.iter().all(|ino| *ino < self.next_ino), "a file that nobody has made is open")
-            }
+            Record::IndexFrozen { .. } | Record::OpenFiles { .. } | Record::StillAway { .. } => {}
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");
                 self.extent.insert(*space);
@@ -234,6 +228,13 @@ impl Accounts {
         };
         self.members.insert(self.next_incarnation, member);
         self.next_incarnation = self.next_incarnation.next();
+    }
+
+    fn close(&mut self, who: Incarnation, has_orphans: bool) -> Result<(), Refusal> {
+        self.open(who)?;
+        let member = self.member(who)?;
+        (member.standing, member.unswept) = (Standing::Closed, has_orphans);
+        Ok(())
     }
 
     fn reclaim(&mut self, who: Incarnation, space: &ExtentSet) -> Result<(), Refusal> {

@@ -120,10 +120,20 @@ pub enum Record {
         area: usize,
         space: Turnover,
     },
-    /// The files that a silent node had open, for the next leader to keep. An empty list ends that.
+    /// Only format 8 wrote this, and it is ignored.
     OpenFiles {
         who: Incarnation,
         files: Vec<Ino>,
+    },
+    /// Like `Closed` with orphans, for a node that may come back. No file that it may have open is freed for so long.
+    Away {
+        who: Incarnation,
+        left: Duration,
+    },
+    /// So much of that time is left. Zero ends it.
+    StillAway {
+        who: Incarnation,
+        left: Duration,
     },
 }
 

@@ -1,6 +1,7 @@
 //! The volume's state: the last checkpoint, with the journal's records since applied in order.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +17,17 @@ pub struct State {
     pub catalog: Catalog,
     /// By their tokens, the nodes that are members or were evicted. A node may not have heard its number.
     pub joins: BTreeMap<u64, Incarnation>,
-    /// See [`Record::OpenFiles`].
-    pub open_files: BTreeMap<Incarnation, Vec<Ino>>,
+    /// Empty, except in a checkpoint of format 8.
+    open_files: BTreeMap<Incarnation, Vec<Ino>>,
+    /// Fenced nodes that may come back to their open files.
+    pub away: BTreeMap<Incarnation, Away>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Away {
+    /// No file had this number, or a later one, when it was closed.
+    pub end: Ino,
+    pub left: Duration,
 }
 
 impl State {
@@ -27,13 +37,16 @@ impl State {
             catalog: Catalog::default(),
             joins: BTreeMap::new(),
             open_files: BTreeMap::new(),
+            away: BTreeMap::new(),
         }
     }
 
     pub fn from_checkpoint(bytes: &[u8]) -> Result<Self, Malformed> {
-        // One of format 7 ends before `joins`.
-        codec::decode(bytes, "checkpoint")
-            .or_else(|_| codec::decode(&[bytes, &[0, 0]].concat(), "checkpoint"))
+        // One of format 8 ends before `away`, and one of format 7 before `joins`.
+        let padded = |lacking: &[u8]| codec::decode(&[bytes, lacking].concat(), "checkpoint");
+        let state =
+            codec::decode(bytes, "checkpoint").or_else(|_| padded(&[0])).or_else(|_| padded(&[0; 3]))?;
+        Ok(Self { open_files: BTreeMap::new(), ..state })
     }
 
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
@@ -50,7 +63,7 @@ impl State {
         self.accounts.apply(record)?;
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
-        let Accounts { members, evicted, next_incarnation, .. } = &self.accounts;
+        let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;
         match record {
             Record::NodeJoined { token, .. } => {
                 _ = self.joins.insert(*token, Incarnation(next_incarnation.0 - 1))
@@ -60,8 +73,9 @@ impl State {
             {
                 self.joins.retain(|_, joined| joined != who)
             }
-            Record::OpenFiles { who, files } if files.is_empty() => _ = self.open_files.remove(who),
-            Record::OpenFiles { who, files } => _ = self.open_files.insert(*who, files.clone()),
+            Record::Away { who, left } => _ = self.away.insert(*who, Away { end: *next_ino, left: *left }),
+            Record::StillAway { who, left } if left.is_zero() => _ = self.away.remove(who),
+            Record::StillAway { who, left } => _ = self.away.entry(*who).and_modify(|away| away.left = *left),
             _ => {}
         }
         Ok(runs)

@@ -205,11 +205,10 @@ pub enum ToServer {
     Ping,
     /// To the leader: the node has lost the lock server at this place in the map.
     LockServerLost(usize),
-    /// To the leader, which keeps a node's open files for a while if it must fence it. The first on a connection `is_all`.
-    OpenFiles {
-        is_all: bool,
-        /// Whether each is now open.
-        changes: Vec<(Ino, bool)>,
+    /// To the leader, which keeps the files that these fenced incarnations had open. It `is_done` once it has locked them anew.
+    Returned {
+        was: Vec<Incarnation>,
+        is_done: bool,
     },
 }
 

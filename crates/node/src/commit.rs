@@ -224,7 +224,6 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
-        state.link.tell_opens();
         Ok(state.link.call(Call::Commit(commit, volume.progress(), directories), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {

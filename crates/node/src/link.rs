@@ -37,8 +37,6 @@ pub struct Link {
     pub last_heard: Instant,
     /// Busy directories that we have changed since the last heartbeat.
     pub stamped: BTreeSet<Ino>,
-    /// Files that have been opened, or closed, since the leader was last told.
-    untold_opens: BTreeMap<Ino, bool>,
 }
 
 struct Pending {
@@ -175,27 +173,6 @@ impl Link {
         answered
     }
 
-    pub fn note_open(&mut self, ino: Ino, is_open: bool) {
-        // The two come in turn, and cancel.
-        if self.untold_opens.remove(&ino).is_none() {
-            self.untold_opens.insert(ino, is_open);
-        }
-    }
-
-    /// With each heartbeat, commit and answer to a recall. If we are fenced, the leader keeps those files for a while.
-    pub fn tell_opens(&mut self) {
-        if !self.untold_opens.is_empty() {
-            let changes = std::mem::take(&mut self.untold_opens).into_iter().collect();
-            self.send(&ToServer::OpenFiles { is_all: false, changes });
-        }
-    }
-
-    /// For a new connection.
-    pub fn tell_all_opens(&mut self, open: impl Iterator<Item = Ino>) {
-        self.untold_opens.clear();
-        self.send(&ToServer::OpenFiles { is_all: true, changes: open.map(|ino| (ino, true)).collect() });
-    }
-
     /// To the leader. With no connection, this does nothing.
     pub fn send(&self, message: &ToServer) {
         if let Some(outbox) = &self.outbox {
@@ -206,7 +183,7 @@ impl Link {
 
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
-        self.link.tell_opens();
+        self.tell_of_return();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
         self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)

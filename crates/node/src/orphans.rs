@@ -7,8 +7,8 @@
 //! Each node that has a file open holds its `Open` key shared, and doesn't give it up until the last
 //! close. Taking that key exclusively is thus how we wait for a file to be closed everywhere.
 //!
-//! After a fence the leader keeps that hold only until we count as absent, so a file with no name may be freed while
-//! it is open here. Then every call on it fails, and so must a sync of it.
+//! After a fence no file that we may have open is freed until we have locked them anew, or count as absent. Beyond that,
+//! one with no name may be freed while it is open here. Then every call on it fails, and so must a sync of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt};
 use shoal_env::Mark;
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::wire::Call;
+use shoal_format::wire::{Call, ToServer};
 use shoal_format::{Incarnation, Ino, Key};
 use tracing::warn;
 
@@ -40,6 +40,11 @@ pub struct Orphans {
     unconfirmed: BTreeSet<Ino>,
     /// How often we have joined again.
     fences: u64,
+    /// Our earlier incarnations, for which the leader keeps our open files, and whether this one has locked them all.
+    was: Vec<Incarnation>,
+    is_back: bool,
+    /// Some of the space has waited for another node, and may well be wanted. So the last to be freed brings a commit.
+    is_overdue: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,9 +61,10 @@ impl Orphans {
     }
 
     /// The last incarnation's orphans are for a sweeper to find.
-    pub fn start_anew(&mut self, open: BTreeSet<Ino>) {
+    pub fn start_anew(&mut self, fenced: Option<Incarnation>, open: BTreeSet<Ino>) {
         let (kept, jobs) = (BTreeMap::new(), [Job::Reopen].into());
-        *self = Self { kept, jobs, unconfirmed: open, fences: self.fences + 1 };
+        let was = self.was.iter().copied().chain(fenced).collect();
+        *self = Self { kept, jobs, unconfirmed: open, fences: self.fences + 1, was, ..Self::default() };
     }
 
     pub fn closed(&mut self, ino: Ino) {
@@ -77,6 +83,15 @@ impl State {
         if let Some(at_work @ false) = self.orphans.kept.get_mut(&ino) {
             *at_work = true;
             self.add_job(Job::Reap(ino));
+        }
+    }
+
+    /// With each heartbeat. If the last word is lost, the files are only kept for longer.
+    pub fn tell_of_return(&mut self) {
+        let Orphans { was, is_back, .. } = &mut self.orphans;
+        if !was.is_empty() && self.link.is_connected() {
+            let was = if *is_back { std::mem::take(was) } else { was.clone() };
+            self.link.send(&ToServer::Returned { was, is_done: *is_back });
         }
     }
 
@@ -131,6 +146,21 @@ async fn work(core: &Core, job: Job) {
             }
             _ => return,
         }
+    }
+}
+
+impl Core {
+    /// Makes sure that we hold the `Open` key of each file that is open here, and gives those files.
+    pub async fn lock_open_files(&self) -> Result<Vec<Ino>> {
+        let (fences, open) =
+            self.with(|state| (state.orphans.fences, Vec::from_iter(state.opens.keys().copied())));
+        for ino in &open {
+            let locked = self.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Read));
+            // Or we would ask for more time for ever.
+            locked.await.inspect_err(|_| self.with(|state| state.orphans.was.clear()))?;
+        }
+        self.with(|state| state.orphans.is_back |= state.orphans.fences == fences);
+        Ok(open)
     }
 }
 
@@ -189,7 +219,7 @@ enum Progress {
 }
 
 async fn reap(core: &Core, ino: Ino) -> Result<()> {
-    let mut trimmer = Trimmer::default();
+    let (mut trimmer, began) = (Trimmer::default(), core.env.now());
     loop {
         // What is decided here is noted in the same transaction. Otherwise a close or a new orphan
         // item could slip in between, find us at work, and be forgotten.
@@ -218,6 +248,13 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
             Progress::Later => return Ok(()),
             Progress::Done => {
                 core.env.mark(Mark::OrphanReaped);
+                core.with(|state| {
+                    let Orphans { kept, is_overdue, .. } = &mut state.orphans;
+                    *is_overdue |= core.env.now() - began > core.settings.lease;
+                    if kept.is_empty() && std::mem::take(is_overdue) {
+                        state.want_commit();
+                    }
+                });
                 return Ok(());
             }
         }
@@ -259,6 +296,7 @@ async fn sweep(core: &Core, who: Incarnation) -> Result<()> {
             txn.orphan(key.as_orphan()?.1)?;
             txn.delete(key.clone())?;
         }
+        txn.state.orphans.is_overdue |= !found.is_empty();
         Ok(found.len())
     };
     let fences = || core.with(|state| state.orphans.fences);

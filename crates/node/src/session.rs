@@ -225,7 +225,6 @@ async fn settle_in(core: &Core, welcome: Welcome, outbox: Outbox) -> Result<bool
         core.env.witness(shoal_env::Milestone::Became(who));
         state.life = Some(Life { who, slot, volume, lease, heartbeat, max_commit });
         state.link.connect(outbox, lock_map, core.env.now());
-        state.link.tell_all_opens(state.opens.keys().copied());
         state.hear(news);
         drop(state.heartbeat());
         state.signals.orphans_wanted.raise();

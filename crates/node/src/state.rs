@@ -267,7 +267,8 @@ impl State {
             self.env.mark(Mark::ChoresDropped);
         }
         (self.items.open, self.items.frozen) = Default::default();
-        (self.life, self.lease_until) = Default::default();
+        let was = self.life.take().map(|life| life.who);
+        self.lease_until = Instant::default();
         self.revoke_all();
         self.link.abandon_calls();
         self.locks.forget_all();
@@ -279,7 +280,7 @@ impl State {
         self.unused_inos.clear();
         self.purse = Purse::default();
         self.commits.start_counting_anew();
-        self.orphans.start_anew(self.opens.keys().copied().collect());
+        self.orphans.start_anew(was, self.opens.keys().copied().collect());
         self.signals.progress.raise();
     }
 

@@ -302,7 +302,7 @@ impl Leader {
                 notes.clone().keep_up(env.clone(), settings.heartbeat, published.clone()),
             ),
             env.start(locks::LANE, members::reclaim(members.clone())),
-            env.start(locks::LANE, members::record_open_files(members.clone())),
+            env.start(locks::LANE, members::count_down(members.clone())),
             env.start(locks::LANE, locks.clone().run()),
             env.start(locks::LANE, parts.spreader.clone().run()),
             env.start(Lane::Prompt, space::add_disks(parts.disk_adder.clone())),

@@ -171,6 +171,9 @@ pub fn wait(wait: &Wait) -> String {
     let holders = wait.holders.iter().map(|holder| name(holder)).collect::<Vec<_>>().join(", ");
     let by = if wait.wants == Wanted::LastClose { "open on" } else { "held by" };
     let whom = match wait.holder_count.saturating_sub(wait.holders.len() as u64) {
+        _ if wait.holders.is_empty() && wait.wants == Wanted::LastClose => {
+            "which a node that is away may have open".into()
+        }
         _ if wait.holders.is_empty() => "in a queue".into(),
         0 => format!("{by} {holders}"),
         more => format!("{by} {holders} and {more} more"),

@@ -103,9 +103,7 @@ impl State {
         match self.opens.get_mut(&ino) {
             Some(count @ 2..) => *count -= 1,
             _ => {
-                if self.opens.remove(&ino).is_some() {
-                    self.link.note_open(ino, false);
-                }
+                self.opens.remove(&ino);
                 // The kernel drops a file's pages when it is next opened.
                 self.promises.withdraw(&Key::first(ino, Kind::Span));
                 self.overtaken.closed(ino);
@@ -120,9 +118,6 @@ impl State {
     }
 
     pub fn count_open(&mut self, ino: Ino) {
-        if !self.opens.contains_key(&ino) {
-            self.link.note_open(ino, true);
-        }
         *self.opens.entry(ino).or_default() += 1;
     }
 }

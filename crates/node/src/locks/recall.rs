@@ -99,7 +99,6 @@ impl State {
         if self.locks.at(&spared.end).is_some() && self.locks.at(&spared.start).is_some() {
             self.env.mark(Mark::LockSplit);
         }
-        self.link.tell_opens();
         self.release(&[spared], keep_shared);
     }
 

@@ -145,12 +145,8 @@ impl Core {
 
     /// Makes sure that the leader knows which files we have open, and then has the kernel look at them.
     pub async fn reopen(&self) -> Result<()> {
-        let (lapses, open) =
-            self.with(|state| (state.sizes.lapses, Vec::from_iter(state.opens.keys().copied())));
-        for ino in &open {
-            self.transact(Effect::Reads, |txn| txn.lock(Key::open(*ino).only(), Intent::Read)).await?;
-        }
-        for ino in open {
+        let lapses = self.with(|state| state.sizes.lapses);
+        for ino in self.lock_open_files().await? {
             OptionFuture::from(self.with(|state| state.follows(ino).then(|| state.look_again(ino)))).await;
         }
         self.with(|state| state.sizes.made_up_for = state.sizes.made_up_for.max(lapses));

@@ -136,10 +136,9 @@ impl Journal {
         // a part for whatever could give it space.
         let kept = match record {
             Record::CheckpointResized { .. } | Record::Checkpointing { .. } => 0,
-            Record::Committed { .. }
-            | Record::SpaceGranted { .. }
-            | Record::InodesGranted { .. }
-            | Record::OpenFiles { .. } => self.ring_bytes / 4,
+            Record::Committed { .. } | Record::SpaceGranted { .. } | Record::InodesGranted { .. } => {
+                self.ring_bytes / 4
+            }
             _ => self.ring_bytes / 16,
         };
         let mut waiting = Some((record, encoded));

@@ -14,6 +14,7 @@ use shoal_format::{CommitNo, codec};
 const EXTENT_BYTES: u64 = 6;
 const MEMBER_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 96;
+const AWAY_BYTES: u64 = 32;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Sizes {
@@ -103,7 +104,7 @@ impl Scales {
         self.index += if file.tier == SortedFile::FROZEN { 0 } else { overlap(file.bodies()) };
     }
 
-    pub fn read(&self, State { accounts, catalog, .. }: &State) -> Sizes {
+    pub fn read(&self, State { accounts, catalog, away, .. }: &State) -> Sizes {
         let [one, other] = &accounts.checkpoint_areas;
         // A grant is in the union, with its member, and perhaps among that member's last.
         let extents = accounts.pool.len()
@@ -112,7 +113,8 @@ impl Scales {
             + one.len()
             + other.len();
         let members = accounts.members.len() as u64;
-        let of_accounts = EXTENT_BYTES * extents as u64 + MEMBER_BYTES * members;
+        let of_accounts =
+            EXTENT_BYTES * extents as u64 + MEMBER_BYTES * members + AWAY_BYTES * away.len() as u64;
         Sizes {
             state: of_accounts + self.run_bytes + self.main_bytes + self.file_bytes,
             runs: self.run_bytes,

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
-use shoal_format::lock::{Intent, Mode};
+use shoal_format::lock::Mode;
 use shoal_format::wire::ToNode;
-use shoal_format::{Incarnation, Ino, Key, KeyRange, Slot};
+use shoal_format::{Incarnation, KeyRange, Slot};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
@@ -151,18 +151,11 @@ impl Locks {
         Declaration { locks: self, holder, is_accepted: false }
     }
 
-    pub fn enter_stand_in(&self) -> Holder {
-        self.with(|state| state.table.enter())
-    }
-
-    /// Has `stand_in` hold these files open, if `holder` does. One that has been closed since may be another's by now.
-    pub fn keep_open(&self, stand_in: Holder, holder: Option<Holder>, files: &[Ino]) {
-        let keys = Vec::from_iter(files.iter().map(|ino| Key::open(*ino)));
-        self.with(|State { table, .. }| {
-            for key in keys {
-                if holder.is_none_or(|holder| table.serves(holder, &key, Intent::Read)) {
-                    table.declare(stand_in, &[(key.only(), Mode::Shared)], |_| false, self.env.now());
-                }
+    /// For a node that is fenced, before its locks are handed on. `holder` has them all, or is `None` if nobody here does.
+    pub fn keep_open_files(&self, who: Incarnation, holder: Option<Holder>) {
+        self.with(|state| {
+            if let Some(away) = self.published.read().state.away.get(&who) {
+                state.table.keep_open_files(who, holder, away.end);
             }
         });
     }

@@ -127,8 +127,15 @@ impl Locks {
         part: Option<(LockMap, usize)>,
         recovering: bool,
     ) -> Self {
+        let mut table = Table::new(settings.busy_time, recovering);
+        published
+            .read()
+            .state
+            .away
+            .iter()
+            .for_each(|(who, away)| table.keep_open_files(*who, None, away.end));
         let state = Mutex::new(State {
-            table: Table::new(settings.busy_time, recovering),
+            table,
             file_locks: FileLocks::new(recovering),
             name_filters: NameFilters::new(settings),
             connections: BTreeMap::new(),
@@ -239,6 +246,8 @@ impl Locks {
             state.table.stamped(&stamped, now);
             state.table.work_round(silent, now);
             state.table.tick(now);
+            let away = &self.published.read().state.away;
+            state.table.retain_away(|who| away.contains_key(who));
         });
     }
 

@@ -8,12 +8,12 @@
 //! at the disks, which ends its writes; and only then are its locks and space handed on. Each step
 //! can be repeated, so a new leader just carries on.
 
+mod away;
 mod leases;
 mod lock_servers;
 mod notices;
 mod outages;
 mod roster;
-mod stand_ins;
 mod wardens;
 
 use std::sync::Arc;
@@ -30,6 +30,8 @@ use shoal_format::wire::ToNode;
 use shoal_format::{ExtentSet, Incarnation, Settings};
 use tracing::warn;
 
+use self::away::Countdowns;
+pub use self::away::count_down;
 use self::leases::with_slack;
 pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
@@ -37,8 +39,6 @@ pub use self::notices::Posted;
 use self::outages::Outages;
 pub use self::roster::Roster;
 use self::roster::Seat;
-use self::stand_ins::StandIns;
-pub use self::stand_ins::record_open_files;
 use self::wardens::Wardens;
 use crate::events::{Accused, Events};
 use crate::journal::Journal;
@@ -60,7 +60,7 @@ pub struct Members {
     pub notices: Notices,
     wardens: Wardens,
     pub lock_servers: LockServers,
-    stand_ins: StandIns,
+    countdowns: Countdowns,
     /// A member has been closed.
     closed: Signal,
 }
@@ -83,7 +83,7 @@ impl Members {
         took_lead: Instant,
     ) -> Self {
         let roster = Mutex::new(Roster::new(&published.read().state.accounts, &settings, took_lead));
-        let (notices, lock_servers, stand_ins, closed) = Default::default();
+        let (notices, lock_servers, countdowns, closed) = Default::default();
         let members = Self {
             env,
             settings,
@@ -96,10 +96,9 @@ impl Members {
             notices,
             wardens: Wardens::default(),
             lock_servers,
-            stand_ins,
+            countdowns,
             closed,
         };
-        members.inherit_stand_ins(took_lead);
         members.announce_closed();
         members
     }
@@ -126,7 +125,7 @@ impl Members {
 
     /// For each batch that is published.
     pub fn observe(&self, records: &[Record]) {
-        if records.iter().any(|record| matches!(record, Record::Closed { .. })) {
+        if records.iter().any(|record| matches!(record, Record::Closed { .. } | Record::Away { .. })) {
             self.announce_closed();
         }
     }
@@ -153,8 +152,8 @@ impl Members {
 enum Verdict {
     /// Most nodes are silent, so it may well be we who are cut off.
     StepAside,
-    /// These are to be fenced, for these reasons. The flag says whether most nodes are in touch.
-    Close(Vec<Accused>, bool),
+    /// These are to be fenced, for these reasons and by these records. The flag says whether most nodes are in touch.
+    Close(Vec<(Accused, Record)>, bool),
 }
 
 /// Runs until this leader should step aside.
@@ -174,7 +173,6 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
             roster.seats.values().filter(is_silent).filter_map(|seat| seat.holder).collect()
         });
-        members.dismiss_stand_ins(now);
         members.locks.tick(silent).await;
         let awaited = members.locks.awaited();
         let verdict = members.with_roster(|roster| {
@@ -192,10 +190,9 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
                 return Ok(());
             }
             Verdict::Close(silent, in_touch) => {
-                let close = async |accused: Accused| {
-                    let who = accused.who;
+                let close = async |(accused, record)| {
                     // Refused only if it has just left by itself.
-                    if journal.append(Record::Closed { who, has_orphans: true }).await.is_ok() {
+                    if journal.append(record).await.is_ok() {
                         members.events.note_fence(accused);
                     }
                 };
@@ -269,9 +266,14 @@ fn judge(
             continue;
         };
         seat.closing = true;
-        let left = settings.absence_timeout.checked_sub(silence(seat)).filter(|_| !members.has_evicted(*who));
-        seat.may_return_until = left.map(|left| stand_ins::after(now, left));
-        silent.push(members.accuse(*who, why, now - seat.last_heard));
+        let (who, left) = (*who, settings.absence_timeout.saturating_sub(silence(seat)));
+        let may_have_files = seat.holder.is_some() || seat.undeclared;
+        let record = if may_have_files && !left.is_zero() && !members.has_evicted(who) {
+            Record::Away { who, left }
+        } else {
+            Record::Closed { who, has_orphans: true }
+        };
+        silent.push((members.accuse(who, why, now - seat.last_heard), record));
     }
     Verdict::Close(silent, in_touch)
 }
@@ -308,10 +310,13 @@ pub async fn reclaim(members: Arc<Members>) -> Result<()> {
         let pieces = members.closed.until(unfinished).await;
         let closed: Vec<Incarnation> = pieces.iter().map(|(who, _)| *who).collect();
         try_join_all(members.volume.disks().map(|disk| disk.fence(&closed))).await?;
-        for who in &closed {
-            members.stand_in_for(*who).await;
-        }
-        let holders = members.with_roster(|roster| roster.remove(&closed));
+        let holders = members.with_roster(|roster| {
+            for (who, seat) in closed.iter().filter_map(|who| Some((*who, roster.seats.get(who)?))) {
+                let is_known = !seat.undeclared && roster.lock_map.is_none();
+                members.locks.keep_open_files(who, seat.holder.filter(|_| is_known));
+            }
+            roster.remove(&closed)
+        });
         members.locks.depart(&holders);
         members.with_roster(|roster| members.end_recovery_if_due(roster));
         let records =

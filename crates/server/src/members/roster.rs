@@ -1,12 +1,12 @@
 //! The open members as the leader knows them from moment to moment: their connections and their leases.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shoal_env::{Instant, Outbox};
 use shoal_format::accounts::Accounts;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::ToNode;
-use shoal_format::{Incarnation, Ino, Settings};
+use shoal_format::{Incarnation, Settings};
 
 use super::leases::Leases;
 use crate::locks::Holder;
@@ -35,10 +35,6 @@ pub struct Seat {
     pub closing: bool,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
-    /// As it has last said.
-    pub open_files: BTreeSet<Ino>,
-    /// If it is being fenced only because others can't wait, when it will count as absent.
-    pub may_return_until: Option<Instant>,
     /// Of the hello that `holder` began with.
     attempt: u64,
 }
@@ -51,18 +47,7 @@ impl Seat {
             undeclared: false,
             closing: false,
             has_unsafe_sendfile: false,
-            open_files: BTreeSet::new(),
-            may_return_until: None,
             attempt: 0,
-        }
-    }
-
-    pub fn note_open_files(&mut self, is_all: bool, changes: Vec<(Ino, bool)>) {
-        if is_all {
-            self.open_files.clear();
-        }
-        for (ino, is_open) in changes {
-            _ = if is_open { self.open_files.insert(ino) } else { self.open_files.remove(&ino) };
         }
     }
 }
@@ -106,10 +91,7 @@ impl Roster {
     ) -> Option<Holder> {
         assert!(!self.is_too_late(who, attempt));
         self.outboxes.insert(holder, outbox);
-        let open_files =
-            self.seats.get_mut(&who).map(|seat| std::mem::take(&mut seat.open_files)).unwrap_or_default();
-        let earlier =
-            self.seats.insert(who, Seat { holder: Some(holder), attempt, open_files, ..Seat::new(now) })?;
+        let earlier = self.seats.insert(who, Seat { holder: Some(holder), attempt, ..Seat::new(now) })?;
         self.undeclared -= usize::from(earlier.undeclared);
         let earlier = earlier.holder?;
         self.outboxes.remove(&earlier);

@@ -207,9 +207,10 @@ impl Session<'_> {
             ToServer::LockServerLost(place) => {
                 self.with_roster(|roster| self.parts.members.lock_servers.note_lost(roster, place, self.who))?
             }
-            ToServer::OpenFiles { is_all, changes } => self.with_roster(|roster| {
-                roster.seats.entry(self.who).and_modify(|seat| seat.note_open_files(is_all, changes));
-            })?,
+            ToServer::Returned { was, is_done } => {
+                self.with_roster(|_| ())?;
+                self.parts.members.note_return(&was, is_done)
+            }
             _ if self.lock_map.is_some() => return Err(broken("the locks are spread")),
             message => {
                 return Ok(locks.receive(holder, message)?.map(|(id, request)| (id, Errand::Locks(request))));

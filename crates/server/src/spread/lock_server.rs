@@ -87,7 +87,11 @@ impl LockServer {
             // The leader writes this only once the node is fenced at every disk.
             if let Record::Reclaimed { who, .. } = record {
                 let seats = &mut *self.seats.lock();
-                self.locks.depart(seats.taken.remove(who).map(|(holder, _)| holder).as_slice());
+                let holder = seats.taken.remove(who).map(|(holder, _)| holder);
+                if holder.is_some() || seats.undeclared.contains(who) {
+                    self.locks.keep_open_files(*who, holder);
+                }
+                self.locks.depart(holder.as_slice());
                 self.note_declared(seats, *who);
             }
         }

@@ -19,7 +19,7 @@ impl Tally {
                 add(&mut self.all, commit);
                 add(self.by_member.entry(*by).or_default(), commit);
             }
-            Record::Closed { who, .. } => _ = self.by_member.remove(who),
+            Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.by_member.remove(who),
             _ => {}
         }
     }

@@ -261,7 +261,7 @@ fn a_node_that_is_fenced_and_comes_back_still_has_its_open_files() {
             } else {
                 cluster.world.sleep(25 * SECOND).await;
                 assert_eq!(cluster.status().await.unwrap().inodes, 1);
-                assert!(state(cluster).await.open_files.is_empty());
+                assert!(state(cluster).await.away.is_empty());
             }
         });
     }

@@ -3,6 +3,7 @@
 //! The model judges every call in a scenario too, and an audit ends each. So a scenario itself only
 //! has to bring its case about, and to prove that it did. `RUST_LOG=debug` shows what happened.
 
+mod absences;
 mod backlog;
 mod bulk;
 mod changes;

@@ -105,8 +105,10 @@ impl Table {
         match chore {
             Chore::Release(holder, release) => self.take_back(holder, release),
             Chore::Clear(holder) => {
-                if !self.holds.clear_some(holder) {
+                if !self.holds.clear_some(holder, self.away.gatherer(holder)) {
                     self.chores.push(chore);
+                } else if self.away.cleared(holder) {
+                    self.sweep();
                 }
             }
             Chore::Tell(keys, event) => {

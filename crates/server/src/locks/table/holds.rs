@@ -93,14 +93,15 @@ impl Holds {
         self.by_holder.entry(holder).and_modify(|held| held.has_departed = true);
     }
 
-    /// Removes a batch of what a departed holder had. True once nothing is left.
-    pub fn clear_some(&mut self, holder: Holder) -> bool {
+    /// Removes a batch of what a departed holder had, and shows each to `visit`. True once nothing is left.
+    pub fn clear_some(&mut self, holder: Holder, mut visit: impl FnMut(KeyRange)) -> bool {
         let Some(held) = self.by_holder.get_mut(&holder) else { return true };
         assert!(held.has_departed);
         for (ranges, index) in held.ranges.iter_mut().zip(&mut self.by_key) {
-            std::iter::from_fn(|| ranges.pop_first())
-                .take(BATCH)
-                .for_each(|(start, _)| index.remove(&start, holder));
+            for (start, (end, _)) in std::iter::from_fn(|| ranges.pop_first()).take(BATCH) {
+                index.remove(&start, holder);
+                visit(start..end);
+            }
         }
         let is_clear = held.ranges.iter().all(BTreeMap::is_empty);
         if is_clear {

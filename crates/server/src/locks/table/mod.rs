@@ -12,6 +12,7 @@
 //! There is no deadlock, because all of a request's needs are in one inode and are granted together,
 //! and an operation that waits keeps only locks on lower inodes from being recalled.
 
+mod away;
 #[cfg(test)]
 mod bounds;
 mod busy;
@@ -33,6 +34,7 @@ use shoal_format::lock::{Intent, Mode, Need, Recall, Release};
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use tracing::trace;
 
+use self::away::Away;
 use self::chores::{Chore, Chores, Event};
 pub use self::holds::Holder;
 use self::holds::Holds;
@@ -70,6 +72,7 @@ pub struct Table {
     writers: Writers,
     /// Holders that may well be dead.
     silent: BTreeSet<Holder>,
+    away: Away,
     /// As of the last tick. It is the time for chores.
     now: Instant,
     /// Some node has yet to say what it holds.
@@ -92,9 +95,22 @@ fn keeps_shared(held: Mode, wanted: Mode) -> bool {
 
 impl Table {
     pub fn new(busy_time: Duration, recovering: bool) -> Self {
-        let (holds, queue, chores, busy, silent, now, actions) = Default::default();
+        let (holds, queue, chores, busy, silent, away, now, actions) = Default::default();
         let (writers, allowance) = (Writers::new(busy_time), STEPS);
-        Self { holds, queue, chores, busy, busy_time, writers, silent, now, recovering, allowance, actions }
+        Self {
+            holds,
+            queue,
+            chores,
+            busy,
+            busy_time,
+            writers,
+            silent,
+            away,
+            now,
+            recovering,
+            allowance,
+            actions,
+        }
     }
 
     /// What must be sent, in this order.
@@ -236,6 +252,7 @@ impl Table {
         let is_free = !self.recovering
             && !self.queue.wants(&range::whole(need.range.start.ino))
             && !self.holds.has_any(holder, &need.range.start.only())
+            && !self.is_kept(holder, &need)
             && self.holds.blockers(holder, &need.range, self.mode_for(holder, &need)).is_empty();
         if is_free {
             self.grant(Request { holder, id, needs: vec![need], since: self.now });
@@ -292,7 +309,13 @@ impl Table {
         }
         let mut blockers = BTreeSet::new();
         blockers.extend(self.blockers(request));
-        (!blockers.is_empty()).then_some(Obstacle::Holds(blockers))
+        let is_kept = || request.needs.iter().any(|need| self.is_kept(request.holder, need));
+        (!blockers.is_empty() || is_kept()).then_some(Obstacle::Holds(blockers))
+    }
+
+    /// Whether it would let `holder` free a file that a node which is away may have open.
+    fn is_kept(&self, holder: Holder, need: &Need) -> bool {
+        self.away.bars(&need.range) && self.mode_for(holder, need) == Mode::Exclusive
     }
 
     /// A holder may have a lock for each name in a directory, and one recall does for them all.
@@ -320,7 +343,7 @@ impl Table {
             Kind::Inode if need.wish == range::whole(ino) => &need.wish,
             _ => return false,
         };
-        self.holds.is_vacant(keys) && !self.queue.wants(keys)
+        self.holds.is_vacant(keys) && !self.queue.wants(keys) && !self.away.bars(&need.range)
     }
 
     /// The request is not in the queue, and nothing is in its way.
@@ -339,6 +362,9 @@ impl Table {
                 needs.iter().for_each(|other| index::avoid(&mut keys, &need.range, &other.range));
                 self.queue.narrow(&need.range, &mut keys);
                 self.holds.narrow(holder, &need.range, &mut keys, mode);
+                if mode == Mode::Exclusive {
+                    self.away.narrow(&need.range, &mut keys);
+                }
             }
             self.holds.give(holder, serial, &keys, mode);
             if self.queue.has_recalled(&keys) {

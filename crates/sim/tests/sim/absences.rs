@@ -1,0 +1,120 @@
+//! The open files of a node that is fenced, and may come back.
+
+use shoal_env::Mark;
+use shoal_sim::model::{Answer, Op};
+
+use super::*;
+
+fn shape() -> Shape {
+    let mut shape = small();
+    shape.settings.commit_interval = SECOND;
+    shape
+}
+
+async fn unlink(node: &Client, name: &str) {
+    node.call(Op::Unlink((Ino::ROOT, name.into()))).await.unwrap();
+}
+
+async fn inodes(cluster: &Cluster) -> u64 {
+    cluster.status().await.unwrap().inodes
+}
+
+/// The sleeper opens a file and is paused at once. `meanwhile` follows, and another node unlinks the file.
+fn keeps_its_file(shape: Shape, meanwhile: impl AsyncFn(&Arc<Cluster>)) {
+    let lock_servers = usize::from(shape.settings.leader_locks_per_s == 0);
+    play(0..5, shape, async |cluster, [sleeper, other]| {
+        cluster.until("ready", |it| it.lock_servers.len() == lock_servers && !it.recovering).await;
+        let ino = tagged_file(&sleeper, "file").await;
+        sleeper.sync().await.unwrap();
+        sleeper.call(Op::Open(ino)).await.unwrap();
+        sleeper.process.strike(Blow::Pause(LONG));
+        meanwhile(cluster).await;
+        unlink(&other, "file").await;
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(cluster.world.count(Mark::NodeFenced), 1);
+
+        sleeper.process.relieve();
+        // Beyond `absence_timeout`, after which only its own hold keeps the file.
+        cluster.world.sleep(40 * SECOND).await;
+        let read = sleeper.call(Op::Read { ino, offset: 0, len: 100 }).await;
+        assert_eq!(read, Ok(Answer::Bytes("file".into())));
+        sleeper.close(ino);
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(inodes(cluster).await, 1);
+    });
+}
+
+#[test]
+fn a_file_that_was_opened_at_the_last_moment_is_kept() {
+    keeps_its_file(shape(), async |_| ());
+}
+
+#[test]
+fn it_is_kept_if_the_leader_dies_at_that_moment() {
+    let leader_dies = async |cluster: &Arc<Cluster>| restart(cluster, cluster.leader().await.machine);
+    keeps_its_file(shape(), leader_dies);
+}
+
+#[test]
+fn it_is_kept_if_a_standby_grants_the_locks() {
+    let mut shape = shape();
+    shape.settings.leader_locks_per_s = 0;
+    keeps_its_file(shape.clone(), async |_| ());
+    // The locks go back to the leader before the fence, or after it.
+    for is_fenced in [false, true] {
+        keeps_its_file(shape.clone(), async |cluster| {
+            if is_fenced {
+                let third = cluster.join(2).await.unwrap();
+                third.call(Op::Lookup((Ino::ROOT, "file".into()))).await.unwrap();
+                third.leave().await.unwrap();
+            }
+            let leader = cluster.leader().await.machine;
+            restart(cluster, cluster.servers().find(|server| *server != leader).unwrap());
+        });
+    }
+}
+
+#[test]
+fn a_dead_node_holds_up_only_the_files_that_it_may_have_open() {
+    play(0..5, shape(), async |cluster, [dead, maker, other]| {
+        tagged_file(&maker, "unrelated").await;
+        tagged_file(&dead, "own").await;
+        dead.sync().await.unwrap();
+        dead.process.strike(Blow::PowerLoss);
+        unlink(&other, "own").await;
+        unlink(&other, "unrelated").await;
+        cluster.world.sleep(3 * SECOND).await;
+        assert_eq!(inodes(cluster).await, 2);
+        cluster.world.sleep(30 * SECOND).await;
+        assert_eq!(inodes(cluster).await, 1);
+    });
+}
+
+#[test]
+fn a_node_that_is_back_holds_up_no_file_that_it_has_closed() {
+    play(0..5, shape(), async |cluster, [sleeper, other]| {
+        tagged_file(&sleeper, "file").await;
+        sleeper.sync().await.unwrap();
+        sleeper.process.strike(Blow::Pause(LONG));
+        unlink(&other, "file").await;
+        sleeper.process.relieve();
+        cluster.world.sleep(6 * SECOND).await;
+        assert_eq!((sleeper.process.count(Mark::Rejoined), inodes(cluster).await), (1, 1));
+    });
+}
+
+#[test]
+fn space_comes_back_however_often_the_leader_changes() {
+    play(0..3, shape(), async |cluster, [dead, other]| {
+        let ino = tagged_file(&dead, "file").await;
+        dead.call(Op::Open(ino)).await.unwrap();
+        dead.sync().await.unwrap();
+        dead.process.strike(Blow::PowerLoss);
+        unlink(&other, "file").await;
+        for _ in 0..4 {
+            restart(cluster, cluster.leader().await.machine);
+            cluster.world.sleep(15 * SECOND).await;
+        }
+        assert_eq!(inodes(cluster).await, 1);
+    });
+}
