@@ -11,6 +11,8 @@ use super::sys;
 
 /// A multiple of every size of page.
 const PAGE: u64 = 64 << 10;
+/// No file system places less.
+const LEAST_BLOCK: u64 = 512;
 
 /// Afterwards all that can be read from `file` is durable. Nobody else may be writing it.
 pub fn settle(mut file: &File) -> io::Result<()> {
@@ -23,6 +25,19 @@ pub fn settle(mut file: &File) -> io::Result<()> {
     let len = file.seek(SeekFrom::End(0))?;
     write_back_cached(file, 0, len)?;
     file.sync_data()
+}
+
+/// Like `read_at`. If a write to a hole has failed, ext4 can go on saying that the block waits for a place on the disk, and
+/// fail each read of it until it is mounted again. The disk still has the hole, so that is what is read.
+pub fn read(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+    match file.read_at(buffer, offset) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) && sys::is_unplaced(file, offset) => {
+            let len = buffer.len().min((LEAST_BLOCK - offset % LEAST_BLOCK) as usize);
+            buffer[..len].fill(0);
+            Ok(len)
+        }
+        read => read,
+    }
 }
 
 /// The kernel keeps a page that another program has mapped, as a backup may. Such a page is written again.

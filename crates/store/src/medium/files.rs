@@ -110,7 +110,8 @@ impl Files {
                         if writable { cache::settle(&file) } else { sys::drop_cache(&file) }?;
                         let headers = read_twins(COUNT_OFFSETS, |offset| {
                             let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
-                            fill(&mut header, offset, |buffer, at| file.read_at(buffer, at)).map(|()| header)
+                            fill(&mut header, offset, |buffer, at| cache::read(&file, buffer, at))
+                                .map(|()| header)
                         })?;
                         let best =
                             headers.iter().max_by_key(|it| (decode_count(it), it.len())).expect("of two");
@@ -189,7 +190,7 @@ impl Medium for Files {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_by(File::read_at, offset, buffer)
+        self.read_by(cache::read, offset, buffer)
     }
 
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {

@@ -61,3 +61,23 @@ pub fn cached_pages(file: &File, offset: u64, len: u64) -> io::Result<u64> {
         unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), range.as_ptr(), counts.as_mut_ptr(), 0) };
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(counts[0]) }
 }
+
+/// Whether the file system says that this byte has yet to be given a place on its disk.
+pub fn is_unplaced(file: &File, offset: u64) -> bool {
+    const FIEMAP: u32 = 0xc020_660b;
+    const DELALLOC: u32 = 4;
+    #[repr(C)]
+    #[derive(Default)]
+    struct Map {
+        range: [u64; 2],
+        flags: u32,
+        found: u32,
+        room: [u32; 2],
+        extent: [u64; 5],
+        extent_flags: [u32; 4],
+    }
+    let mut map = Map { range: [offset, 1], room: [1, 0], ..Map::default() };
+    // SAFETY: `map` has the layout of a `fiemap` with room for one extent, and outlives the call.
+    let result = unsafe { libc::ioctl(file.as_raw_fd(), FIEMAP as _, &raw mut map) };
+    result == 0 && map.found == 1 && map.extent_flags[0] & DELALLOC != 0
+}

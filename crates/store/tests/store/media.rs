@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use shoal_disk::Access;
@@ -279,6 +280,45 @@ fn a_store_that_starts_believes_only_what_is_on_the_disk() {
         mapping.inspect(|mapping| _ = unsafe { libc::munmap(*mapping, len) });
         assert_eq!(served[0], saved[0], "mapped: {is_mapped}");
     }
+}
+
+/// The host's file system is on a thin device, whose pool is used up for a moment.
+#[test]
+fn a_sector_whose_first_write_has_failed_can_be_read_and_written() {
+    let top = tempfile::tempdir().unwrap();
+    let shell = |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(top.path()).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    let trying = || {
+        shell(
+            "mkdir pool host; mount -t tmpfs -o size=66m none pool; truncate -s 64M pool/image
+             mkfs.ext4 -q -b 4096 -E lazy_itable_init=0 pool/image; fallocate -l 64M pool/image
+             mount -o loop pool/image host",
+        );
+        let (dir, at) = (top.path().join("host/store"), 32 * MIB);
+        let read = |files: &Files| {
+            let mut sector = vec![9; SECTOR as usize];
+            files.read(at, &mut sector).map(|()| sector).unwrap()
+        };
+        let files = Files::create(&dir, SIZE).unwrap();
+        files.write(48 * MIB, &sectors(1, 1)).and_then(|()| files.flush()).unwrap();
+        shell("sync -f host; fstrim host; ! cat /dev/zero 2> /dev/null > pool/filler");
+        files.write(at, &sectors(2, 1)).and_then(|()| files.flush()).unwrap_err();
+        drop(files);
+        shell("rm pool/filler");
+
+        let files = reopen(&dir);
+        assert_eq!(read(&files), sectors(0, 1));
+        files.write(at, &sectors(3, 1)).and_then(|()| files.flush()).unwrap();
+        drop(files);
+        // A child that another test is starting may have the files open for a moment.
+        shell("timeout 60 sh -c 'until umount host; do sleep 0.1; done'; mount -o loop pool/image host");
+        assert_eq!(read(&reopen(&dir)), sectors(3, 1));
+    };
+    let tried = std::panic::catch_unwind(std::panic::AssertUnwindSafe(trying));
+    shell("umount -l host pool || true");
+    tried.unwrap();
 }
 
 /// Two sectors in turn, so that the first must have been mended.
