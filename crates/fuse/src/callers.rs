@@ -3,11 +3,12 @@
 //! All of this blocks.
 
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use shoal_env::RealHost;
 use shoal_node::Aim;
+
+use crate::peeker;
 
 /// The caller may not have gone to sleep yet. On a crowded machine that can take this many naps.
 const NAPS: u32 = 50_000;
@@ -48,8 +49,7 @@ pub fn own_call_of(thread: u32) -> Option<(i64, [u64; 6])> {
 
 /// So many words of a thread's memory.
 pub fn words(thread: u32, address: u64, count: usize) -> Option<Vec<u64>> {
-    let mut bytes = vec![0; count * size_of::<u64>()];
-    std::fs::File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
+    let bytes = peeker::read(thread, address, count * size_of::<u64>()).ok()?;
     Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
 }
 
@@ -130,12 +130,11 @@ pub fn path(thread: u32) -> Option<(Vec<u8>, Aim)> {
 }
 
 fn string_at(thread: u32, mut from: u64) -> Option<Vec<u8>> {
-    let (memory, mut path) = (std::fs::File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
+    let mut path = Vec::new();
     // A page at a time, since the one after the path's end may have to be fetched.
     for _ in 0..2 {
-        let (known, more) = (path.len(), PAGE - from % PAGE);
-        path.resize(known + more as usize, 0);
-        memory.read_exact_at(&mut path[known..], from).ok()?;
+        let more = PAGE - from % PAGE;
+        path.extend(peeker::read(thread, from, more as usize).ok()?);
         if let Some(end) = path.iter().position(|&byte| byte == 0) {
             path.truncate(end);
             return Some(path);

@@ -41,6 +41,7 @@ mod outbox;
 mod outside;
 mod owners;
 mod page_readers;
+mod peeker;
 mod pinned;
 mod probe;
 mod raising;
@@ -80,6 +81,7 @@ pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 pub use crate::options::{Options, Restrictions, VOLUME_XATTR};
+pub use crate::peeker::run as run_peeker;
 pub use crate::requests::negotiate;
 use crate::requests::{Requests, Terms};
 use crate::revoker::Revoker;
@@ -121,6 +123,7 @@ pub struct Mount {
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
+    /// Our own, given `peeker`, a number and a name, must call [`run_peeker`].
     pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {
@@ -134,6 +137,7 @@ impl Mount {
                 "this process may not open files by handle, so the mount has the limits of one that root didn't make; give it CAP_DAC_READ_SEARCH (in Docker, `--cap-add DAC_READ_SEARCH`)"
             );
         }
+        peeker::start_now();
         let open_files = Arc::new(OpenFiles::new()?);
         let (revoker, warden) =
             (Revoker::new(node.env(), &at, open_files.clone())?, Arc::<Warden>::default());

@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
-use crate::{callers, outside};
+use crate::{callers, outside, peeker};
 
 /// Our own store pins its page too, for a microsecond. So it is read back, and if need be made again.
 const TRIES: u32 = 8;
@@ -96,21 +96,15 @@ impl Read {
     /// False if the page can't be had. Only within an [`outside::call`].
     fn store(&self, Piece { addresses, place }: &Piece, answer: &[u8]) -> bool {
         let bytes = &answer[*place..][..(addresses.end - addresses.start) as usize];
-        let mut found = vec![0; bytes.len()];
-        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len: bytes.len() };
-        let (thread, theirs) = (self.thread as libc::pid_t, vector(addresses.start as *const u8));
         for _ in 0..TRIES {
-            // SAFETY: our own buffers are as long as their vectors say, and the kernel checks the caller's.
-            let is_done = unsafe {
-                libc::process_vm_writev(thread, &vector(bytes.as_ptr()), 1, &theirs, 1, 0) >= 0
-                    && libc::process_vm_readv(thread, &vector(found.as_mut_ptr()), 1, &theirs, 1, 0) >= 0
-            };
-            if !is_done {
-                // Any other error says that we may not make these calls.
-                return nix::errno::Errno::last() != nix::errno::Errno::EFAULT;
+            if let Err(error) = peeker::write(self.thread, addresses.start, bytes) {
+                // Any other error says that we may not make the call.
+                return error != nix::errno::Errno::EFAULT;
             }
-            if found == bytes {
-                break;
+            match peeker::read(self.thread, addresses.start, bytes.len()) {
+                Ok(found) if found == bytes => break,
+                Ok(_) => {}
+                Err(error) => return error != nix::errno::Errno::EIO,
             }
         }
         // Otherwise the program is storing there itself.

@@ -47,13 +47,10 @@ impl Program {
 
     /// Whether a request is from one of its threads.
     pub fn is(&self, asker: Asker) -> bool {
-        asker.uid == self.user.uid && self.has_thread(asker.thread)
-    }
-
-    pub fn has_thread(&self, thread: u32) -> bool {
         // SAFETY: signal 0 only checks.
-        let is_its = unsafe { libc::syscall(libc::SYS_tgkill, self.pid.as_raw_nonzero().get(), thread, 0) };
-        is_its == 0 && !self.has_exited()
+        let is_its =
+            || unsafe { libc::syscall(libc::SYS_tgkill, self.pid.as_raw_nonzero().get(), asker.thread, 0) };
+        asker.uid == self.user.uid && is_its() == 0 && !self.has_exited()
     }
 
     fn has_exited(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Knows the requests that the preloaded library makes as it swaps a placeholder for a real descriptor.
 //!
-//! The library names its thread in the ring first. A program that does the same gains nothing but its own confusion.
+//! The library names its thread in the ring first. A program that does the same gains nothing but its own confusion:
+//! the request must be from that process, and by the user who got the ring, which a set-user-ID program's isn't.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -28,7 +29,7 @@ impl Rings {
     fn swapping(&self, asker: Asker, step: Swap) -> Option<Arc<Program>> {
         let word = |program: &Program| program.shared().swap.load(SeqCst);
         let busy: Vec<_> = self.programs.lock().iter().filter(|it| word(it) != 0).cloned().collect();
-        let mut own = busy.into_iter().filter(|program| program.has_thread(asker.thread));
+        let mut own = busy.into_iter().filter(|program| program.is(asker));
         own.find(|program| Thread(asker.thread).own_number().is_some_and(|it| word(program) == step.by(it)))
     }
 }
