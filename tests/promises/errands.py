@@ -90,9 +90,9 @@ def martyr(c):
         with c.call("msync", flushes=path):
             words.obj.flush()
     elif how == "store, munmap":
-        with c.call("munmap", file=path):
+        # As one call, since it owes only the stores from before the `munmap`.
+        with c.opened("idle", os.O_RDONLY, keep=1) as fd, c.call("munmap, fsync", flushes=path, saves="sync-saves"):
             del words, c.state[path, True]
-        with c.opened("idle", os.O_RDONLY, keep=1) as fd, c.call("fsync", flushes=path, saves="sync-saves"):
             os.fsync(fd)
     elif how == "O_SYNC":
         with c.opened(path, os.O_WRONLY | os.O_SYNC, keep=1) as fd, c.call("pwrite", sets={key: number}, saves="sync-saves"):
