@@ -5,8 +5,13 @@
 **Cause.** A silent node's locks pass on by a timer, and its kernel asks nobody.
 
 **Mended: a writer that dies during a notice.** Its locks passed on after a lease, though a follower's kernel still lacked the size. Another node could then show an end that a later `sendfile` missed.
-The leader now sees a notice through whatever becomes of its sender, and doesn't fence a node while one of its sizes is untold. That ends at `absence_timeout` or an eviction, since the follower may need one of the dead node's locks. A notice is still forgotten if the leader dies too.
+The leader now sees a notice through whatever becomes of its sender, and doesn't fence a node while one of its sizes is untold. That ends at `absence_timeout` or an eviction, since the follower may need one of the dead node's locks.
 The test is `sizes::no_node_shows_a_size_that_a_follower_lacks_though_its_writer_is_gone` in the simulation. It costs other nodes the follower's delay, which they would have waited out for a living writer too.
+
+**Mended: the leader dies too.** The notice went with it, and a follower that hadn't yet heard kept the old end for good. A new leader that misses a node now has every follower take in the committed sizes of its open files,
+which the leader reads with no lock, before it fences that node (`server/members/retelling.rs`). The test is `sizes::no_node_shows_a_size_that_a_follower_lacks_though_its_writer_and_the_leader_are_gone`.
+Such a failover costs a read for each followed file. If a follower needs a lock to take a size in, as for a setter that it can't see, no lock is granted until `absence_timeout`.
+Holding each commit back until its sizes are told would need none of this, but a follower that needs one of the writer's locks would then wait for that very commit.
 
 **Mended: a warden that is late.** We had argued that a machine without power and one whose daemons are stopped look the same, since neither sends anything. That was wrong: the second one's kernel still acknowledges TCP.
 So each warden now has a connection of its own to the leader (`fuse/vouching.rs`, `server/members/wardens.rs`). While a node is silent the leader sends small probes there, and once the lease is over it asks whether the kernel is clear.

@@ -293,6 +293,8 @@ pub enum Notice {
     Size(u64),
     /// The file has been made shorter. For the same nodes, which take the lock to have their kernels look.
     Shorter,
+    /// Notices of any file's size may have been lost. For every node, which asks for [those that it needs](Call::Sizes).
+    Lost,
     /// The directory has a new name or parent. For every node.
     Moved,
     /// A question, for the nodes that may have the file open. One heeds it if it has the other use.
@@ -308,7 +310,7 @@ pub enum Use {
 
 impl Notice {
     pub fn is_for_all(&self) -> bool {
-        matches!(self, Notice::Owner | Notice::Moved)
+        matches!(self, Notice::Owner | Notice::Moved | Notice::Lost)
     }
 }
 
@@ -447,9 +449,13 @@ pub enum Call {
     /// These directories and those above them, up to `top`. The view is as for [`Call::Locate`].
     /// [`Reply::Directories`] or [`Reply::Busy`].
     Directories { dirs: Vec<Ino>, top: Ino, view: Option<View> },
+    /// [`Reply::Sizes`], as of the latest commit.
+    Sizes(Vec<Ino>),
 }
 
 impl Call {
+    pub const MAX_SIZES: usize = 256;
+
     pub fn is_for_search(&self) -> bool {
         matches!(self, Self::Snapshot(_) | Self::Match(_) | Self::Locate { .. } | Self::Directories { .. })
     }
@@ -564,6 +570,8 @@ pub enum Reply {
         outlines: Vec<(Ino, Bytes)>,
         cost: Cost,
     },
+    /// One for each file. It is 0 if that is gone, or can't be read.
+    Sizes(Vec<u64>),
 }
 
 impl Reply {

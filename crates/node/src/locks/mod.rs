@@ -13,6 +13,7 @@ mod pending;
 mod programs;
 mod promises;
 mod recall;
+mod retold;
 mod sizes;
 mod tails;
 mod untold;

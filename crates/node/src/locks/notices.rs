@@ -26,6 +26,7 @@ impl Topic {
         match notice {
             Notice::Owner | Notice::Shorter => Topic::Look,
             Notice::Moved => Topic::Place,
+            Notice::Lost => Topic::Size,
             Notice::Size(_) | Notice::Wanted(_) => Topic::Size,
         }
     }
@@ -46,6 +47,7 @@ impl State {
             }
             Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
+            Notice::Lost => return self.make_up_for_lost_notices(ticket),
         };
         if !is_heeded {
             return self.note(ticket, false);

@@ -8,12 +8,12 @@
 
 use shoal_disk::Caching;
 use shoal_env::Mark;
-use shoal_format::inode::FileType;
+use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::Entry;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, LeafRef, Mode, Need};
 use shoal_format::wire::Found;
-use shoal_format::{KeyRange, Kind};
+use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_tree::{Cursor, Layers, Reach};
 use tokio::sync::oneshot;
 
@@ -86,6 +86,21 @@ impl Locks {
         }
         self.env.mark(Mark::LeafLeftToNode);
         Some(leaf)
+    }
+
+    /// A file's size in the latest commit, whoever has its lock.
+    pub async fn committed_size(&self, ino: Ino) -> Option<u64> {
+        /// A merge may reuse a block meanwhile.
+        const ATTEMPTS: u32 = 8;
+        if ino >= self.published.read().state.accounts.next_ino {
+            return None;
+        }
+        for _ in 0..ATTEMPTS {
+            if let Some(found) = self.read(Key::inode(ino).only(), Mode::Shared).await {
+                return Some(Inode::decode(&found.items.first()?.1).ok()?.size);
+            }
+        }
+        None
     }
 
     pub(super) async fn read(&self, keys: KeyRange, mode: Mode) -> Option<Found> {

@@ -13,9 +13,11 @@ mod leases;
 mod lock_servers;
 mod notices;
 mod outages;
+mod retelling;
 mod roster;
 mod wardens;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +39,7 @@ pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
 pub use self::notices::Posted;
 use self::outages::Outages;
+use self::retelling::Retelling;
 pub use self::roster::Roster;
 use self::roster::Seat;
 use self::wardens::Wardens;
@@ -161,6 +164,7 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
     let Members { env, settings, journal, .. } = &*members;
     let has_stepped_aside = || journal.ahead(|accounts| accounts.stepped_aside).0;
     let mut outages = Outages::new(settings, has_stepped_aside(), env.now());
+    let mut retelling = Retelling::default();
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
@@ -177,7 +181,8 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
         let awaited = members.locks.awaited();
         let verdict = members.with_roster(|roster| {
             assign_sweeps(&members, roster);
-            judge(&members, roster, &outages, &awaited, stepped_aside, now)
+            retelling.go_on(&members, roster, now);
+            judge(&members, roster, &retelling, &outages, &awaited, stepped_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -208,6 +213,7 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
 fn judge(
     members: &Members,
     roster: &mut Roster,
+    retelling: &Retelling,
     outages: &Outages,
     awaited: &Awaited,
     stepped_aside: bool,
@@ -240,6 +246,7 @@ fn judge(
         return Verdict::StepAside;
     }
 
+    let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
     let mut silent = Vec::new();
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let is_needed = seat.undeclared && awaited.undeclared
@@ -250,7 +257,9 @@ fn judge(
             continue;
         } else if members.has_evicted(*who) {
             "an operator has evicted it"
-        } else if members.notices.has_untold_size(*who) && silence(seat) <= settings.absence_timeout {
+        } else if (members.notices.has_untold_size(*who) || owing.contains(who))
+            && silence(seat) <= settings.absence_timeout
+        {
             // Or the next holder could show an end that a later call elsewhere would miss.
             continue;
         } else if members.wardens.lingers(*who, seat) && silence(seat) <= settings.absence_timeout {

@@ -119,8 +119,10 @@ impl Posted {
             if let Some(holder) = seat.holder.filter(|holder| !is_spared && self.told.insert(*holder)) {
                 roster.send(holder, &ToNode::Notice(self.ticket, self.notice.clone()));
             }
-            let lingers =
-                || matches!(self.notice, Notice::Size(_)) && self.members.wardens.lingers(*who, seat);
+            let lingers = || {
+                matches!(self.notice, Notice::Size(_) | Notice::Lost)
+                    && self.members.wardens.lingers(*who, seat)
+            };
             let is_lapsed = is_past(|lease| lease) && !lingers();
             if is_lapsed { &mut self.lapsed } else { &mut self.awaited }.push(*who);
         }

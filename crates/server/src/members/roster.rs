@@ -1,6 +1,6 @@
 //! The open members as the leader knows them from moment to moment: their connections and their leases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_env::{Instant, Outbox};
 use shoal_format::accounts::Accounts;
@@ -17,6 +17,8 @@ pub struct Roster {
     pub outboxes: BTreeMap<Holder, Outbox>,
     /// Which connection was asked to take over a fenced member's orphans.
     pub sweepers: BTreeMap<Incarnation, Holder>,
+    /// Those that knew an earlier leader, and may not have sent us again all that it left unanswered.
+    pub may_owe_notices: BTreeSet<Incarnation>,
     /// How many seats are undeclared.
     undeclared: usize,
     /// Who grants the locks on keys, if we don't, and how often that has changed.
@@ -59,6 +61,7 @@ impl Roster {
         let leases = Leases::new(accounts, settings.lease, took_lead);
         Self {
             undeclared: seats.len(),
+            may_owe_notices: seats.keys().copied().collect(),
             seats,
             leases,
             outboxes: BTreeMap::new(),
@@ -73,6 +76,13 @@ impl Roster {
         self.seats
             .get_mut(&who)
             .filter(|seat| seat.holder == Some(holder) && !seat.closing && !seat.undeclared)
+    }
+
+    /// A node sends its calls again in the order of their ids, and a hello's `attempt` is above all that it had made by then.
+    pub fn note_heartbeat(&mut self, who: Incarnation, id: u64) {
+        if self.seats.get(&who).is_some_and(|seat| id > seat.attempt) {
+            self.may_owe_notices.remove(&who);
+        }
     }
 
     /// Whether `who` is being fenced, or has connected again since it sent this hello.

@@ -24,6 +24,7 @@ impl Session<'_> {
             Call::Heartbeat { stamped, urgent, has_unsafe_sendfile } => {
                 let now = parts.env.now();
                 self.with_roster(|roster| {
+                    roster.note_heartbeat(self.who, id);
                     roster.seats.entry(self.who).and_modify(|seat| {
                         seat.last_heard = now;
                         seat.has_unsafe_sendfile |= has_unsafe_sendfile;
@@ -50,6 +51,12 @@ impl Session<'_> {
             }
             Call::Inodes { count } => return self.grant_inodes(id, count).await,
             Call::Claim(_) => return Err(broken("a call for a lock server")),
+            Call::Sizes(inos) if inos.len() > Call::MAX_SIZES => return Err(broken("too many files")),
+            Call::Sizes(inos) => {
+                let sizes =
+                    inos.into_iter().map(async |ino| parts.locks.committed_size(ino).await.unwrap_or(0));
+                Ok(Reply::Sizes(futures::future::join_all(sizes).await))
+            }
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)

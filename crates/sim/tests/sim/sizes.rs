@@ -36,6 +36,27 @@ impl OuterCache for Kernel {
     }
 }
 
+/// Takes three leases, and needs no lock. A new leader would grant none until it had fenced the writer.
+struct SlowKernel(Node, Arc<AtomicU64>);
+
+impl OuterCache for SlowKernel {
+    fn revoke(&self, revocation: Revocation) {
+        self.0.env().detach(Lane::Prompt, async { revocation.done() });
+    }
+
+    fn prune(&self, _: Vec<Ino>) {}
+
+    fn refresh(&self, _: Vec<Ino>) -> BoxFuture<'static, bool> {
+        ready(true).boxed()
+    }
+
+    fn raise_size(&self, _: Ino, size: u64) -> BoxFuture<'static, ()> {
+        let kept = self.1.clone();
+        let delay = self.0.env().sleep(3 * self.0.settings().lease);
+        delay.map(move |()| _ = kept.fetch_max(size, Ordering::Relaxed)).boxed()
+    }
+}
+
 pub async fn followed_file(writer: &Client, follower: &Client) -> (Ino, Arc<AtomicU64>) {
     slowly_followed_file(writer, follower, SECOND / 5).await
 }
@@ -102,4 +123,26 @@ fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_is_gone() {
         assert_eq!(other.node.stat(ino).await.unwrap().size, 4);
         assert_eq!(kept.load(Ordering::Relaxed), 4);
     });
+}
+
+#[test]
+fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_and_the_leader_are_gone() {
+    // The follower is slow to take the size in, or has never heard of it.
+    for is_told in [true, false] {
+        play(0..4, small(), async |cluster, [writer, follower, other]| {
+            let (ino, kept) = followed_file(&writer, &follower).await;
+            follower.node.attach_cache(SlowKernel(follower.node.clone(), kept.clone()));
+            writer.call(Op::Permit { ino, mode: 0o600, uid: 0 }).await.unwrap();
+            let leader = cluster.leader().await;
+            if !is_told {
+                sever(cluster, follower.process.machine, [leader.machine]);
+            }
+            writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
+            writer.node.commit_now().await.unwrap();
+            sever(cluster, writer.process.machine, cluster.servers());
+            leader.strike(Blow::PowerLoss);
+            assert_eq!(other.node.stat(ino).await.unwrap().size, 4);
+            assert_eq!(kept.load(Ordering::Relaxed), 4);
+        });
+    }
 }
