@@ -18,27 +18,35 @@ So each warden now has a connection of its own to the leader (`fuse/vouching.rs`
 The node isn't fenced, and no larger size counts as told, until one of these:
 
 - The warden says so. It has then dropped all pages and ACLs, seen every setter run, and made the open files endless, in that order.
-- The connection closes. A warden that exits holds it until its last drop has ended.
+- Its connection and its port have closed. A warden that exits holds them until its last drop has ended.
 - A probe has gone unacknowledged for half a lease. That is known before the lease ends, so a loss of power costs no more than it did.
 - The node is evicted, or `absence_timeout` passes.
 
 That covers a warden that is stopped or starved, and one whose drop takes long because of thousands of mappings. A drop that waits for the file's list of mappings no longer counts as one that waits for a page.
 It also covers a warden that may not lend priority: it waits until the thread has run by itself, and puts off the abort of a dead mount for that.
-A leader doesn't step aside for such nodes, even if they are most, since its successor would know nothing of them.
+A leader doesn't step aside for such nodes, even if they are most, since they show that it isn't cut off.
+
+A warden learns of a new leader from its node, and must run to connect. So it also listens at a port, which is in the journal, and the leader dials the warden of a silent node whenever it has no connection with it, as after a failover or a reset.
+A kernel that accepts the connection counts like one that acknowledges. Where a firewall or address translation keeps the servers from that port, a failover still ends the wait.
 
 We chose to keep all of the node's locks, and not just those of its open files. The leader has no exact list of those, and one would take a round trip for each `open`, first page and ACL.
 The locks that the node holds are no substitute: they cover its directories too.
 
 **Cost.** A node that is stopped with its warden holds up whoever needs any of its locks for up to `absence_timeout`, where it did for a lease. In a dead mount with a starved setter, calls wait as long before they fail.
-An append waits up to a heartbeat longer for a paused follower. Each mount has one more connection, and its warden two more threads. The protocol is 11.
+An append waits up to a heartbeat longer for a paused follower. Each mount has one more connection, and its warden two more threads and a port. The protocol is 11, and format 9 has a record for that port.
 
 **Not mended.** Each has a trial that is expected to fail.
 
 | Trial | Why |
 |---|---|
-| `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other |
+| `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other. We built that too: the trial was then right, but a write to a file that a machine without power had mapped took 60.0 s, against 3.9 now and 4.1 before. The documents promise a lease, and the page still goes stale after those 60 s |
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
-| `suspended-through-a-failover` | A warden learns of the next leader from its node, and must run to connect |
 | `mapping-with-no-warden` | Only a holder of the mount's connection can drop its pages, and none is left. They stay for as long as the program likes, so no wait would do |
+| `unseen-setter-through-a-lapse` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. We had the warden withhold its word while such a setter was listed: after a `chmod` that was long done, an append then waited 60.2 s for a paused node, against 4.0. A node that struck setters off as it saw their marks would make that rarer. That is not built |
+| `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
+| `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
+| `notice-outlasts-its-writer` | The follower may need one of the dead writer's locks to take the size in, so those must pass on in the end |
 
-**Tests.** The trials `suspended-mapping` and `multiplied-mapping`, and `e2e/posix/wardens.py`. All failed before, except the one that shows that a machine which answers nothing isn't waited for.
+An `lseek` that sleeps at a page has no trial, and is known only from reading. A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
+
+**Tests.** The trials `suspended-mapping`, `suspended-through-a-failover` and `multiplied-mapping`, and `e2e/posix/wardens.py`. All failed before, except the one that shows that a machine which answers nothing isn't waited for.

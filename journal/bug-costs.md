@@ -50,7 +50,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 What waits longer:
 
 - Renaming a directory waits for all nodes. A truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
-- A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). Each mount has one more connection to the leader, and its warden two more threads.
+- A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.

@@ -38,7 +38,7 @@ pub use lobby::serve;
 pub use marks::{Mark, Marks, Milestone};
 pub use real::{RealHost, Threads};
 pub use signal::Signal;
-pub use socket::Delivery;
+pub use socket::{Delivery, own_address};
 pub use spell::{Spell, Turn};
 pub use time::Instant;
 pub use timings::Timings;

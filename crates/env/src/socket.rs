@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -41,6 +42,15 @@ impl Socket {
     }
 }
 
+fn tcp_of(stream: &Stream) -> Option<&TcpStream> {
+    (&**stream as &dyn Any).downcast_ref::<Socket>()?.stream.as_ref()
+}
+
+/// By which the peer knows this machine. For a stream that hasn't been secured yet.
+pub fn own_address(stream: &Stream) -> Option<IpAddr> {
+    Some(tcp_of(stream)?.local_addr().ok()?.ip())
+}
+
 /// Tells whether a peer's kernel has acknowledged what was sent, as it does even for a process that is stopped.
 #[derive(Clone, Copy)]
 pub struct Delivery(Option<RawFd>);
@@ -48,8 +58,7 @@ pub struct Delivery(Option<RawFd>);
 impl Delivery {
     /// For a stream that hasn't been secured yet. It means nothing once that is dropped.
     pub fn of(stream: &Stream) -> Self {
-        let socket = (&**stream as &dyn Any).downcast_ref::<Socket>();
-        Self(socket.and_then(|socket| socket.stream.as_ref()).map(AsRawFd::as_raw_fd))
+        Self(tcp_of(stream).map(AsRawFd::as_raw_fd))
     }
 
     /// Always true of a stream that isn't TCP.

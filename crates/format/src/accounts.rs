@@ -185,6 +185,7 @@ impl Accounts {
             Record::SteppedAside { lately } => self.stepped_aside = *lately,
             Record::LongestLease { length } => self.longest_lease = *length,
             Record::IndexFrozen { .. } | Record::OpenFiles { .. } | Record::StillAway { .. } => {}
+            Record::WardenListens { who, .. } => _ = self.open(*who)?,
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");
                 self.extent.insert(*space);

@@ -3,6 +3,7 @@
 //! The state is [`Accounts`](crate::accounts::Accounts) and [`Catalog`](crate::catalog::Catalog).
 //! It is the last checkpoint with the records since applied in order, and nothing else.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -134,6 +135,11 @@ pub enum Record {
     StillAway {
         who: Incarnation,
         left: Duration,
+    },
+    /// Where a later leader finds the warden of this node's mount.
+    WardenListens {
+        who: Incarnation,
+        at: SocketAddr,
     },
 }
 

@@ -1,6 +1,7 @@
 //! The volume's state: the last checkpoint, with the journal's records since applied in order.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub struct State {
     open_files: BTreeMap<Incarnation, Vec<Ino>>,
     /// Fenced nodes that may come back to their open files.
     pub away: BTreeMap<Incarnation, Away>,
+    /// Where the wardens of open members listen.
+    pub wardens: BTreeMap<Incarnation, SocketAddr>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -38,6 +41,7 @@ impl State {
             joins: BTreeMap::new(),
             open_files: BTreeMap::new(),
             away: BTreeMap::new(),
+            wardens: BTreeMap::new(),
         }
     }
 
@@ -45,7 +49,7 @@ impl State {
         // One of format 8 ends before `away`, and one of format 7 before `joins`.
         let padded = |lacking: &[u8]| codec::decode(&[bytes, lacking].concat(), "checkpoint");
         let state =
-            codec::decode(bytes, "checkpoint").or_else(|_| padded(&[0])).or_else(|_| padded(&[0; 3]))?;
+            codec::decode(bytes, "checkpoint").or_else(|_| padded(&[0; 2])).or_else(|_| padded(&[0; 4]))?;
         Ok(Self { open_files: BTreeMap::new(), ..state })
     }
 
@@ -63,6 +67,11 @@ impl State {
         self.accounts.apply(record)?;
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
+        match record {
+            Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
+            Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.wardens.remove(who),
+            _ => {}
+        }
         let Accounts { members, evicted, next_incarnation, next_ino, .. } = &self.accounts;
         match record {
             Record::NodeJoined { token, .. } => {

@@ -1,4 +1,7 @@
 //! What the leader and a mount's warden say to each other, after a [hello](crate::wire::Purpose::Warden) that gets no greeting.
+//! Either of them may have made the connection.
+
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,10 +11,14 @@ pub enum ToWarden {
     Welcome,
     /// It is only for the machine's kernel to acknowledge.
     Probe,
-    /// The node's lease is over. Answered by [`Cleared`] with the same number, which is never 0.
+    /// The node's lease is over. Answered by [`FromWarden::Cleared`] with the same number, which is never 0.
     Ask(u64),
 }
 
-/// Since that question arrived, the kernel has been seen to have no page, ACL or end of a file that could go stale.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Cleared(pub u64);
+pub enum FromWarden {
+    /// Where a later leader finds it. This comes first.
+    Listens(Option<SocketAddr>),
+    /// Since that question arrived, the kernel has been seen to have no page, ACL or end of a file that could go stale.
+    Cleared(u64),
+}

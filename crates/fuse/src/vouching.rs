@@ -2,11 +2,14 @@
 //!
 //! The leader asks once the node's lease is over, and waits for the answer (`server/members/wardens.rs`).
 //! A warden that is stopped or busy therefore needs to do nothing to be waited for.
+//!
+//! Only a node that runs can tell its warden of a new leader. So the warden also listens at a port, where that leader finds it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -14,8 +17,8 @@ use futures::executor::block_on;
 use futures::future::{select, try_join};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_env::{Env, Keys, Lane, Outbox, RealHost, Side, Task, Threads};
-use shoal_format::warden::{Cleared, ToWarden};
+use shoal_env::{Env, Keys, Lane, Outbox, RealHost, Side, Stream, Task, Threads};
+use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Invitation};
 use shoal_node::Node;
 
@@ -42,90 +45,135 @@ impl Introduction {
 }
 
 /// Asked after the node's lease had ended.
+#[derive(Clone)]
 pub struct Question(Outbox, u64);
 
-#[derive(Default)]
-struct Line {
-    is_up: bool,
-    question: Option<Question>,
+/// What all connections share.
+struct Desk {
+    env: Env,
+    open_files: Arc<OpenFiles>,
+    hello: Mutex<Option<Hello>>,
+    /// The latest.
+    question: Mutex<Option<Question>>,
+    port: OnceLock<SocketAddr>,
+    listening: Mutex<Option<Job>>,
+    /// Each connection that has been welcomed holds a clone.
+    welcomed: Arc<()>,
+}
+
+/// A task whose end can be waited for.
+struct Job(oneshot::Sender<()>, Task<()>);
+
+impl Job {
+    fn start(env: &Env, work: impl Future + Send + 'static) -> Self {
+        let (stop, stopped) = oneshot::channel();
+        Self(stop, env.start(Lane::Prompt, async move { _ = select(pin!(work), stopped).await }))
+    }
+
+    fn stop(self) {
+        drop(self.0);
+        block_on(self.1);
+    }
 }
 
 pub struct Voucher {
-    env: Env,
-    open_files: Arc<OpenFiles>,
-    line: Arc<Mutex<Line>>,
-    calling: Option<(oneshot::Sender<()>, Task<()>)>,
+    desk: Arc<Desk>,
+    calling: Option<Job>,
 }
 
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>) -> io::Result<Self> {
         let env = RealHost::start(Threads::NODE, keys.map(Keys::load).transpose()?)?;
-        Ok(Self { env, open_files, line: Arc::default(), calling: None })
+        let (hello, question, port, listening, welcomed) = Default::default();
+        Ok(Self {
+            desk: Arc::new(Desk { env, open_files, hello, question, port, listening, welcomed }),
+            calling: None,
+        })
     }
 
-    /// Stays connected to this leader, and to no other.
-    pub fn call(&mut self, introduction: Introduction) {
-        self.hang_up();
-        let (env, line, open_files) = (self.env.clone(), self.line.clone(), self.open_files.clone());
+    /// Stays connected to this leader, in place of the last.
+    pub fn call(&mut self, Introduction { leader, hello, .. }: Introduction) {
+        self.calling.take().into_iter().for_each(Job::stop);
+        *self.desk.hello.lock() = Some(hello);
+        let desk = self.desk.clone();
         let calling = async move {
             let mut pause = PAUSES[0];
             loop {
-                let _ = converse(&env, &introduction, &line, &open_files).await;
-                let was_up = std::mem::take(&mut *line.lock()).is_up;
-                pause = if was_up { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
-                env.sleep(pause).await;
+                let began = desk.env.now();
+                let _ = desk.dial(&leader).await;
+                pause = if desk.env.now() - began > PAUSES[1] { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
+                desk.env.sleep(pause).await;
             }
         };
-        let (stop, stopped) = oneshot::channel();
-        let task = self.env.start(Lane::Prompt, async move { _ = select(pin!(calling), stopped).await });
-        self.calling = Some((stop, task));
+        self.calling = Some(Job::start(&self.desk.env, calling));
     }
 
-    /// The leader waits no longer. The end of this process says the same, but only once every drop has ended.
-    pub fn hang_up(&mut self) {
-        if let Some((stop, task)) = self.calling.take() {
-            drop(stop);
-            block_on(task);
-            *self.line.lock() = Line::default();
+    /// No leader waits any longer. The end of this process says the same, but only once every drop has ended.
+    pub fn hang_up(self) {
+        self.calling.into_iter().for_each(Job::stop);
+        let listening = self.desk.listening.lock().take();
+        listening.into_iter().for_each(Job::stop);
+        // The tasks of the connections that leaders made are still on their way out.
+        while Arc::strong_count(&self.desk.welcomed) > 1 {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.line.lock().is_up
+        Arc::strong_count(&self.desk.welcomed) > 1
     }
 
     /// An answer must rest only on what is seen after this.
     pub fn question(&self) -> Option<Question> {
-        self.line.lock().question.as_ref().map(|Question(outbox, number)| Question(outbox.clone(), *number))
+        self.desk.question.lock().clone()
     }
 
     pub fn answer(&self, Question(outbox, number): Question) {
-        self.line.lock().question.take_if(|latest| latest.1 == number);
-        outbox.send(&Cleared(number));
+        self.desk.question.lock().take_if(|latest| latest.1 == number);
+        outbox.send(&FromWarden::Cleared(number));
     }
 }
 
-async fn converse(
-    env: &Env,
-    to: &Introduction,
-    line: &Mutex<Line>,
-    open_files: &OpenFiles,
-) -> io::Result<((), ())> {
-    let dialling = async { env.secure(env.connect(&to.leader).await?, Side::Client).await };
-    let (mut reader, outbox, writing) = shoal_env::split(env.timeout(PATIENCE, dialling).await??);
-    let reading = async {
-        let Invitation = env.timeout(PATIENCE, reader.read()).await??;
-        outbox.send(&to.hello);
-        loop {
-            match reader.read().await? {
-                ToWarden::Welcome => {
-                    line.lock().is_up = true;
-                    open_files.note_welcome();
-                }
-                ToWarden::Probe => {}
-                ToWarden::Ask(number) => line.lock().question = Some(Question(outbox.clone(), number)),
-            }
+impl Desk {
+    async fn dial(self: &Arc<Self>, leader: &str) -> io::Result<()> {
+        let stream = self.env.timeout(PATIENCE, self.env.connect(leader)).await??;
+        if let Some(own) = shoal_env::own_address(&stream).filter(|_| self.port.get().is_none()) {
+            let _ = self.listen(SocketAddr::new(own, 0)).await;
         }
-    };
-    try_join(reading, writing).await
+        self.converse(self.env.timeout(PATIENCE, self.env.secure(stream, Side::Client)).await??).await
+    }
+
+    async fn listen(self: &Arc<Self>, at: SocketAddr) -> io::Result<()> {
+        let (mut listener, desk) = (self.env.listen(&at.to_string()).await?, self.clone());
+        let _ = self.port.set(listener.address().parse().map_err(io::Error::other)?);
+        let greet = async |desk: Arc<Self>, stream| {
+            let stream = desk.env.secure(stream, Side::Server).await?;
+            Ok(async move { _ = desk.converse(stream).await })
+        };
+        let serving =
+            async move { shoal_env::serve(&desk.env, &mut *listener, |it| greet(desk.clone(), it)).await };
+        *self.listening.lock() = Some(Job::start(&self.env, serving));
+        Ok(())
+    }
+
+    async fn converse(&self, stream: Stream) -> io::Result<()> {
+        let (mut reader, outbox, writing) = shoal_env::split(stream);
+        let reading = async {
+            let Invitation = self.env.timeout(PATIENCE, reader.read()).await??;
+            self.hello.lock().iter().for_each(|hello| outbox.send(hello));
+            outbox.send(&FromWarden::Listens(self.port.get().copied()));
+            let mut _welcomed = None;
+            loop {
+                match reader.read().await? {
+                    ToWarden::Welcome => {
+                        _welcomed = Some(self.welcomed.clone());
+                        self.open_files.note_welcome();
+                    }
+                    ToWarden::Probe => {}
+                    ToWarden::Ask(number) => *self.question.lock() = Some(Question(outbox.clone(), number)),
+                }
+            }
+        };
+        try_join(reading, writing).await.map(|((), ())| ())
+    }
 }

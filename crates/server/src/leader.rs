@@ -304,6 +304,7 @@ impl Leader {
             env.start(locks::LANE, members::reclaim(members.clone())),
             env.start(locks::LANE, members::count_down(members.clone())),
             env.start(locks::LANE, locks.clone().run()),
+            env.start(locks::LANE, members::find_wardens(members.clone())),
             env.start(locks::LANE, parts.spreader.clone().run()),
             env.start(Lane::Prompt, space::add_disks(parts.disk_adder.clone())),
             env.start(

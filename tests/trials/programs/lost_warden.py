@@ -31,7 +31,7 @@ if how == "cut":
 for pid in {"kill": pids[::-1], "failover": sys.argv[6:]}.get(how, []):
     os.kill(int(pid), signal.SIGKILL)
 # To wait for the node is right too.
-(looking := threading.Thread(target=overwrite_and_look)).start(), looking.join(15)
+(looking := threading.Thread(target=overwrite_and_look)).start(), looking.join(8)
 [os.kill(pid, signal.SIGCONT) for pid in pids if how != "kill"], looking.join()
 found = os.read(out, 3)
 print(f"after the write the mapping held {found}", flush=True), os._exit(found == b"old")

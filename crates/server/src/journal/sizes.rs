@@ -15,6 +15,7 @@ const EXTENT_BYTES: u64 = 6;
 const MEMBER_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 96;
 const AWAY_BYTES: u64 = 32;
+const WARDEN_BYTES: u64 = 32;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Sizes {
@@ -104,7 +105,7 @@ impl Scales {
         self.index += if file.tier == SortedFile::FROZEN { 0 } else { overlap(file.bodies()) };
     }
 
-    pub fn read(&self, State { accounts, catalog, away, .. }: &State) -> Sizes {
+    pub fn read(&self, State { accounts, catalog, away, wardens, .. }: &State) -> Sizes {
         let [one, other] = &accounts.checkpoint_areas;
         // A grant is in the union, with its member, and perhaps among that member's last.
         let extents = accounts.pool.len()
@@ -113,8 +114,10 @@ impl Scales {
             + one.len()
             + other.len();
         let members = accounts.members.len() as u64;
-        let of_accounts =
-            EXTENT_BYTES * extents as u64 + MEMBER_BYTES * members + AWAY_BYTES * away.len() as u64;
+        let of_accounts = EXTENT_BYTES * extents as u64
+            + MEMBER_BYTES * members
+            + AWAY_BYTES * away.len() as u64
+            + WARDEN_BYTES * wardens.len() as u64;
         Sizes {
             state: of_accounts + self.run_bytes + self.main_bytes + self.file_bytes,
             runs: self.run_bytes,

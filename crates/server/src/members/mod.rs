@@ -43,6 +43,7 @@ use self::retelling::Retelling;
 pub use self::roster::Roster;
 use self::roster::Seat;
 use self::wardens::Wardens;
+pub use self::wardens::find_wardens;
 use crate::events::{Accused, Events};
 use crate::journal::Journal;
 use crate::locks::{Awaited, Locks};
@@ -234,7 +235,7 @@ fn judge(
     let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who));
     let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
         seat.holder.is_some() && now - seat.last_heard <= patience / 2
-            // Its machine answers, and the next leader would know nothing of that.
+            // Its machine answers, so it isn't we who are cut off.
             || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
     };
     let heard = open().filter(is_heard).count();

@@ -5,25 +5,40 @@
 //! its node *lingers* until it says that it is done. That puts off the node's fence, and notices of larger sizes.
 //!
 //! A machine that has lost power must cost no more than a lease. One whose processes are stopped differs from it in this:
-//! its kernel acknowledges what we send. So a node lingers only while that goes on, and while the connection is open.
-//! A warden that exits closes it once its last drop has ended.
+//! its kernel acknowledges what we send. So a node lingers only while that goes on.
+//! A warden that exits closes its connection and its port once its last drop has ended.
+//!
+//! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
+//! A stopped warden's kernel accepts the connection, which is evidence of the same kind.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use shoal_env::{Delivery, FrameReader, Instant, Outbox};
+use shoal_env::{Delivery, FrameReader, Instant, Lane, Outbox, Side, Stream};
 use shoal_format::Incarnation;
-use shoal_format::warden::{Cleared, ToWarden};
+use shoal_format::record::Record;
+use shoal_format::warden::{FromWarden, ToWarden};
+use shoal_format::wire::{Hello, Invitation, Purpose};
 use tracing::warn;
 
-use super::{LONGEST_DEAFNESS, Members, Seat};
+use super::{LONGEST_DEAFNESS, Members, Roster, Seat};
+use crate::locks::broken;
 
-/// Each one's latest connection.
 #[derive(Default)]
-pub struct Wardens(Mutex<BTreeMap<Incarnation, Arc<Line>>>);
+pub struct Wardens {
+    /// Each one's latest connection.
+    lines: Mutex<BTreeMap<Incarnation, Arc<Line>>>,
+    /// Those of silent nodes, with whether each may be there even when it has no connection.
+    sought: Mutex<BTreeMap<Incarnation, bool>>,
+}
 
 #[derive(Default)]
 struct Line {
@@ -45,15 +60,24 @@ impl Wardens {
             line.cleared.load(Ordering::Relaxed) != question(seat)
                 && !line.is_unreachable.load(Ordering::Relaxed)
         };
-        self.0.lock().get(&who).is_some_and(lingers)
+        let by_line = self.lines.lock().get(&who).map(lingers);
+        by_line.unwrap_or_else(|| self.sought.lock().get(&who) == Some(&true))
     }
 }
 
 struct Listed<'a>(&'a Wardens, Incarnation, Arc<Line>);
 
+impl<'a> Listed<'a> {
+    fn new(wardens: &'a Wardens, who: Incarnation) -> Self {
+        let line = Arc::<Line>::default();
+        wardens.lines.lock().insert(who, line.clone());
+        Self(wardens, who, line)
+    }
+}
+
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
-        let Self(Wardens(lines), who, ours) = self;
+        let Self(Wardens { lines, .. }, who, ours) = self;
         lines.lock().extract_if(*who..=*who, |_, line| Arc::ptr_eq(line, ours)).for_each(drop);
     }
 }
@@ -67,14 +91,20 @@ impl Members {
         outbox: Outbox,
         delivery: Delivery,
     ) -> io::Result<()> {
-        let listed = Listed(&self.wardens, who, Arc::default());
+        let listed = Listed::new(&self.wardens, who);
         let line = &listed.2;
-        self.wardens.0.lock().insert(who, line.clone());
-        outbox.send(&ToWarden::Welcome);
         let listening = async {
             loop {
-                let Cleared(question) = reader.read().await?;
-                line.cleared.store(question, Ordering::Relaxed);
+                match reader.read().await? {
+                    FromWarden::Listens(port) => {
+                        if let Some(at) = port.filter(|port| self.port_of(who) != Some(*port)) {
+                            // Refused only if the node has been closed.
+                            let _ = self.journal.append(Record::WardenListens { who, at }).await;
+                        }
+                        outbox.send(&ToWarden::Welcome);
+                    }
+                    FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
+                }
             }
         };
         tokio::select! {
@@ -84,11 +114,61 @@ impl Members {
         }
     }
 
+    fn port_of(&self, who: Incarnation) -> Option<SocketAddr> {
+        self.published.read().state.wardens.get(&who).copied()
+    }
+
+    fn is_missed(&self, roster: &Roster, who: Incarnation) -> bool {
+        let patience = self.settings.lease.min(LONGEST_DEAFNESS);
+        roster.seats.get(&who).is_some_and(|seat| self.env.now() - seat.last_heard > patience / 4)
+    }
+
+    /// Dials whenever there is no connection. Returns once the node has been heard from, or is fenced.
+    async fn find_warden(&self, who: Incarnation, port: SocketAddr) {
+        let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
+        let (began, note) = (env.now(), |may_be_there| self.wardens.sought.lock().insert(who, may_be_there));
+        while self.with_roster(|roster| self.is_missed(roster, who)) {
+            if self.wardens.lines.lock().contains_key(&who) {
+                note(true);
+            } else {
+                if let Ok(Ok(stream)) = env.timeout(patience / 2, env.connect(&port.to_string())).await {
+                    note(true);
+                    // Ever more seldom, or a stopped warden's queue would fill up.
+                    let time = (patience / 2).max((env.now() - began) / 8);
+                    // After a reset, the next attempt tells whether it is still there.
+                    if self.call_warden(who, stream, time).await.is_err_and(|why| is_foreign(&why)) {
+                        note(false);
+                    }
+                } else {
+                    note(false);
+                }
+            }
+            env.sleep(patience / 16).await;
+        }
+        self.wardens.sought.lock().remove(&who);
+    }
+
+    /// It has so much `time` to say hello.
+    async fn call_warden(&self, who: Incarnation, stream: Stream, time: Duration) -> io::Result<()> {
+        let (env, delivery) = (&self.env, Delivery::of(&stream));
+        let (mut reader, outbox, writing) =
+            shoal_env::split(env.timeout(time, env.secure(stream, Side::Client)).await??);
+        outbox.send(&Invitation);
+        let talking = async {
+            let Hello { volume, purpose, .. } = env.timeout(time, reader.read()).await??;
+            if volume != self.volume.id() || !matches!(purpose, Purpose::Warden(of) if of == who) {
+                return Err(broken("another mount's warden has that port now"));
+            }
+            self.hear_warden(who, reader, outbox, delivery).await
+        };
+        futures::try_join!(talking, writing).map(drop)
+    }
+
     async fn ask_warden(&self, who: Incarnation, line: &Arc<Line>, outbox: &Outbox, delivery: Delivery) {
         // A machine that has gone is known to be so before its node is missed.
         let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
         let (mut last_sent, mut warned) = (env.now(), 0);
-        while self.wardens.0.lock().get(&who).is_some_and(|latest| Arc::ptr_eq(latest, line)) {
+        while self.wardens.lines.lock().get(&who).is_some_and(|latest| Arc::ptr_eq(latest, line)) {
             let Some((heard, lease_ends, question)) = self.with_roster(|roster| {
                 let seat = roster.seats.get(&who)?;
                 Some((
@@ -126,6 +206,29 @@ impl Members {
             }
             let next = now + self.settings.heartbeat.min(patience / 16);
             env.sleep_until(if now < lease_ends { next.min(lease_ends) } else { next }).await;
+        }
+    }
+}
+
+/// Some other program has the port now.
+fn is_foreign(why: &io::Error) -> bool {
+    matches!(why.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied)
+}
+
+/// It never returns.
+pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
+    let (mut searches, Members { env, settings, wardens, .. }) = (FuturesUnordered::new(), &*members);
+    loop {
+        env.sleep(settings.heartbeat.min(settings.lease / 8)).await;
+        while let Some(Some(())) = searches.next().now_or_never() {}
+        let mut ports = members.published.read().state.wardens.clone();
+        members.with_roster(|roster| ports.retain(|who, _| members.is_missed(roster, *who)));
+        for (who, port) in ports {
+            if let Entry::Vacant(sought) = wardens.sought.lock().entry(who) {
+                sought.insert(true);
+                let members = members.clone();
+                searches.push(env.start(Lane::Prompt, async move { members.find_warden(who, port).await }));
+            }
         }
     }
 }

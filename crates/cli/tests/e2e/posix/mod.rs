@@ -165,6 +165,7 @@ scenarios! {
     wardens {
         nothing_changes_under_the_mappings_or_ends_of_suspended_nodes_though_they_are_most: "--nodes 3 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_machine_that_answers_nothing_is_not_waited_for: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        a_reset_does_not_end_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",

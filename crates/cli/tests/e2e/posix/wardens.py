@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import re
 import signal
 import subprocess
 import time
@@ -44,6 +45,18 @@ def a_machine_that_answers_nothing_is_not_waited_for():
     same(pages.read(0), b"o")
     with cut_off(f"(?:{node}|{warden})"), paused(node, warden):
         pages.overwrite([0])
+
+
+def a_reset_does_not_end_the_wait():
+    pages, (node, warden) = Pages(1), with_warden("node-0")
+    same(pages.read(0), b"o")
+    port = re.search(rf":(\d+) +\S+ +users:.*pid={warden},", subprocess.check_output("ss -Htnp state established".split(), text=True))[1]
+    rule = f"table ip cut {{ chain input {{ type filter hook input priority 0; tcp dport {port} reject with tcp reset; }}; }}"
+    firewall = subprocess.Popen(["nft", "-f", "-"], stdin=subprocess.PIPE, text=True)
+    with ThreadPoolExecutor(1) as pool, paused(node, warden):
+        firewall.communicate(rule)
+        assert not wait([writing := pool.submit(pages.overwrite, [0])], LONG).done
+    writing.result(), same((firewall.returncode, pages.read(0)), (0, b"n"))
 
 
 def an_eviction_ends_the_wait():

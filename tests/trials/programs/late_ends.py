@@ -1,0 +1,79 @@
+"""usage: late_ends.py CASE
+
+Each case starves a thread, and exits with 1 if a read then stops short of an end that had been shown. It runs beside the cluster `D`.
+"""
+
+import mmap, os, signal, sys
+from concurrent.futures import ThreadPoolExecutor, wait
+
+sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
+import aio
+from cluster import *
+from pages import paused
+from paused import outcome
+from setters import chmod, mount_that_sees_nobody, starved
+from sizes import append
+
+log, pool = f"{M[0]}/log", ThreadPoolExecutor(2)
+
+
+def opened(mount):
+    return os.open(f"{mount}/log", os.O_RDONLY | os.O_DIRECT)
+
+
+def unseen_setter():
+    """Its node is paused until the lease is over."""
+
+    def prepare():
+        own = opened(mount)
+        return lambda: (os.fchmod(own, 0o600), found.__setitem__(0, is_appended[0] and not aio.read(own, 100, 5)))
+
+    found, is_appended = mmap.mmap(-1, 1), mmap.mmap(-1, 1)
+    with mount_that_sees_nobody() as (mount, node), starved(node, prepare) as let_run:
+        os.stat(log)
+        with paused(node):
+            is_appended[0] = len(wait([pool.submit(append, log, b"second")], 8).done)
+            let_run(), time.sleep(1)
+    return found[0]
+
+
+def detached_setter():
+    with mount_that_sees_nobody() as (mount, node):
+        file = opened(mount)
+        with starved(node, chmod(mount)):
+            checked(libc.umount2(mount.encode(), 2))
+            wait([appending := pool.submit(append, log, b"second")], 14)
+        appending.result()
+        return aio.read(file, 100, 5) == b""
+
+
+def unseen_seeker():
+    def prepare():
+        own = opened(mount)
+        # Only the writer has the lock now, so the seek must ask.
+        os.truncate(log, 5)
+        return lambda: shown.__setitem__(0, os.lseek(own, 0, os.SEEK_END))
+
+    behind, shown, appender = opened(M[1]), mmap.mmap(-1, 1), os.open(log, os.O_WRONLY | os.O_APPEND)
+    with mount_that_sees_nobody() as (mount, node), starved(node, prepare, b"fuse_file_llseek") as let_run:
+        with paused(pid_of("node-1")):
+            wait([pool.submit(os.write, appender, b"second")], 2)
+            let_run(), eventually(lambda: shown[0])
+            wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
+    return last_byte.result() == b""
+
+
+def held_notice():
+    """The follower waits for a starved setter, and the writer dies."""
+    behind, writer = opened(M[1]), pid_of("node-0")
+    with starved(pid_of("node-1"), chmod(M[1])):
+        wait([pool.submit(append, log, b"second")], 3)
+        os.kill(writer, signal.SIGKILL)
+        if not wait([looking := pool.submit(os.stat, f"{M[2]}/log")], 10).done:
+            return False
+        return looking.result().st_size > 5 and aio.read(behind, 100, 5) == b""
+
+
+write(log, b"first")
+is_wrong = globals()[sys.argv[1]]()
+print("a read stopped at the old end" if is_wrong else "no read stopped short", flush=True), os._exit(is_wrong)
