@@ -229,7 +229,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W21](bug-W21-unequal-heartbeats.md): with unequal heartbeats a directory stayed busy for good
 - [W22](bug-W22-three-wrong-answers-under-run.md): three wrong answers under `shoal run`
 - [W23](bug-W23-silent-node-keeps-pages.md): a silent node's kernel keeps stale pages and ends
-- [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counts an append that its node has lost
+- [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counted an append that its node had lost
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -257,7 +257,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H25](bug-H25-clock-at-1970.md): a clock at 1970 locked a machine out
 - [H26](bug-H26-few-pool-extents.md): `pool_extents` of 0 to 4 stalled the cluster
 - [H26](bug-H26-least-search-window.md): with `search_window_bytes=16`, searches for ranges stalled
-- [H27](bug-H27-truncation-beside-a-fault.md): truncations from two nodes stall a mapped load, and can end in `SIGBUS`
+- [H27](bug-H27-truncation-beside-a-fault.md): truncations stalled a mapped load or `sendfile`, and could end in `SIGBUS`
 - [H28](bug-H28-busy-after-a-killed-search.md): a killed search kept its mount busy
 - [H29](bug-H29-outage-older-than-the-leader.md): a leader that took over near the end of an outage fenced healthy nodes
 - [H30](bug-H30-many-logs-in-an-outage.md): an outage stalled a node that had many logs open

@@ -4,15 +4,17 @@
 
 **Cause.** Without a lease the warden gives such files a size of 2⁶². The kernel leaves an appender's position where it thought that the write went, so the node refused the write rather than leave the position there.
 
-**Fix.** The append no longer begins while the size is wrong (`fuse/appenders.rs`). The kernel reads the size only once it has the inode's lock. So as the lease closes, the node takes that lock by a call of its own, and answers it with the true size under the next lease.
+**Fix.** The append no longer begins while the size is wrong (`fuse/appenders.rs`). The kernel reads the size only once it has the inode's lock. So as the lease closes, the warden takes that lock by a call of its own, and the node answers it with the true size under the next lease.
+At first the node made that call, which a paused node can't, and [only for 256 files](bug-H30-many-logs-in-an-outage.md).
 A write, sync or `open` that has waited through the outage puts the size back itself, since an append may follow it at once.
 
 Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` would give 2⁶², a wrong answer in place of an error. Moving the position afterwards, through `pidfd_getfd`, races with the program's next call whenever its descriptor is shared.
 
-**What is left.** A node that is itself paused can't take the lock. An append that begins then still gets `EINTR`: the trial `append-on-a-paused-node`.
+**What is left.** A paused node answers no lookup, so the warden reaches a file only through a program's descriptor in `/proc`. It sees none outside its process namespace, and without root none of a program that isn't dumpable.
+Such an append still gets `EINTR`: the trial `hidden-append-on-a-paused-node`. A descriptor that the warden kept in advance would make `umount` find the mount busy after the program's last `close`, which doesn't wait for the node to hear of it.
 
-**Test.** `posix::ends::an_append_during_an_outage_waits_and_is_made`.
+**Test.** `posix::ends::an_append_during_an_outage_waits_and_is_made`, and the trials `append-on-a-paused-node` and `append-to-one-of-many-logs`.
 
-**Cost.** During an outage, two threads for each file that is open both for appending and for reading, up to 256 files. From a mount's first outage on, such an `open` takes a look.
+**Cost.** Without a lease, one sleeping thread of the warden's for each file that is open both for appending and for reading. From a mount's first outage on, such an `open` takes a look.
 
 An independent check ran an outage with 2,000 such files, and found that [the fix stalled the node](bug-H30-many-logs-in-an-outage.md).

@@ -1,14 +1,28 @@
-# H27: truncations from two nodes stall a mapped load, and can end in `SIGBUS`
+# H27: truncations stalled a mapped load or `sendfile`, and could end in `SIGBUS`
 
-Not mended. The build from before these fixes has it too.
+**How it showed.** Two nodes resized one file over and over, and each loaded a byte of its last page that was never cut off. On one node the truncation and the load both stood still, and after 43 s the load got `SIGBUS`.
+On one node, appends, truncations and `sendfile` of a log stalled each other in the same way.
 
-**How it showed.** Two nodes resized one file over and over, and each loaded a byte of its last page that was never cut off. On one node the truncation and the load both stood still, and after 43 s the load got `SIGBUS`. If the last page was only being read ahead, both went on after 14 s.
+**Cause.** A truncation that has its answer waits in the kernel for the page that is being read, and the kernel takes in no size until it is through. The read gives no last page while the kernel's size is too large.
+It had become that after the answer: another node made the file shorter, or a larger size that we were forcing on the kernel landed late.
 
-**Cause.** The kernel's stacks show the truncation, already answered, waiting in `truncate_pagecache` for the page that is being read. The rest is from reading.
-The other node has meanwhile made the file shorter, so `read_pages` (`fuse/mounted/ends.rs`) gives no last page until the kernel has the smaller size. But the kernel takes in no size until its truncation is over. The read fails after 14 s, and the fault takes the page again before the truncation is through with it.
+**Fix.** **While such a call is in the kernel, the file is as long as the kernel thinks** (`fuse/resizers.rs`). If the file is open for reading, the answer's size is read under the exclusive lock, once every larger size has landed.
+The lock stays until the caller has left the kernel. We know that from the next request under the inode's lock, from `/proc`, or by taking that lock ourselves.
 
-**Leads,** both untried. Keep the file's lock until the truncating thread is seen to have left the kernel. And a read of several pages is only reading ahead, so it could fail at once.
+What that turn waits for must not wait for it, and the first try still stalled in one run of three. So:
 
-**Test.** The trial `truncate-beside-a-fault`, which is expected to fail.
+- A read of pages stops queueing for the lock when a turn begins. Its own turn, for lowering the size, joins one that is under way.
+- That turn ends when a truncation arrives, which waits for other nodes' looks, which need the lock.
+- A look for another node's truncation isn't waited for while it may be stuck behind a truncation here.
+- A truncation isn't answered as the lease closes, when reads are held back, unless its file may have dirty pages.
 
-**On one node too.** Appends, truncations and `sendfile` of one log stall each other for 30 s or more, with no fault. There an append or a truncation waits for the page that `sendfile` is reading. The kernel takes in no size during an append either, so it looks like the same circle. The trial is `sendfile-beside-truncation`, which showed it in two runs of four, one of them on the build from before.
+`copy_file_range` and `FALLOC_FL_ZERO_RANGE` stalled too, in a wider trial, and keep the lock likewise. But their answers can't lower the kernel's size. If another node's truncation has made that too large, they fail, and the kernel then waits for no page.
+It makes the copy by itself. The `fallocate` gives `EINTR`.
+
+**Ruled out,** from the kernel's source. Failing the read frees the page, but its thread locks it again before the truncation has woken, and the third failure is `SIGBUS`. Giving the page anyway lets `sendfile` send its zeros.
+
+**What is left,** by reading. The lock stays for a lease at most, and the warden can make the file endless. So the circle can still close if the caller starves for a lease, or if the lease ends while it waits for a page.
+
+**Test.** The trials `truncate-beside-a-fault`, `sendfile-beside-truncation` and `copy-beside-a-fault`.
+
+**Cost.** Such a call on a file that is open for reading takes the lock once more if other nodes have looked, and keeps it for about a millisecond. And that `EINTR`, only where pages of the file have been read and another node truncates it during the call.

@@ -4,9 +4,8 @@
 
 **Cause.** The first fix of [H14](bug-H14-append-after-outage.md). It started two threads for each such file, from the thread that renews the lease. And each of them went through all the program's descriptors to find its own.
 
-**Fix** (`fuse/appenders.rs`). One other thread goes through a program's descriptors once. It holds back appends to at most 256 files, those that were used last.
-
-**What is left.** An append to any other such file can get `EINTR` after an outage, as before H14 was mended: the trial `append-to-one-of-many-logs`.
+**Fix** (`fuse/appenders.rs`). One other thread goes through a program's descriptors once. At first it held back appends to only 256 files, and the others could get `EINTR` again.
+Now that is the warden's work, with one small thread for each file, so the node starts none.
 
 **Test.** The trial `many-logs-in-an-outage`, which failed without the fix.
 

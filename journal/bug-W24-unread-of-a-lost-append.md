@@ -1,11 +1,15 @@
-# W24: `FIONREAD` counts an append that its node has lost
+# W24: `FIONREAD` counted an append that its node had lost
 
-**Open.** No fix has been tried.
+**How it showed.** In the check of the promises (`ends`, seed 616392), a node appended to a log, was paused and was fenced. Afterwards `FIONREAD` on another node gave an end that the log never had.
 
-**How it showed.** In the check of the promises (`ends`, seed 616392), a node appended to a log, was paused and was fenced. Afterwards `FIONREAD` on another node gave an end that the log never had, just after an asynchronous read had given the true one.
+**Cause.** An append gave its size to the kernels that have the file open before it was committed. Nothing took that size back when the writer was fenced, and `FIONREAD` asks nobody.
 
-**Cause,** from the record alone. An append gives its size to the kernels that have the file open before it is committed. Nothing takes that size back when the writer is fenced, and `FIONREAD` asks nobody. `7da9bc1` does the same.
+**Fix.** A size is told only once it is committed (`node/locks/growth.rs`). A node first asks whether the file has a follower at all, so that other files need no commit.
 
-**Lead.** Commit before the size is told; or, at a fence, have those kernels look again before the lock passes on. Only the first also keeps an earlier `FIONREAD` from counting it.
+That alone would be worse: a node that died between the commit and the notice would leave kernels with too small a size. So the commit names those sizes. If their notices don't come within a heartbeat the leader sends them, and it puts the fence off until they are answered (`server/members/owed.rs`).
 
-**Test.** The trial `unread-of-a-lost-append`, which is expected to fail. It failed three times of three.
+Having the kernels look again at the fence was ruled out by reasoning. A look needs the lock, so it races whoever gets that next, and an earlier `FIONREAD` would still have counted the append.
+
+**Test.** The trials `unread-of-a-lost-append` and `append-saved-by-a-dead-node`.
+
+**Cost.** Protocol 11. An append to a file that another node has open for reading takes a commit as well as a round trip.

@@ -32,6 +32,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - A search's first hits lose real-time priority and pass through more threads (S10). It has its node commit when in doubt (W1), and looks up each directory if other mounts cover part of this one (S8).
 - A volume of one disk flushes once more for each batch of the journal (L19). A restarted store has a cold cache (L1).
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
+- An append to a file that another node has open for reading takes a commit (W24). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
 
 ## Formats and protocols
@@ -64,7 +65,7 @@ What is now refused:
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
-- **Calls.** An append through `io_uring` can get `EAGAIN` after another node's. `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.
+- **Calls.** An append through `io_uring` can get `EAGAIN` after another node's, if its ring has gone round meanwhile. Zeroing a range of a mapped file can get `EINTR` beside another node's truncation (H27). `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.
   A Python `Mount` must be opened again after a remount.

@@ -287,7 +287,7 @@ pub enum ToNode {
 pub enum Notice {
     /// For every node.
     Owner,
-    /// The file has grown to this size. For the nodes that may have it open.
+    /// The file has grown to this size, and that is committed. For the nodes that may have it open.
     ///
     /// They answer without taking the lock, which the sender keeps until then. It may come late, or twice.
     Size(u64),
@@ -299,6 +299,8 @@ pub enum Notice {
     Moved,
     /// A question, for the nodes that may have the file open. One heeds it if it has the other use.
     Wanted(Use),
+    /// A question, for the same nodes. One heeds it if it would heed a [`Notice::Size`].
+    Growing,
 }
 
 /// A file can't have both at once.
@@ -411,7 +413,8 @@ pub enum Call {
     /// which may wait for the leader's next regular beat unless it is `urgent`.
     Heartbeat { stamped: Vec<Ino>, urgent: bool, has_unsafe_sendfile: bool },
     /// [`Reply::Committed`] once it is durable. With it goes each disk's progress after the commit's flush.
-    Commit(Commit, Vec<Progress>, DirectoryChanges),
+    /// Last come the sizes in it that the node will announce next.
+    Commit(Commit, Vec<Progress>, DirectoryChanges, Vec<(Ino, u64)>),
     /// [`Reply::Space`] or [`Reply::Full`].
     Space(SpaceCall),
     /// Gives back space that is unused, if there have been just so many grants for each purpose. So a call that is sent

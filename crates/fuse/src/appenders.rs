@@ -1,111 +1,84 @@
-//! Keeps appends from beginning while their file is endless (`open_files`).
+//! Keeps appends from beginning while their file is endless (`open_files`). This is the warden's, since the node may be paused.
 //!
 //! The kernel leaves a descriptor's position where it thought that the append went, and no answer can correct that. So
 //! such an append has to be refused. But the kernel reads the size only once it has the inode's lock. So as a lease
 //! closes we take that lock ourselves, by a look between writes, whose answer waits for the next lease and has the true size.
+//!
+//! That takes a sleeping thread for each file that is open both for appending and for reading.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
-use std::path::PathBuf;
-use std::sync::Weak;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rustix::fs::CWD;
+use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
-use shoal_node::Node;
 
-use crate::entrance::Entrance;
+use crate::entrance::{self, Entrance};
+use crate::open_files::OpenFiles;
 use crate::outside;
 use crate::reach::Target;
-use crate::revoker::Revoker;
-use crate::warden::Lease;
 
-/// Each file takes two threads until the next lease. So only so many are held back, those that were used last.
-const MOST_HELD: usize = 256;
+/// In the warden's environment: where the mount was made, and its device.
+const PLACE: &str = "SHOAL_MOUNT_PLACE";
+const DEVICE: &str = "SHOAL_MOUNT_DEVICE";
 
-#[derive(Default)]
-pub struct Appenders(Mutex<Table>);
-
-#[derive(Default)]
-struct Table {
-    /// Those that are open for appending.
-    files: HashMap<Ino, File, foldhash::fast::FixedState>,
-    uses: u64,
-}
-
-#[derive(Default, Clone, Copy)]
-struct File {
-    handles: u32,
-    /// One through which we may reach it.
-    thread: u32,
-    last_use: u64,
-}
+pub struct Appenders(Arc<Entrance>);
 
 impl Appenders {
-    pub fn add(&self, ino: Ino) {
-        self.0.lock().files.entry(ino).or_default().handles += 1;
+    /// For the node, as it starts its warden.
+    pub fn tell(warden: &mut Command, at: &Path, (major, minor): (u32, u32)) {
+        warden.env(PLACE, at).env(DEVICE, format!("{major}:{minor}"));
     }
 
-    pub fn remove(&self, ino: Ino) {
-        let files = &mut self.0.lock().files;
-        match files.get_mut(&ino) {
-            Some(File { handles: handles @ 2.., .. }) => *handles -= 1,
-            _ => _ = files.remove(&ino),
-        }
+    pub fn as_told() -> Option<Self> {
+        let (entrance, device) =
+            (Entrance::new(std::env::var_os(PLACE)?.as_ref()), std::env::var(DEVICE).ok()?);
+        let (major, minor) = device.split_once(':')?;
+        entrance.device.set((major.parse().ok()?, minor.parse().ok()?)).ok()?;
+        Some(Self(entrance.into()))
     }
 
-    /// This thread has the file open.
-    pub fn note_thread(&self, ino: Ino, thread: u32) {
-        let Table { files, uses } = &mut *self.0.lock();
-        *uses += 1;
-        files.entry(ino).and_modify(|file| (file.thread, file.last_use) = (thread, *uses));
-    }
-
-    /// Runs for as long as the mount does.
-    pub async fn hold_back_in_lapses(this: Weak<Self>, node: Node, revoker: Revoker) {
-        let env = node.env();
-        while let Some(appenders) = this.upgrade() {
-            let (end, length) = node.lease();
-            // If we have slept through the lease's end, it is too late.
-            if Lease::is_closed(&node) && env.now() < end {
-                // Not on this thread, which renews the lease.
-                let (appenders, node, revoker) = (appenders.clone(), node.clone(), revoker.clone());
-                env.spawn_blocking(Box::new(move || appenders.hold_back(&node, &revoker)));
-                env.sleep_until(end).await;
-            }
-            drop(appenders);
-            env.sleep(length / 16).await;
-        }
-    }
-
-    /// This blocks.
-    fn hold_back(&self, node: &Node, revoker: &Revoker) {
-        let mut files = Vec::from_iter(self.0.lock().files.iter().map(|(ino, file)| (*ino, *file)));
-        files.retain(|(ino, _)| revoker.open_files.has_readers(*ino));
-        files.sort_unstable_by_key(|(_, file)| Reverse(file.last_use));
-        files.truncate(MOST_HELD);
-        while let Some(&(_, File { thread, .. })) = files.first()
-            && Lease::is_closed(node)
-        {
-            let inos =
-                Vec::from_iter(files.extract_if(.., |(_, it)| it.thread == thread).map(|(ino, _)| ino));
-            let mut ways = ways_to(&revoker.entrance, thread, &inos);
-            for ino in inos {
-                // The thread has no other way to it than we have just found.
-                let (target, way) =
-                    (Target { ino, entrance: revoker.entrance.clone(), thread: 0 }, ways.remove(&ino));
-                node.env().spawn_blocking(Box::new(move || target.look_between_writes(way)));
-            }
+    /// Returns at once. From `until` on the files are endless, and it is too late.
+    pub fn hold_back(&self, open_files: &OpenFiles, until: Instant) {
+        let (entrance, files) = (self.0.clone(), open_files.appenders());
+        if !files.is_empty() && RealHost::now() < until {
+            outside::start(move || hold_back(&entrance, files, until));
         }
     }
 }
 
-/// Goes through a thread's descriptors once, for all of these files.
-fn ways_to(entrance: &Entrance, thread: u32, inos: &[Ino]) -> HashMap<Ino, PathBuf> {
-    let mut left = BTreeSet::from_iter(inos);
-    let if_wanted = |way: PathBuf| {
-        entrance.identify(CWD, &way).filter(|(ino, _)| left.remove(ino)).map(|(ino, _)| (ino, way))
+/// Each file comes with a thread that had it open. A paused node answers no lookup, so we borrow a program's way to it.
+fn hold_back(entrance: &Arc<Entrance>, files: Vec<(Ino, u32)>, until: Instant) {
+    let hold = |ino, way: Option<PathBuf>| {
+        let target = Target { ino, entrance: entrance.clone(), thread: 0 };
+        outside::start(move || target.take_lock(way));
     };
-    outside::call(|| entrance.ways_of(thread).filter_map(if_wanted).take(inos.len()).collect())
-        .unwrap_or_default()
+    // Goes through a thread's descriptors once, for all the files that are left.
+    let hold_those_of = |thread, left: &mut BTreeSet<Ino>| {
+        let mut ways = entrance.ways_of(thread);
+        while !left.is_empty()
+            && RealHost::now() < until
+            && let Some(way) = ways.next()
+        {
+            if let Some((ino, _)) = entrance.identify(CWD, &way).filter(|(ino, _)| left.remove(ino)) {
+                hold(ino, Some(way));
+            }
+        }
+    };
+    let (mut left, mut asked) = (BTreeSet::from_iter(files.iter().map(|(ino, _)| *ino)), BTreeSet::new());
+    for (ino, thread) in files {
+        if left.contains(&ino) && asked.insert(thread) {
+            hold_those_of(thread, &mut left);
+        }
+    }
+    // A node that runs can lead us to the rest. Otherwise some other process may have them.
+    left.iter().for_each(|ino| hold(*ino, None));
+    for process in entrance::processes() {
+        if left.is_empty() || RealHost::now() >= until {
+            break;
+        }
+        hold_those_of(process, &mut left);
+    }
 }

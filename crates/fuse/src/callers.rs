@@ -70,8 +70,8 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
     }
 }
 
-/// Whether a write is seen to be asynchronous, and may have `RWF_NOAPPEND`. We can rule that out for AIO, but not for `io_uring`.
-pub fn may_forgo_appending(thread: u32) -> bool {
+/// Whether a write is seen to be asynchronous, and we can't rule out that it has `RWF_NOAPPEND`.
+pub fn may_forgo_appending(thread: u32, offset: u64, data: &[u8]) -> bool {
     /// The kernel's default bound on what all programs have submitted.
     const MOST_SUBMITTED: u64 = 1 << 16;
     // The second word of an `iocb` has its flags and a key, in an order that keeps the flags in the upper half.
@@ -83,8 +83,10 @@ pub fn may_forgo_appending(thread: u32) -> bool {
                 || Some(words(thread, list, count.min(MOST_SUBMITTED) as usize)?.iter().all(is_plain));
             crate::outside::call(are_all_plain).flatten() != Some(true)
         }
-        Some((call, _)) => call == libc::SYS_io_uring_enter,
-        None => false,
+        Some((libc::SYS_io_uring_enter, _)) => {
+            crate::outside::call(|| crate::submissions::is_plain(thread, offset, data)) != Some(true)
+        }
+        _ => false,
     }
 }
 
@@ -226,6 +228,12 @@ fn time_run(thread: u32) -> Option<Duration> {
 
 pub fn is_runnable(thread: u32) -> bool {
     read(thread, "status").is_ok_and(|status| status.contains("\nState:\tR"))
+}
+
+/// Whether a thread is seen to have ended, or to be asleep where a signal can wake it. That is never at a page.
+pub fn is_idle(thread: u32) -> bool {
+    let is_busy = |status: String| status.contains("\nState:\tR") || status.contains("\nState:\tD");
+    thread != 0 && read(thread, "status").map_or_else(|_| !exists(thread), |status| !is_busy(status))
 }
 
 /// This takes no descriptor and no right.

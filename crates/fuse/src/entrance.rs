@@ -67,8 +67,7 @@ impl Entrance {
         if try_way(&self.at) || last().is_some_and(|way| try_way(&way)) {
             return true;
         }
-        let processes = listed("/proc".into()).filter_map(|it| it.file_name()?.to_str()?.parse().ok());
-        let way = processes.flat_map(|process| self.ways_of(process)).find(|way| try_way(way));
+        let way = processes().flat_map(|process| self.ways_of(process)).find(|way| try_way(way));
         way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
     }
 
@@ -99,6 +98,10 @@ impl Entrance {
         (Some(&(found.stx_dev_major, found.stx_dev_minor)) == self.device.get())
             .then(|| (Ino(found.stx_ino), FileType::from_raw_mode(found.stx_mode.into())))
     }
+}
+
+pub fn processes() -> impl Iterator<Item = u32> {
+    listed("/proc".into()).filter_map(|it| it.file_name()?.to_str()?.parse().ok())
 }
 
 fn listed(dir: PathBuf) -> impl Iterator<Item = PathBuf> {

@@ -23,8 +23,18 @@ impl Target {
         })
     }
 
-    /// [`outside::look_between_writes`], by `way` if that still leads to the file. That takes no other request.
-    pub fn look_between_writes(&self, way: Option<PathBuf>) {
+    /// Looks until it has. False if it keeps disregarding that, or we found no way to the file.
+    pub fn keep_showing_size(&self) -> bool {
+        (0..outside::LOOKS).map(|_| self.show_size()).find(|is_in| *is_in != Some(false)) == Some(Some(true))
+    }
+
+    /// [`outside::look_between_writes`], with or without root.
+    pub fn look_between_writes(&self) {
+        outside::call(|| self.take_lock(None));
+    }
+
+    /// The same, from within an [`outside::call`], and by `way` if that still leads to the file. That takes no other request.
+    pub fn take_lock(&self, way: Option<PathBuf>) {
         outside::look_between_writes_of(|| {
             let found = way.and_then(|way| self.entrance.open_if_ours(&way));
             found

@@ -9,7 +9,8 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! two words are the warden's, and the rest are entries of three: an inode's number or zero, and its last setter's thread and request.
+//! two words are the warden's, and the rest are entries of four: an inode's number or zero, its last setter's thread and
+//! request, and zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`).
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -28,7 +29,7 @@ use crate::setters::Setter;
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
 const HEAD: usize = 2 * WORD;
-const ENTRY: usize = 3 * WORD;
+const ENTRY: usize = 4 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
 
@@ -40,6 +41,8 @@ pub struct OpenFiles {
 #[derive(Default)]
 struct Handles {
     of_files: HashMap<Ino, Listed, foldhash::fast::FixedState>,
+    /// Whether or not they are listed.
+    appended: HashMap<Ino, Appended, foldhash::fast::FixedState>,
     free_places: Vec<u64>,
     places: u64,
 }
@@ -47,6 +50,18 @@ struct Handles {
 struct Listed {
     readers: u32,
     place: u64,
+}
+
+#[derive(Default)]
+struct Appended {
+    handles: u32,
+    thread: u32,
+}
+
+impl Appended {
+    fn word(this: Option<&Self>) -> u64 {
+        this.map_or(0, |it| u64::from(it.thread) + 1)
+    }
 }
 
 impl From<File> for OpenFiles {
@@ -86,13 +101,13 @@ impl OpenFiles {
     }
 
     pub fn add_reader(&self, ino: Ino) {
-        let Handles { of_files, free_places, places } = &mut *self.handles.lock();
+        let Handles { of_files, appended, free_places, places } = &mut *self.handles.lock();
         let list = || {
             let place = free_places.pop().unwrap_or_else(|| {
                 *places += 1;
                 HEAD as u64 + (*places - 1) * ENTRY as u64
             });
-            self.write(place, [ino.0, 0, 0]);
+            self.write(place, [ino.0, 0, 0, Appended::word(appended.get(&ino))]);
             Listed { readers: 0, place }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
@@ -103,9 +118,41 @@ impl OpenFiles {
         let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
         file.readers -= 1;
         if file.readers == 0 {
-            self.write(file.place, [0; 3]);
+            self.write(file.place, [0; 4]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
+    }
+
+    pub fn add_appender(&self, ino: Ino) {
+        self.change_appended(ino, |all| all.appended.entry(ino).or_default().handles += 1);
+    }
+
+    /// This thread has the file open.
+    pub fn note_appender(&self, ino: Ino, thread: u32) {
+        self.change_appended(ino, |all| _ = all.appended.entry(ino).and_modify(|file| file.thread = thread));
+    }
+
+    pub fn remove_appender(&self, ino: Ino) {
+        self.change_appended(ino, |all| match all.appended.get_mut(&ino) {
+            Some(Appended { handles: handles @ 2.., .. }) => *handles -= 1,
+            _ => _ = all.appended.remove(&ino),
+        });
+    }
+
+    fn change_appended(&self, ino: Ino, change: impl FnOnce(&mut Handles)) {
+        let handles = &mut *self.handles.lock();
+        let before = Appended::word(handles.appended.get(&ino));
+        change(handles);
+        let word = Appended::word(handles.appended.get(&ino));
+        if let Some(file) = handles.of_files.get(&ino).filter(|_| word != before) {
+            self.write(file.place + 3 * WORD as u64, [word]);
+        }
+    }
+
+    /// The listed files that are open for appending too, each with its thread.
+    pub fn appenders(&self) -> Vec<(Ino, u32)> {
+        let appended = |[ino, .., word]: [u64; 4]| Some((Ino(ino), word.checked_sub(1)? as u32));
+        self.entries().into_iter().filter_map(appended).collect()
     }
 
     pub fn has_readers(&self, ino: Ino) -> bool {
@@ -128,8 +175,10 @@ impl OpenFiles {
 
     /// Most of them are long done.
     pub fn setters(&self) -> Vec<Setter> {
-        let setters =
-            self.entries().into_iter().map(|[_, thread, request]| Setter { thread: thread as u32, request });
+        let setters = self
+            .entries()
+            .into_iter()
+            .map(|[_, thread, request, _]| Setter { thread: thread as u32, request });
         setters.filter(|setter| setter.request != 0).collect()
     }
 
@@ -167,10 +216,10 @@ impl OpenFiles {
         }
     }
 
-    fn entries(&self) -> Vec<[u64; 3]> {
+    fn entries(&self) -> Vec<[u64; 4]> {
         let mut bytes = vec![0; self.list.metadata().map_or(HEAD, |list| list.len() as usize) - HEAD];
         let _ = self.list.read_exact_at(&mut bytes, HEAD as u64);
-        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<3>().0.iter();
+        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<4>().0.iter();
         entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }
 }

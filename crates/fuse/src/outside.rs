@@ -23,7 +23,7 @@ use crate::entrance::{Entrance, ONLY_PATH};
 use crate::open_files::ENDLESS;
 
 /// The kernel disregards attributes that crossed a change or a revocation. Not this often in a row.
-const LOOKS: usize = 64;
+pub const LOOKS: usize = 64;
 /// After so many, a size that is too large will do. An appender elsewhere may be raising it after each.
 const EXACT_LOOKS: usize = 8;
 
@@ -31,18 +31,44 @@ const EXACT_LOOKS: usize = 8;
 static CALLERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 static LOOKERS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
 
+/// Our wardens' processes, all of whose calls into the mount are looks (`appenders`).
+static WARDENS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+
+/// Enough for a look.
+const SMALL_STACK: usize = 256 << 10;
+
 /// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
 pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
-    let detached = || {
-        // SAFETY: with this flag the thread gets a table of its own first, and the others keep theirs.
-        let closed = unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        let thread = nix::unistd::gettid().as_raw() as u32;
-        CALLERS.lock().insert(thread);
-        let result = (closed == 0).then(call);
-        CALLERS.lock().remove(&thread);
-        result
-    };
-    std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, detached).ok()?.join().ok()?)
+    let thread = std::thread::Builder::new();
+    std::thread::scope(|scope| thread.spawn_scoped(scope, || without_descriptors(call)).ok()?.join().ok()?)
+}
+
+/// The same, and nobody waits for it.
+pub fn start(call: impl FnOnce() + Send + 'static) {
+    let _ = std::thread::Builder::new().stack_size(SMALL_STACK).spawn(|| without_descriptors(call));
+}
+
+fn without_descriptors<T>(call: impl FnOnce() -> T) -> Option<T> {
+    // SAFETY: with this flag the thread gets a table of its own first, and the others keep theirs.
+    let closed = unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+    let thread = nix::unistd::gettid().as_raw() as u32;
+    CALLERS.lock().insert(thread);
+    let result = (closed == 0).then(call);
+    CALLERS.lock().remove(&thread);
+    result
+}
+
+/// Its threads count as our own, until `is_ours` is false. That must come before its number is free again.
+pub fn note_warden(process: u32, is_ours: bool) {
+    let wardens = &mut *WARDENS.lock();
+    wardens.retain(|other| *other != process);
+    wardens.extend(is_ours.then_some(process));
+}
+
+fn is_wardens(thread: u32) -> bool {
+    // SAFETY: it takes only numbers, and signal 0 isn't sent.
+    let has_thread = |process: &u32| unsafe { libc::syscall(libc::SYS_tgkill, *process, thread, 0) } == 0;
+    WARDENS.lock().iter().any(has_thread)
 }
 
 /// The threads whose calls are for somebody who may stop waiting, and what tells of that.
@@ -129,9 +155,9 @@ pub fn look_between_writes(entrance: &Entrance, ino: Ino) {
     as_looker(entrance, &[ino], set_no_time);
 }
 
-/// The same, for a file that `open` finds a way to.
-pub fn look_between_writes_of(open: impl FnOnce() -> Option<OwnedFd> + Send) {
-    call(|| as_only_looking(|| open().inspect(set_no_time).is_some()));
+/// The same, for a file that `open` finds a way to. Only within a [`call`].
+pub fn look_between_writes_of(open: impl FnOnce() -> Option<OwnedFd>) {
+    as_only_looking(|| open().inspect(set_no_time).is_some());
 }
 
 fn set_no_time(file: &OwnedFd) {
@@ -198,12 +224,12 @@ pub fn look_at_mode(file: &OwnedFd) -> Option<bool> {
 
 /// Whether a request from `thread` is one of our own.
 pub fn is_calling(thread: u32) -> bool {
-    CALLERS.lock().contains(&thread)
+    CALLERS.lock().contains(&thread) || is_wardens(thread)
 }
 
 /// Whether a request from `thread` is part of a look of our own.
 pub fn is_looking(thread: u32) -> bool {
-    LOOKERS.lock().contains(&thread)
+    LOOKERS.lock().contains(&thread) || is_wardens(thread)
 }
 
 /// On the mount of the working directory.

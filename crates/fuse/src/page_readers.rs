@@ -39,6 +39,11 @@ impl PageReaders {
         }
     }
 
+    /// Whether any page of this open file has been read.
+    pub fn has_any(&self, ino: Ino) -> bool {
+        self.0.lock().threads.contains_key(&ino)
+    }
+
     /// The file is no longer open for reading.
     pub fn forget(&self, ino: Ino) {
         self.0.lock().threads.remove(&ino);

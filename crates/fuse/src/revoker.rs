@@ -25,6 +25,7 @@ use crate::kept_sizes::KeptSizes;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 use crate::page_readers::PageReaders;
+use crate::reach::Target;
 use crate::requests::Requests;
 use crate::seekers::Seekers;
 use crate::setters::Setters;
@@ -190,6 +191,16 @@ impl OuterCache for Revoker {
             }
         };
         looking.boxed()
+    }
+
+    fn refresh_size(&self, ino: Ino) -> BoxFuture<'static, bool> {
+        if outside::can_look() {
+            return self.refresh(vec![ino]);
+        }
+        let (env, looks) = (self.env.clone(), self.looks.clone());
+        let target = Target { ino, entrance: self.entrance.clone(), thread: 0 };
+        let look = move || target.keep_showing_size();
+        async move { looks.run(&env, ino, Box::new(look)).await == Ok(true) }.boxed()
     }
 
     fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {

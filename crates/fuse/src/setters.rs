@@ -87,6 +87,10 @@ pub struct Turn {
 }
 
 impl Turn {
+    pub fn thread(&self) -> u32 {
+        self.setter.thread
+    }
+
     /// Comes before the attributes are read again.
     pub fn renew(&mut self, lapses: Option<u64>) {
         let looks = self.setters.change(self.ino, |file| file.looks);

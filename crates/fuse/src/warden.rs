@@ -6,6 +6,7 @@
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
+//!   Appends are held back until then (`appenders`).
 //! - **The leader waits** until it hears that both are done (`vouching`), however long they take.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
@@ -39,11 +40,13 @@ use shoal_format::{Ino, codec};
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use crate::appenders::Appenders;
 use crate::attach::open_abort;
 use crate::hurry::{hurry, make_all_run};
 use crate::last_requests::LastRequests;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
+use crate::outside;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
@@ -226,6 +229,7 @@ impl Warden {
         let abort = open_abort(device).inspect_err(
             |error| warn!(%error, "if this node is killed, its mount may hang until `umount -f`"),
         );
+        Appenders::tell(&mut program, &revoker.entrance.at, device);
         program.current_dir("/").process_group(0).stdin(Stdio::piped()).stderr(Stdio::null());
         program.stdout(abort.map_or_else(|_| Stdio::null(), Stdio::from));
         // SAFETY: these are bare system calls, which are allowed between `fork` and `exec`.
@@ -237,6 +241,7 @@ impl Warden {
             })
         };
         let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
+        outside::note_warden(process.id(), true);
         *self.0.lock() =
             Some(Post { process, watched, lease, renewed_late, lapses, introduction: Vec::new() });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
@@ -380,6 +385,7 @@ impl Warden {
     pub fn dismiss(&self) {
         // Waiting closes its input.
         let post = self.0.lock().take();
+        post.as_ref().inspect(|post| outside::note_warden(post.process.id(), false));
         let _ = post.map(|mut post| post.process.wait());
     }
 }
@@ -402,6 +408,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         hurry(&open_files.setters(), patience)
     };
     let (mut voucher, mut absence_timeout) = (Voucher::new(keys, open_files.clone())?, Duration::ZERO);
+    let appenders = Appenders::as_told();
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let death = SignalFd::new(&SigSet::from(NODE_DIED))?;
@@ -427,6 +434,9 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
             [false, true] => None,
             [false, false] => {
                 if let Some(lease) = lease.take() {
+                    appenders
+                        .iter()
+                        .for_each(|it| it.hold_back(&open_files, Instant::default() + lease.ends));
                     sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
                 }
                 if let Some(sweep) = &mut sweep {

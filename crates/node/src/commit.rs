@@ -66,6 +66,7 @@ impl Life {
 struct Frozen {
     changes: Arc<Changes>,
     counter: u64,
+    sizes: Vec<(Ino, u64)>,
     touches: Vec<KeyRange>,
     main: MainTree,
     log: Arc<Area>,
@@ -124,7 +125,6 @@ impl State {
 
     fn freeze(&mut self) -> Frozen {
         self.end_file_leases();
-        self.announce_all_sizes();
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;
@@ -136,6 +136,7 @@ impl State {
         let (log, settings) = self.take_log_space(&changes);
         Frozen {
             counter,
+            sizes: self.freeze_sizes(),
             touches: self.locks.ranges_of(
                 changes.items.iter().filter(|(_, item)| item.value != item.before).map(|(key, _)| key),
                 &self.main,
@@ -153,6 +154,7 @@ impl State {
         // Or a change that crossed the news of damage would be cached, and invite more.
         self.main.unreadable().for_each(|keys| self.items.forget(keys));
         self.commits.done = self.commits.frozen;
+        self.announce_sizes();
         self.answer_recalls();
         self.bound_cache();
         self.signals.progress.raise();
@@ -199,7 +201,7 @@ async fn commit_or_drop(core: &Core) -> Result<()> {
 }
 
 async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
-    let Frozen { changes, counter, mut touches, main, log, settings, life } = frozen;
+    let Frozen { changes, counter, sizes, mut touches, main, log, settings, life } = frozen;
     let (volume, settings) = (&life.volume, &*settings);
     coarsen(&mut touches, life.touches_bytes(), &main);
     let writer = || BlockWriter::new(volume, log.clone(), Packing::Tight);
@@ -224,7 +226,7 @@ async fn commit(core: &Core, frozen: Frozen) -> Result<()> {
             return Err(Error::Lost);
         }
         state.return_log_space(log.drain());
-        Ok(state.link.call(Call::Commit(commit, volume.progress(), directories), core.env.now()))
+        Ok(state.link.call(Call::Commit(commit, volume.progress(), directories, sizes), core.env.now()))
     });
     match meanwhile_send(core, &life, answer?).await {
         Ok(Reply::Committed { .. }) => Ok(()),

@@ -45,8 +45,8 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Existing, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag, SetAttr,
-    SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
+    Actor, Attr, Caller, Existing, KeptLock, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
+    SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
 };
 pub use crate::locks::{Cached, OuterCache, Revocation};
 pub use crate::meters::{Cause, Meters, Reading};

@@ -271,7 +271,7 @@ impl State {
             (ToServer::Call { call: Call::Announce(ino, Notice::Owner | Notice::Moved), .. }, _) => {
                 self.owner_announced(ino, &reply)
             }
-            (ToServer::Call { call: Call::Announce(ino, Notice::Size(_)), .. }, _) => {
+            (ToServer::Call { call: Call::Announce(ino, Notice::Size(_) | Notice::Growing), .. }, _) => {
                 self.size_announced(ino, id, &reply)
             }
             (

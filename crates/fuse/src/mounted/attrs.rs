@@ -31,6 +31,7 @@ impl Mounted {
     /// about the file has changed meanwhile. So unless it can have no other size, it is first seen to take the true one in.
     /// The [`Seek`] must be kept until the answer has been sent.
     pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek)> {
+        self.resizers.lock_was_taken(ino);
         // The warden's lapses, from before the size was seen to be in.
         let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
         loop {
@@ -60,6 +61,7 @@ impl Mounted {
         set: &SetAttr,
         by: Option<FileHandle>,
     ) -> Result<Attr> {
+        self.resizers.lock_was_taken(ino);
         if outside::is_looking(asker.thread) {
             self.revoker.seekers.lock_was_taken(ino);
             // Its caller holds appends back until the next lease (`appenders`).

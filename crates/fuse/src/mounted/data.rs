@@ -15,6 +15,7 @@ use crate::copiers::Copying;
 use crate::owners::Asker;
 use crate::pinned;
 use crate::requests::largest_read;
+use crate::resizers::Resizer;
 use crate::warden::Lease;
 
 /// How soon a read that may be in a drop's way finds that out.
@@ -81,13 +82,14 @@ impl Mounted {
             self.held.write_back(&self.node, ino, offset, data).await?;
             return Box::pin(self.commit_pages_if_due(ino, end)).await;
         }
+        self.resizers.lock_was_taken(ino);
         if asker.thread == 0 {
             self.revoker.seekers.lock_was_taken(ino);
         }
         let drop_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let (end, lapses) = (offset + data.len() as u64, self.warden.lapses());
         if flags & libc::O_APPEND != 0 {
-            self.appenders.note_thread(ino, asker.thread);
+            self.revoker.open_files.note_appender(ino, asker.thread);
         }
         self.write_in_place(asker, ino, offset, flags & libc::O_APPEND != 0, data, drop_privileges).await?;
         self.size_known(ino).await?;
@@ -150,7 +152,8 @@ impl Mounted {
         to: (Ino, u64),
         len: u64,
         by: FileHandle,
-    ) -> Result<(u64, Copying)> {
+    ) -> Result<(u64, Copying, Option<Resizer>)> {
+        self.resizers.lock_was_taken(to.0);
         let copying = self.copiers.begin(to.0, asker.thread);
         // We couldn't wait for a thread that we can't see.
         let may_be_mapped = asker.thread == 0 || self.node.is_writable(to.0);
@@ -158,10 +161,12 @@ impl Mounted {
         let copied = self.node.copy_pages(from, to, len, page, !asker.keeps_privileges()).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
+        // After this error the kernel makes the same copy itself.
+        let resizer = Box::pin(self.keep_size_or(Error::Unsupported, asker, to.0, to.1 + copied)).await?;
         if copied > 0 {
             self.kept_sizes.raise(to.0, to.1 + copied);
         }
-        Ok((copied, copying))
+        Ok((copied, copying, resizer))
     }
 
     pub async fn allocate(
@@ -172,7 +177,8 @@ impl Mounted {
         len: u64,
         how: FallocateFlags,
         by: FileHandle,
-    ) -> Result<()> {
+    ) -> Result<Option<Resizer>> {
+        self.resizers.lock_was_taken(ino);
         let drop_privileges = !asker.keeps_privileges();
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             self.node
@@ -191,9 +197,14 @@ impl Mounted {
         }
         self.size_known(ino).await?;
         self.sync_if_asked(by).await?;
-        if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-            self.kept_sizes.raise(ino, offset + len);
+        if how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            return Ok(None);
         }
-        Ok(())
+        let resizer = match how.intersects(zeroing) {
+            true => Box::pin(self.keep_size_or(Error::Interrupted, asker, ino, offset + len)).await?,
+            false => None,
+        };
+        self.kept_sizes.raise(ino, offset + len);
+        Ok(resizer)
     }
 }

@@ -22,6 +22,7 @@ use crate::kept_sizes::Found;
 use crate::open_files::ENDLESS;
 use crate::owners::Asker;
 use crate::reach::Target;
+use crate::resizers::Resizer;
 use crate::warden::Lease;
 use crate::{callers, outside};
 
@@ -56,7 +57,10 @@ impl Mounted {
                 return Ok(parts);
             }
             let lowering = async {
-                if tries > 0 && turn.as_ref().is_none_or(|turn| turn.is_canceled()) {
+                if tries > 0
+                    && !node.is_truncating(ino)
+                    && turn.as_ref().is_none_or(|turn| turn.is_canceled())
+                {
                     turn = self.keep_size_still(ino).await.ok();
                 }
                 self.lower_size(self.target(asker, ino), tries, turn.clone()).await
@@ -66,12 +70,14 @@ impl Mounted {
         Err(Error::Retry)
     }
 
-    /// Otherwise a node that appends and truncates could raise it for ever.
+    /// Otherwise a node that appends and truncates could raise it for ever. It ends if a truncation comes here: the size
+    /// can't fall before that is answered, which waits for other nodes' looks, and they for the lock.
     async fn keep_size_still(&self, ino: Ino) -> Result<Stillness> {
-        let ((_, turn), (keeping, is_over)) = (self.node.take_turn(ino).await?, oneshot::channel());
-        let env = self.node.env().clone();
+        let (turn, (keeping, mut is_over)) = (self.node.take_turn_for_pages(ino).await?, oneshot::channel());
+        let (node, until) = (self.node.clone(), self.node.env().now() + LONGEST_LOWERING);
         self.node.env().detach(Lane::Prompt, async move {
-            let _ = env.timeout(LONGEST_LOWERING, is_over).await;
+            let is_of_use = || node.env().now() < until && !node.is_truncating(ino);
+            while is_of_use() && node.env().timeout(8 * NAP, &mut is_over).await.is_err() {}
             drop(turn)
         });
         Ok(keeping.into())
@@ -105,6 +111,61 @@ impl Mounted {
         self.node.measure_kept_size(ino, kept).await;
     }
 
+    /// Comes before the answer to a call that leaves the kernel waiting for pages, and deaf to sizes (`resizers`).
+    /// Gives the attributes that the file will keep, unless nothing here can read its pages.
+    pub(super) async fn keep_size(&self, thread: u32, ino: Ino) -> Option<(Attr, Resizer)> {
+        if !self.revoker.open_files.has_readers(ino) {
+            return None;
+        }
+        // Reads would hold the call up until the warden had made the file endless. But dirty pages must go before that,
+        // and the kernel writes none back during a truncation.
+        while self.is_lease_closing() && !self.node.has_writable_pages(Some(ino)) {
+            self.node.check_running().ok()?;
+            self.node.env().sleep(self.node.settings().heartbeat / 16).await;
+        }
+        let (attr, lock) = self.node.keep_size(ino).await.ok()?;
+        let target = Target { ino, entrance: self.revoker.entrance.clone(), thread };
+        Some((attr, self.resizers.begin(&self.node, target, lock)))
+    }
+
+    /// The same, for a call that has zeroed or copied up to `end`. Its answer can't lower the kernel's size. If another node
+    /// has made that too large meanwhile, the call must `fail`, since then the kernel waits for no page.
+    pub(super) async fn keep_size_or(
+        &self,
+        fail: Error,
+        asker: Asker,
+        ino: Ino,
+        end: u64,
+    ) -> Result<Option<Resizer>> {
+        if !self.node.has_shared(ino) {
+            return Ok(None);
+        }
+        let Some((Attr { size, .. }, resizer)) = self.keep_size(asker.thread, ino).await else {
+            return Ok(None);
+        };
+        let page = rustix::param::page_size() as u64;
+        if end <= size / page * page || !self.revoker.page_readers.has_any(ino) {
+            return Ok(Some(resizer));
+        }
+        let target = self.target(asker, ino);
+        let is_small = async |target: Target| {
+            let measuring = self.node.env().blocking(move || target.kept_size());
+            let kept = self.node.env().timeout(LONGEST_LOWERING, measuring).await;
+            kept.is_ok_and(|kept| kept.is_some_and(|kept| kept <= size))
+        };
+        if end <= size && (self.node.may_give_tail(ino, size) || is_small(target.clone()).await) {
+            return Ok(Some(resizer));
+        }
+        self.node.env().spawn_blocking(Box::new(move || target.look_between_writes()));
+        Err(fail)
+    }
+
+    /// True from a sixteenth of a lease before it closes.
+    fn is_lease_closing(&self) -> bool {
+        let (end, length) = self.node.lease();
+        self.node.env().now() + length * 5 / 16 > end || self.warden.lapses().is_none()
+    }
+
     fn target(&self, asker: Asker, ino: Ino) -> Target {
         Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread }
     }
@@ -130,7 +191,13 @@ impl Mounted {
 
     /// Returns once the lease is open, and the warden will make no file endless before it ends.
     pub(super) async fn lease_reported(&self) -> Result<()> {
+        // Thousands may be waiting (`appenders`).
+        let mut alone = None;
         while self.warden.lapses().is_none() || Lease::is_closed(&self.node) {
+            if alone.is_none() {
+                alone = Some(self.watching_lease.lock().await);
+                continue;
+            }
             self.node.check_running()?;
             self.node.env().sleep(self.node.settings().heartbeat / 16).await;
         }
@@ -260,8 +327,10 @@ impl Mounted {
                     Some(true) => Place::End,
                     Some(false) => Place::At(offset),
                     None if appends && may_be_end => {
-                        let is_in_doubt =
-                            node.env().blocking(move || callers::may_forgo_appending(asker.thread));
+                        let data = data.clone();
+                        let is_in_doubt = node
+                            .env()
+                            .blocking(move || callers::may_forgo_appending(asker.thread, offset, &data));
                         if is_in_doubt.await { Place::Guessed(offset) } else { Place::End }
                     }
                     // It must have `RWF_NOAPPEND`. But if we were wrong about that, we would overwrite data.

@@ -14,14 +14,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Actor, Node};
 
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::anchors::Anchors;
-use crate::appenders::Appenders;
 use crate::budget::Budgets;
 use crate::control::Seats;
 use crate::copiers::Copiers;
@@ -34,6 +32,7 @@ use crate::locks::Locks;
 use crate::moves::Moves;
 use crate::owners::Asker;
 use crate::requests::Terms;
+use crate::resizers::Resizers;
 use crate::retries::Retries;
 use crate::revoker::Revoker;
 use crate::rings::Rings;
@@ -64,7 +63,9 @@ pub struct Mounted {
     pub locks: Arc<Locks>,
     pub seats: Seats,
     copiers: Copiers,
-    appenders: Arc<Appenders>,
+    resizers: Arc<Resizers>,
+    /// Whoever has this is watching for the next lease.
+    watching_lease: futures::lock::Mutex<()>,
     measuring: futures::lock::Mutex<()>,
 }
 
@@ -79,10 +80,6 @@ impl Mounted {
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
         let locks = Locks::attach(&node, revoker.entrance.clone());
-        let appenders = Arc::default();
-        let holding_back =
-            Appenders::hold_back_in_lapses(Arc::downgrade(&appenders), node.clone(), revoker.clone());
-        node.env().detach(Lane::Prompt, holding_back);
         Self {
             node,
             kept_sizes: revoker.kept_sizes.clone(),
@@ -105,7 +102,8 @@ impl Mounted {
             locks,
             seats,
             copiers: Copiers::default(),
-            appenders,
+            resizers: Arc::default(),
+            watching_lease: Default::default(),
             measuring,
         }
     }

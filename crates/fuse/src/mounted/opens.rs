@@ -64,7 +64,7 @@ impl Mounted {
         let handle = FileHandle(self.next_handle() | bits);
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
         if appends {
-            self.appenders.add(ino);
+            self.revoker.open_files.add_appender(ino);
         }
         use_of(handle).inspect(|how| self.node.add_use(ino, *how));
         if appends && !reads {
@@ -108,7 +108,7 @@ impl Mounted {
         }
         self.node.follow(ino).await;
         if has(handle, APPENDS) {
-            self.appenders.note_thread(ino, asker.thread);
+            self.revoker.open_files.note_appender(ino, asker.thread);
             self.outlast_lapse(asker, ino, Some(0)).await;
         }
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
@@ -126,7 +126,7 @@ impl Mounted {
     pub fn close(&self, ino: Ino, handle: FileHandle) {
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
         if appends {
-            self.appenders.remove(ino);
+            self.revoker.open_files.remove_appender(ino);
         }
         use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
         if appends && !reads {

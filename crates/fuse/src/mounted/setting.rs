@@ -48,6 +48,9 @@ impl Mounted {
     }
 
     pub async fn changed_attr(&self, reply: ReplyAttr, turn: Turn, attr: Attr, is_resized: bool) {
+        let kept = if is_resized { Box::pin(self.keep_size(turn.thread(), attr.ino)).await } else { None };
+        let (kept_attr, _resizer) = kept.unzip();
+        let attr = kept_attr.unwrap_or(attr);
         let send = |reply, attr: &Attr, shown| {
             self.kept_sizes.set(attr.ino, attr.size);
             self.kept_modes.set(attr);
@@ -81,7 +84,7 @@ impl Mounted {
 
     pub async fn created(&self, reply: ReplyCreate, setter: Setter, uid: u32, attr: Attr, flags: i32) {
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, attr.ino, flags));
-        self.appenders.note_thread(ino, setter.thread);
+        self.revoker.open_files.note_appender(ino, setter.thread);
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {

@@ -300,8 +300,8 @@ impl Filesystem for Requests {
     ) {
         let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
         let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
-        change!(requests, reply, |fs| fs.copy(asker, from, to, len, by).await,
-            |(copied, _copying)| reply.copied(copied));
+        change!(requests, reply, |fs| fs.node.while_truncating(to.0, fs.copy(asker, from, to, len, by)).await,
+            |(copied, _copying, _resizer)| reply.copied(copied));
     }
 
     fn fallocate(
@@ -309,7 +309,9 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let asker = Asker::of(request);
-        change!(self, reply, |fs| fs.allocate(asker, ino(file), offset, len, how, by).await, |()| reply.ok());
+        change!(self, reply,
+            |fs| fs.node.while_truncating(ino(file), fs.allocate(asker, ino(file), offset, len, how, by)).await,
+            |_resizer| reply.ok());
     }
 
     fn lseek(

@@ -13,7 +13,7 @@ use super::{File, streak};
 use crate::locks::{BusyPages, PageUse};
 use crate::orphans::Trimmer;
 use crate::txn::{Effect, Step, Txn};
-use crate::{Error, Node, Result};
+use crate::{Attr, Error, Node, Result};
 
 /// The most that one call copies. The caller can't be interrupted meanwhile.
 const COPY_STEP: u64 = 256 << 20;
@@ -46,6 +46,11 @@ impl Drop for Turn {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(BusyPages::end_soon);
     }
+}
+
+/// See [`Node::keep_size`]. Unlike a [`Turn`], it ends as soon as it is dropped.
+pub struct KeptLock {
+    _turn: BusyPages,
 }
 
 impl File {
@@ -188,6 +193,33 @@ impl Node {
             Ok((size, Turn(is_owed.then(|| txn.state.use_pages(ino, PageUse::Turn)))))
         });
         taking.await
+    }
+
+    /// The same, for a read of pages that waits for the kernel's size to fall. Another turn may be waiting for that read.
+    pub async fn take_turn_for_pages(&self, ino: Ino) -> Result<Turn> {
+        let taking = self.core.transact(Effect::Reads, |txn| {
+            txn.fills_pages = true;
+            txn.join_turn(ino);
+            File::load(txn, ino, Intent::Write)?;
+            txn.state.signals.progress.raise();
+            Ok(Turn(Some(txn.state.use_pages(ino, PageUse::Turn))))
+        });
+        taking.await
+    }
+
+    /// Gives a file's attributes, for the answer to a call that has resized it. Until the result is dropped no other node
+    /// can change it, reads of its pages wait for no lock, and we force no larger size on the kernel.
+    pub async fn keep_size(&self, ino: Ino) -> Result<(Attr, KeptLock)> {
+        let taking = self.core.transact_for(Some(ino), Effect::Reads, |txn| {
+            txn.join_turn(ino);
+            let attr = File::load(txn, ino, Intent::Write)?.attr(txn);
+            // A read may be queueing for the lock, behind a node whose recall will now wait for it.
+            txn.state.signals.progress.raise();
+            Ok((attr, KeptLock { _turn: txn.state.use_pages(ino, PageUse::Turn) }))
+        });
+        let (attr, lock) = self.while_truncating(ino, taking).await?;
+        self.core.wait(|state| (!state.tails.is_larger_coming(ino, attr.size)).then_some(())).await?;
+        Ok((attr, lock))
     }
 
     /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock

@@ -35,7 +35,7 @@ pub use self::ahead::ReadAhead;
 pub use self::ancestors::Whereabouts;
 pub use self::attrs::{Attr, SET_GID, SetAttr, SetTime, Usage};
 pub use self::bulk::{Retag, Tagger};
-pub use self::data::{Place, Turn, WriteBack, Written};
+pub use self::data::{KeptLock, Place, Turn, WriteBack, Written};
 pub use self::descent::Descent;
 pub use self::file::File;
 pub use self::foresight::Listed;

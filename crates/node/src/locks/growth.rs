@@ -1,8 +1,10 @@
 //! Tells the nodes that follow a file (`sizes`) when we have made it longer. We keep its lock until they have answered.
 //!
-//! Most files have no follower, and we know that without asking each time: nobody can open a file
-//! without taking its lock from us. A file has one notice that we wait for, and the next tells of all
-//! that was added meanwhile.
+//! A kernel shows the size that it has without asking, and nothing could take it back if we died. So **a size is told only
+//! once it is committed.** The commit names it too, and the leader tells of it if we then don't (`server/members/owed.rs`).
+//!
+//! Most files have no follower, and need no such commit. So we first ask. We know the answer from then on: nobody can open
+//! a file without taking its lock from us.
 //!
 //! They are told of a truncation too. A size that is too large makes no call stop early, so the lock needn't stay for that.
 
@@ -15,8 +17,8 @@ use shoal_format::{Ino, Key, KeyRange};
 use crate::state::{Core, State};
 use crate::{Node, Result};
 
-/// Files that we remember to have no follower. Forgetting one costs a round trip.
-const MAX_UNFOLLOWED: usize = 4096;
+/// Files that we remember to have no follower, and likewise to have one. Forgetting one costs a round trip.
+const MAX_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub struct Growth {
@@ -25,17 +27,41 @@ pub struct Growth {
     untold: BTreeMap<Ino, Untold>,
     /// Held exclusively ever since a notice that nobody heeded.
     unfollowed: BTreeSet<Ino>,
+    /// The last notice was heeded, so we don't ask again.
+    followed: BTreeSet<Ino>,
 }
 
+/// The stages of a file's changes, each with the first change that is at it.
+#[derive(Default)]
 struct Untold {
-    /// The request of the notice that we wait for.
-    request: u64,
-    /// The first change that it tells of, and the first that it doesn't.
-    first: u64,
-    next: Option<u64>,
     size: u64,
-    /// We have held the file exclusively since it was sent. Only a fence ends that.
+    uncommitted: Option<u64>,
+    /// With the size in that commit.
+    committing: Option<(u64, u64)>,
+    /// By the requests of their notices.
+    announced: BTreeMap<u64, u64>,
+    /// The request that asks whether it has a follower.
+    question: Option<u64>,
+    /// We have held the file exclusively throughout. Only a fence ends that.
     is_ours: bool,
+}
+
+impl Untold {
+    fn first(&self) -> Option<u64> {
+        self.announced
+            .values()
+            .copied()
+            .min()
+            .or(self.committing.map(|(first, _)| first))
+            .or(self.uncommitted)
+    }
+}
+
+fn remember(files: &mut BTreeSet<Ino>, ino: Ino) {
+    if files.len() >= MAX_REMEMBERED {
+        files.clear();
+    }
+    files.insert(ino);
 }
 
 impl Growth {
@@ -74,40 +100,58 @@ impl State {
             return drop(self.link.call(Call::Announce(ino, Notice::Shorter), self.env.now()));
         }
         self.growth.last += 1;
-        match self.growth.untold.get_mut(&ino) {
-            Some(untold) => _ = untold.next.get_or_insert(self.growth.last),
-            None => self.announce_size(ino, self.growth.last, to),
-        }
-    }
-
-    fn announce_size(&mut self, ino: Ino, first: u64, size: u64) {
         let is_ours = self.locks.is_exclusive(&Key::inode(ino));
-        drop(self.link.call(Call::Announce(ino, Notice::Size(size)), self.env.now()));
-        let request = self.link.last_id();
-        self.growth.untold.insert(ino, Untold { request, first, next: None, size, is_ours });
-    }
-
-    /// Comes before a commit. If we died after it, nobody would tell of the sizes that are waiting for their turn.
-    pub fn announce_all_sizes(&mut self) {
-        for (ino, untold) in self.growth.untold.iter().filter(|(_, untold)| untold.next.is_some()) {
-            drop(self.link.call(Call::Announce(*ino, Notice::Size(untold.size)), self.env.now()));
+        let untold =
+            self.growth.untold.entry(ino).or_insert(Untold { size: to, is_ours, ..Untold::default() });
+        untold.uncommitted.get_or_insert(self.growth.last);
+        if self.growth.followed.contains(&ino) {
+            self.want_commit();
+        } else if untold.question.is_none() {
+            drop(self.link.call(Call::Announce(ino, Notice::Growing), self.env.now()));
+            untold.question = Some(self.link.last_id());
         }
     }
 
+    /// For a commit that is being frozen. Gives the untold sizes that are in it.
+    pub fn freeze_sizes(&mut self) -> Vec<(Ino, u64)> {
+        let freeze = |(ino, untold): (&Ino, &mut Untold)| {
+            untold.committing = Some((untold.uncommitted.take()?, untold.size));
+            Some((*ino, untold.size))
+        };
+        self.growth.untold.iter_mut().filter_map(freeze).collect()
+    }
+
+    /// That commit is in.
+    pub fn announce_sizes(&mut self) {
+        for (ino, untold) in &mut self.growth.untold {
+            if let Some((first, size)) = untold.committing.take() {
+                drop(self.link.call(Call::Announce(*ino, Notice::Size(size)), self.env.now()));
+                untold.announced.insert(self.link.last_id(), first);
+            }
+        }
+    }
+
+    /// For the reply to a notice or a question.
     pub fn size_announced(&mut self, ino: Ino, request: u64, reply: &Reply) {
-        let Growth { untold, unfollowed, .. } = &mut self.growth;
-        if untold.get(&ino).is_none_or(|untold| untold.request != request) {
+        let Growth { untold: files, unfollowed, followed, .. } = &mut self.growth;
+        let Some(untold) = files.get_mut(&ino) else { return };
+        let was_question = untold.question.take_if(|question| *question == request).is_some();
+        if !was_question && untold.announced.remove(&request).is_none() {
             return;
         }
-        match untold.remove(&ino) {
-            Some(Untold { is_ours: true, .. }) if matches!(reply, Reply::Unheeded) => {
-                if unfollowed.len() >= MAX_UNFOLLOWED {
-                    unfollowed.clear();
-                }
-                unfollowed.insert(ino);
-            }
-            Some(Untold { next: Some(next), size, .. }) => self.announce_size(ino, next, size),
-            _ => {}
+        if untold.is_ours && matches!(reply, Reply::Unheeded) {
+            untold.uncommitted = None;
+            followed.remove(&ino);
+            remember(unfollowed, ino);
+        } else {
+            remember(followed, ino);
+        }
+        let needs_commit = untold.uncommitted.is_some();
+        if untold.first().is_none() {
+            files.remove(&ino);
+        }
+        if needs_commit {
+            self.want_commit();
         }
         self.note_told(ino);
     }
@@ -117,8 +161,9 @@ impl Core {
     /// Returns once other nodes' kernels know how long we have made `ino` so far, or else every file.
     pub async fn sizes_known(&self, ino: Option<Ino>) -> Result<bool> {
         let inos = ino.map_or(Ino(0)..=Ino(u64::MAX), |ino| ino..=ino);
-        let first =
-            |state: &State| state.growth.untold.range(inos.clone()).map(|(_, untold)| untold.first).min();
+        let first = |state: &State| {
+            state.growth.untold.range(inos.clone()).filter_map(|(_, untold)| untold.first()).min()
+        };
         let Some(last) = self.with(|state| first(state).map(|_| state.growth.last)) else { return Ok(false) };
         Box::pin(self.wait(|state| first(state).is_none_or(|first| first > last).then_some(true))).await
     }

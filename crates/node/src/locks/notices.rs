@@ -3,20 +3,26 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
+use super::PageUse;
 use super::sizes::take_size;
 use crate::state::State;
+
+/// Each time that a look has taken this long, we see whether it may be stuck.
+const LONG_LOOK: Duration = Duration::from_millis(50);
 
 /// One of a larger size must not wait behind the others, which take the lock.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Topic {
-    Look,
+    Owner,
+    Shorter,
     Place,
     Size,
 }
@@ -24,10 +30,10 @@ enum Topic {
 impl Topic {
     fn of(notice: &Notice) -> Self {
         match notice {
-            Notice::Owner | Notice::Shorter => Topic::Look,
+            Notice::Owner => Topic::Owner,
+            Notice::Shorter => Topic::Shorter,
             Notice::Moved => Topic::Place,
-            Notice::Lost => Topic::Size,
-            Notice::Size(_) | Notice::Wanted(_) => Topic::Size,
+            Notice::Size(_) | Notice::Growing | Notice::Lost | Notice::Wanted(_) => Topic::Size,
         }
     }
 }
@@ -46,6 +52,7 @@ impl State {
                 self.promises.has(ticket.ino)
             }
             Notice::Size(_) | Notice::Shorter => self.follows(ticket.ino),
+            Notice::Growing => return self.note(ticket, self.follows(ticket.ino)),
             Notice::Wanted(wanted) => return self.answer_use(ticket, wanted),
             Notice::Lost => return self.make_up_for_lost_notices(ticket),
         };
@@ -72,7 +79,8 @@ impl State {
             notices.iter().filter_map(|(_, it)| if let Notice::Size(size) = it { Some(*size) } else { None });
         let telling = match sizes.max() {
             Some(size) => take_size(self.core.clone(), ino, size).boxed(),
-            None if topic == Topic::Look => self.look_again(ino).map(drop).boxed(),
+            None if topic == Topic::Shorter => self.take_shorter(ino).boxed(),
+            None if topic == Topic::Owner => self.look_again(ino).map(drop).boxed(),
             None => OptionFuture::from(self.promises.cache().map(|cache| cache.follow_move(ino)))
                 .map(drop)
                 .boxed(),
@@ -93,13 +101,38 @@ impl State {
         });
     }
 
+    /// A look can wait for a page, whose read waits for the size that a truncation of our own will bring. That one waits
+    /// for other nodes' looks, which may be waiting likewise. So we leave the look to finish by itself.
+    fn take_shorter(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
+        let look = self.promises.cache().map(|cache| cache.refresh_size(ino));
+        let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_by(ino, look).shared());
+        let is_behind_own = move |State { promises, .. }: &mut State| {
+            promises.pages.has(ino, &PageUse::Truncating) && !promises.pages.being_read(ino).is_empty()
+        };
+        async move {
+            while env.timeout(LONG_LOOK, looking.clone()).await.is_err() {
+                if core.upgrade().is_none_or(|core| core.with(is_behind_own)) {
+                    return env.detach(Lane::Prompt, looking.map(drop));
+                }
+            }
+        }
+    }
+
     /// False if it took too long.
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+        let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
+        self.look_by(ino, self.promises.refresh(vec![ino]).filter(|_| can_refresh))
+    }
+
+    fn look_by(
+        &self,
+        ino: Ino,
+        looking: Option<BoxFuture<'static, bool>>,
+    ) -> impl Future<Output = bool> + use<> {
         // Long enough to wait out a dead node that holds the file.
         let (env, patience) = (self.env.clone(), 2 * self.lease());
-        let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
         let settling = self.promises.cache().map(|cache| cache.settle(vec![ino]));
-        let (core, looking) = (self.core.clone(), self.promises.refresh(vec![ino]).filter(|_| can_refresh));
+        let core = self.core.clone();
         let setting_right = async move {
             if OptionFuture::from(looking).await != Some(true)
                 && let Some(core) = core.upgrade()

@@ -20,6 +20,7 @@ use shoal_format::key::range;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
+use super::PageUse;
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
@@ -70,7 +71,12 @@ impl State {
         self.tails.expect(ino, size);
         let (core, raising) =
             (self.core.clone(), self.promises.cache().map(|cache| cache.raise_size(ino, size)));
-        let landed = move |state: &mut State| state.tails.landed(ino, size, state.opens.contains_key(&ino));
+        let landed = move |state: &mut State| {
+            state.tails.landed(ino, size, state.opens.contains_key(&ino));
+            if state.promises.pages.has(ino, &PageUse::Turn) {
+                state.signals.progress.raise();
+            }
+        };
         OptionFuture::from(raising).map(move |_| _ = core.upgrade().map(|core| core.with(landed))).boxed()
     }
 
@@ -105,13 +111,15 @@ impl State {
 pub(super) async fn take_size(core: Weak<Core>, ino: Ino, mut size: u64) {
     let Some(core) = core.upgrade() else { return };
     OptionFuture::from(core.with(|state| state.promises.cache().map(|cache| cache.settle(vec![ino])))).await;
-    let has_pages = |state: &State| state.promises.covers(&Key::first(ino, Kind::Span));
+    let is_locked =
+        |state: &State| state.promises.covers(&Key::first(ino, Kind::Span)) || state.has_turn(ino);
     let raising = loop {
-        if let Some(raising) = core.with(|state| (!has_pages(state)).then(|| state.raise_size(ino, size))) {
+        if let Some(raising) = core.with(|state| (!is_locked(state)).then(|| state.raise_size(ino, size))) {
             break raising;
         }
-        // Pages are under a lock, so the notice is late, and the file may be shorter. If that lock is going, so are they.
+        // Pages and turns are under a lock, so the notice is late, and the file may be shorter. If that lock is going, so are they.
         let clipping = core.transact(Effect::Reads, |txn| {
+            txn.join_turn(ino);
             size = size.min(File::load(txn, ino, Intent::Pass)?.size);
             Ok(txn.state.raise_size(ino, size))
         });

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use shoal_format::Ino;
 
 use crate::Node;
+use crate::state::State;
 
 #[derive(Default)]
 pub struct Tails {
@@ -44,6 +45,10 @@ impl Tails {
         }
     }
 
+    pub fn is_larger_coming(&self, ino: Ino, than: u64) -> bool {
+        self.coming.iter().any(|(file, size)| *file == ino && *size > than)
+    }
+
     pub fn closed(&mut self, ino: Ino) {
         self.largest.remove(&ino);
     }
@@ -52,10 +57,9 @@ impl Tails {
 impl Node {
     /// Whether the kernel may be told that this file ends at `end`, by a short read of pages.
     pub fn may_give_tail(&self, ino: Ino, end: u64) -> bool {
-        self.core.with(|state| {
-            let Tails { largest, coming } = &state.tails;
-            largest.get(&ino).is_none_or(|largest| largest.ever <= end)
-                && coming.iter().all(|(file, size)| *file != ino || *size <= end)
+        self.core.with(|State { tails, .. }| {
+            tails.largest.get(&ino).is_none_or(|largest| largest.ever <= end)
+                && !tails.is_larger_coming(ino, end)
         })
     }
 

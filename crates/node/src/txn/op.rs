@@ -38,6 +38,8 @@ pub struct Op<'a> {
     pub id: Option<OpId>,
     /// The kernel can't drop this file's dirty pages until the operation is over.
     pub pages_of: Option<Ino>,
+    /// A turn may be waiting for the pages that it reads.
+    fills_pages: bool,
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
@@ -72,6 +74,8 @@ enum Wait {
     Grant(Answer),
     /// Or until this file gets pages that may be dirty: the node ahead of us would then wait for us.
     GrantOrPages(Answer, Ino),
+    /// Likewise for a read of pages, until this file has a turn.
+    GrantOrTurn(Answer, Ino),
     Fill(Box<Fill>),
     Sector(Ptr),
     Space(Shortfall),
@@ -111,6 +115,14 @@ impl Core {
         self.run_op(None, keys, effect, body)
     }
 
+    async fn granted_or(&self, answer: Answer, can_pass: impl Fn(&State) -> bool) -> Result<()> {
+        tokio::select! {
+            biased;
+            reply = answer => if let Ok(Reply::Refused(_)) = reply { Err(Error::Stale) } else { Ok(()) },
+            passing = self.wait(|state| can_pass(state).then_some(())) => passing,
+        }
+    }
+
     async fn run_op<T>(
         &self,
         pages_of: Option<Ino>,
@@ -129,13 +141,14 @@ impl Core {
                     Ok(output) => return Ok(output),
                     Err(Stop::Failed(error)) => return Err(error),
                     Err(Stop::Missed(miss)) => {
-                        let used = std::mem::take(&mut txn.used);
+                        let (used, fills_pages) = (std::mem::take(&mut txn.used), txn.fills_pages);
                         drop(txn);
+                        op.fills_pages = fills_pages;
                         (op.prepare(state, *miss, used), state.link.lock_servers.outboxes())
                     }
                 }
             };
-            if let Wait::Grant(_) | Wait::GrantOrPages(..) = &wait {
+            if let Wait::Grant(_) | Wait::GrantOrPages(..) | Wait::GrantOrTurn(..) = &wait {
                 outboxes.write_here();
             }
             // Boxed, so that the future of an operation that never waits stays small.
@@ -163,6 +176,7 @@ impl<'a> Op<'a> {
             core,
             id: None,
             pages_of,
+            fills_pages: false,
             among: &[],
             sectors: Vec::new(),
             damaged: None,
@@ -189,6 +203,10 @@ impl<'a> Op<'a> {
             }
         }
         self.waiting = Some((miss.cause(state), state.env.now()));
+        let filled = match &miss {
+            Miss::Locks(wanted) if self.fills_pages => Some(wanted[0].0.start.ino),
+            _ => None,
+        };
         let wait = match miss {
             Miss::Locks(mut wanted) => {
                 let rank = rank_of(&wanted[0].0);
@@ -247,6 +265,9 @@ impl<'a> Op<'a> {
             (Wait::Grant(answer), Some(ino)) if !state.promises.may_be_dirty(ino) => {
                 Wait::GrantOrPages(answer, ino)
             }
+            (Wait::Grant(answer), None) if let Some(ino) = filled.filter(|ino| !state.has_turn(*ino)) => {
+                Wait::GrantOrTurn(answer, ino)
+            }
             (wait, _) => wait,
         }
     }
@@ -276,11 +297,10 @@ impl<'a> Op<'a> {
                 Ok(Reply::Refused(_)) => Err(Error::Stale),
                 _ => Ok(()),
             },
-            Wait::GrantOrPages(answer, ino) => tokio::select! {
-                biased;
-                reply = answer => if let Ok(Reply::Refused(_)) = reply { Err(Error::Stale) } else { Ok(()) },
-                dirty = core.wait(|state| state.promises.may_be_dirty(ino).then_some(())) => dirty,
-            },
+            Wait::GrantOrPages(answer, ino) => {
+                core.granted_or(answer, |state| state.promises.may_be_dirty(ino)).await
+            }
+            Wait::GrantOrTurn(answer, ino) => core.granted_or(answer, |state| state.has_turn(ino)).await,
             Wait::Fill(fill) => {
                 // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for
                 // each. The thread that makes them also renews the lease.

@@ -13,6 +13,7 @@ mod leases;
 mod lock_servers;
 mod notices;
 mod outages;
+mod owed;
 mod retelling;
 mod roster;
 mod wardens;

@@ -18,6 +18,7 @@ use shoal_format::{Incarnation, Ino};
 use tokio::sync::oneshot;
 
 use super::Members;
+use super::owed::Owed;
 use super::roster::{Roster, Seat};
 use crate::locks::Holder;
 
@@ -25,6 +26,7 @@ use crate::locks::Holder;
 pub struct Notices {
     /// Those that are under way, by their numbers.
     posted: Mutex<BTreeMap<u64, Arc<Answers>>>,
+    pub(super) owed: Owed,
 }
 
 /// Each notice has its own, so that an answer wakes no other.
@@ -42,7 +44,8 @@ struct Answers {
 impl Notices {
     /// Whether some kernel may still lack a size that this node has given a file. Its locks must stay until then.
     pub fn has_untold_size(&self, of: Incarnation) -> bool {
-        self.posted.lock().values().any(|answers| answers.grown_by == Some(of))
+        // In this order, since a size is posted before it is paid.
+        self.owed.is_by(of) || self.posted.lock().values().any(|answers| answers.grown_by == Some(of))
     }
 
     pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool, kept: Neighbours) {
@@ -91,6 +94,9 @@ impl Posted {
         let grown_by = matches!(notice, Notice::Size(_)).then_some(by);
         let answers = Arc::new(Answers { grown_by, ..Answers::default() });
         members.notices.posted.lock().insert(ticket.number, answers.clone());
+        if let Notice::Size(size) = notice {
+            members.notices.owed.pay(by, ino, size);
+        }
         let openers = match &roster.lock_map {
             _ if notice.is_for_all() => Openers::All,
             Some(map) => Openers::Asked(members.lock_servers.ask_for_openers(map.place_of(ino), ino)),

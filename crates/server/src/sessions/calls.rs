@@ -39,11 +39,13 @@ impl Session<'_> {
                 Ok(Reply::News(parts.backlog.news()))
             }
             Call::FileLock(_) | Call::Announce(..) => unreachable!("it is handled as it is received"),
-            Call::Commit(commit, progress, directories) => match parts.notes.depend_on(&progress).await {
-                Ok(()) => self.commit(commit, directories).await,
-                Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
-                Err(error) => return Err(broken(error)),
-            },
+            Call::Commit(commit, progress, directories, sizes) => {
+                match parts.notes.depend_on(&progress).await {
+                    Ok(()) => self.commit(commit, directories, sizes).await,
+                    Err(shoal_disk::Error::Volume(is_old)) => Err(Refusal(is_old)),
+                    Err(error) => return Err(broken(error)),
+                }
+            }
             Call::Space(call) => space::grant(&parts.allocator, self.who, call).await,
             Call::ReturnSpace { space, heard } => {
                 space::take_back(&parts.allocator, self.who, space, heard).await;
@@ -104,7 +106,12 @@ impl Session<'_> {
         }
     }
 
-    async fn commit(&self, commit: Commit, directories: DirectoryChanges) -> Result<Reply, Refusal> {
+    async fn commit(
+        &self,
+        commit: Commit,
+        directories: DirectoryChanges,
+        sizes: Vec<(Ino, u64)>,
+    ) -> Result<Reply, Refusal> {
         let Parts { env, journal, searches, .. } = &**self.parts;
         let (by, counter) = (self.who, commit.counter);
         // While the journal's queue is locked, and so before any view holds the commit.
@@ -129,6 +136,10 @@ impl Session<'_> {
                 }
             }
         };
+        if !sizes.is_empty() {
+            let parts = self.parts.clone();
+            self.parts.members.owe_sizes(by, sizes, async move { parts.journal.durable(ticket).await });
+        }
         journal.durable(ticket).await;
         Ok(Reply::Committed { number, news: self.parts.backlog.news() })
     }

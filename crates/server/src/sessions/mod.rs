@@ -107,7 +107,7 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
 
 /// What a message leaves to be done.
 enum Errand {
-    Call(Call),
+    Call(Box<Call>),
     Notice(tokio::sync::oneshot::Receiver<Reply>),
     Locks(Request),
 }
@@ -151,7 +151,7 @@ impl Session<'_> {
 
     async fn reply(&self, id: u64, errand: Errand) -> io::Result<()> {
         let reply = match errand {
-            Errand::Call(call) => Box::pin(self.answer(id, call)).await?,
+            Errand::Call(call) => Box::pin(self.answer(id, *call)).await?,
             Errand::Notice(reply) => reply.await.ok(),
             Errand::Locks(request) => {
                 let confirm = async { _ = self.parts.heartbeat.confirm().await };
@@ -203,7 +203,9 @@ impl Session<'_> {
                 self.parts.members.notices.note(ticket, self.who, is_heeded, kept)
             }
             // When a partition heals, a connection that the node has given up delivers what it still held.
-            ToServer::Call { id, call } => return self.with_roster(|_| Some((id, Errand::Call(call)))),
+            ToServer::Call { id, call } => {
+                return self.with_roster(|_| Some((id, Errand::Call(call.into()))));
+            }
             ToServer::LockServerLost(place) => {
                 self.with_roster(|roster| self.parts.members.lock_servers.note_lost(roster, place, self.who))?
             }

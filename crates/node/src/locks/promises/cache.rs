@@ -35,6 +35,11 @@ pub trait OuterCache: Send {
         true
     }
 
+    /// [`OuterCache::refresh`], for the size of a file that it has open. It can do that even if it can't refresh.
+    fn refresh_size(&self, ino: Ino) -> BoxFuture<'static, bool> {
+        self.refresh(vec![ino])
+    }
+
     /// Whether a program has this file open for reading through it.
     fn has_readers(&self, _: Ino) -> bool {
         false

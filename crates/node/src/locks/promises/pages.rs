@@ -164,6 +164,11 @@ impl State {
         BusyPages(self.core.upgrade().expect("its state is in use"), Some((ino, how)))
     }
 
+    /// If so, an operation that joins the turn has the file's lock.
+    pub fn has_turn(&self, ino: Ino) -> bool {
+        self.promises.pages.has(ino, &PageUse::Turn) && self.locks.is_exclusive(&Key::inode(ino))
+    }
+
     /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
     /// has had to wait for that, it is owed a turn.
     pub fn promise_pages(&mut self, ino: Ino, bytes: u64, has_waited: bool) -> Option<BusyPages> {
@@ -288,9 +293,15 @@ impl Node {
     }
 
     /// For all that comes before the kernel's truncation is answered. It writes nothing back until then.
+    /// Nor does it take in a size, so this is for a copy and an allocation too.
     pub async fn while_truncating<T>(&self, ino: Ino, call: impl Future<Output = T>) -> T {
         let _pages = self.core.use_pages(ino, PageUse::Truncating);
         call.await
+    }
+
+    /// Whether that is under way.
+    pub fn is_truncating(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.pages.has(ino, &PageUse::Truncating))
     }
 
     /// The attached cache has been cut off, and nothing more can be dropped from it.

@@ -1,0 +1,104 @@
+//! Finds the flags of a write that came through `io_uring`.
+//!
+//! FUSE drops them, and the kernel's worker shows no call. But the worker shares its program's memory, where the entry
+//! that asked for the write stays until the queue has gone round. We know that entry by its data.
+//!
+//! All of this blocks, and is only for within an `outside::call`.
+
+use crate::callers;
+
+/// The offset in a ring's descriptor at which its entries are mapped.
+const ENTRIES: &str = "10000000";
+/// An entry that is twice as long has a second half that passes for none.
+const ENTRY_WORDS: usize = 8;
+/// The operations that write from one buffer, and from several.
+const WRITES: [u8; 2] = [5, 23];
+const GATHERING_WRITES: [u8; 2] = [2, 61];
+const MOST_BUFFERS: u64 = 1024;
+/// A write comes in pieces only if it spans more pages than this.
+const PAGES_IN_ONE_PIECE: u64 = 255;
+const PAGE: u64 = 4096;
+const WORD: usize = size_of::<u64>();
+/// Of a program's memory, for one request.
+const MOST_READ: u64 = 256 << 20;
+
+struct Write {
+    gathers: bool,
+    /// `u64::MAX` for the descriptor's position.
+    offset: u64,
+    address: u64,
+    count: u64,
+    flags: i32,
+}
+
+impl Write {
+    fn of(entry: &[u64; ENTRY_WORDS]) -> Option<Self> {
+        let (operation, sizes) = (entry[0].to_ne_bytes()[0], entry[3].to_ne_bytes());
+        let [count, flags] = [0, 1].map(|half| u32::from_ne_bytes(sizes.as_chunks().0[half]));
+        let gathers = GATHERING_WRITES.contains(&operation);
+        let write =
+            Self { gathers, offset: entry[1], address: entry[2], count: count.into(), flags: flags as i32 };
+        (gathers || WRITES.contains(&operation)).then_some(write)
+    }
+
+    /// Each one's address and length.
+    fn buffers(&self, thread: u32) -> Option<Vec<[u64; 2]>> {
+        if !self.gathers {
+            return Some(vec![[self.address, self.count]]);
+        }
+        let list = callers::words(thread, self.address, 2 * self.count.min(MOST_BUFFERS) as usize)?;
+        Some(list.as_chunks().0.into())
+    }
+
+    /// Whether `data` is what it writes, or a piece of that. What is read is taken from `allowance`.
+    fn has(&self, data: &[u8], thread: u32, allowance: &mut u64) -> Option<bool> {
+        let buffers = self.buffers(thread)?;
+        let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len))?;
+        let pages: u64 = buffers.iter().map(|[_, len]| len / PAGE + 2).sum();
+        if len != data.len() as u64 && pages <= PAGES_IN_ONE_PIECE {
+            return Some(false);
+        }
+        *allowance = allowance.checked_sub(len)?;
+        let mut all = Vec::new();
+        for [address, len] in buffers {
+            let (before, len) = (address as usize % WORD, len as usize);
+            let words = callers::words(thread, address - before as u64, (before + len).div_ceil(WORD))?;
+            all.extend(words.into_iter().flat_map(u64::to_ne_bytes).skip(before).take(len));
+        }
+        // SAFETY: both are valid for reading, for as long as we say.
+        let found = unsafe { libc::memmem(all.as_ptr().cast(), all.len(), data.as_ptr().cast(), data.len()) };
+        Some(!found.is_null())
+    }
+}
+
+/// Whether a worker's write of `data` at `offset` is known to lack `RWF_NOAPPEND`. It is if we find its entry, and none
+/// with that flag which could lead to this offset.
+pub fn is_plain(thread: u32, offset: u64, data: &[u8]) -> bool {
+    let Some(writes) = writes_of(thread) else { return false };
+    let (flagged, plain): (Vec<_>, Vec<_>) =
+        writes.into_iter().partition(|it| it.flags & libc::RWF_NOAPPEND != 0);
+    let may_lead_here = |write: &Write| {
+        let len = if write.gathers { u64::MAX } else { write.count };
+        write.offset == u64::MAX || (write.offset..write.offset.saturating_add(len)).contains(&offset)
+    };
+    let mut allowance = MOST_READ;
+    !flagged.iter().any(may_lead_here)
+        && plain.iter().any(|write| write.has(data, thread, &mut allowance) == Some(true))
+}
+
+/// In all the rings that a thread's program has mapped.
+fn writes_of(thread: u32) -> Option<Vec<Write>> {
+    let (maps, mut writes, mut allowance) = (callers::read(thread, "maps").ok()?, Vec::new(), MOST_READ);
+    for line in maps.lines() {
+        let [range, _, ENTRIES, _, _, "anon_inode:[io_uring]"] = Vec::from_iter(line.split_whitespace())[..]
+        else {
+            continue;
+        };
+        let [start, end] = <[_; 2]>::from(range.split_once('-')?).map(|it| u64::from_str_radix(it, 16).ok());
+        let len = end?.checked_sub(start?)?;
+        allowance = allowance.checked_sub(len)?;
+        let words = callers::words(thread, start?, len as usize / WORD)?;
+        writes.extend(words.as_chunks().0.iter().filter_map(Write::of));
+    }
+    Some(writes)
+}
