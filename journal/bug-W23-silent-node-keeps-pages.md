@@ -5,7 +5,7 @@
 **Cause.** A silent node's locks pass on by a timer, and its kernel asks nobody.
 
 **Mended: a writer that dies during a notice.** Its locks passed on after a lease, though a follower's kernel still lacked the size. Another node could then show an end that a later `sendfile` missed.
-The leader now sees a notice through whatever becomes of its sender, and doesn't fence a node while one of its sizes is untold. That ends at `absence_timeout` or an eviction, since the follower may need one of the dead node's locks.
+The leader now sees a notice through whatever becomes of its sender, and doesn't fence a node while one of its sizes is untold. That ends at `absence_timeout` or an eviction, since the follower may need one of the dead node's locks. A stand-in then keeps the lock of that file alone, until the notice is over (`sizes::no_node_shows_a_size_that_a_follower_lacks_though_its_writer_has_been_fenced`).
 The test is `sizes::no_node_shows_a_size_that_a_follower_lacks_though_its_writer_is_gone` in the simulation. It costs other nodes the follower's delay, which they would have waited out for a living writer too.
 
 **Mended: the leader dies too.** The notice went with it, and a follower that hadn't yet heard kept the old end for good. A new leader that misses a node now has every follower take in the committed sizes of its open files,
@@ -45,7 +45,7 @@ An append waits up to a heartbeat longer for a paused follower. Each mount has o
 | `unseen-setter-through-a-lapse` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. We had the warden withhold its word while such a setter was listed: after a `chmod` that was long done, an append then waited 60.2 s for a paused node, against 4.0. A node that struck setters off as it saw their marks would make that rarer. That is not built |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
-| `notice-outlasts-its-writer` | The follower may need one of the dead writer's locks to take the size in, so those must pass on in the end |
+| `notice-outlasts-writer-and-leader` | The follower may need one of the dead writer's locks to take the size in, so those must pass on in the end. The stand-in is only in the leader's own table, so a failover or spread locks leave the file without it. To journal it would mend that, and is not built |
 
 An `lseek` that sleeps at a page has no trial, and is known only from reading. A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
 

@@ -64,11 +64,11 @@ def unseen_seeker():
 
 
 def held_notice():
-    """The follower waits for a starved setter, and the writer dies."""
-    behind, writer = opened(M[1]), pid_of("node-0")
+    """The follower waits for a starved setter. The writer dies, and once it has been fenced so does the leader."""
+    behind, writer, leader = opened(M[1]), pid_of("node-0"), next(it["pid"] for it in processes() if it["leader"])
     with starved(pid_of("node-1"), chmod(M[1])):
         wait([pool.submit(append, log, b"second")], 3)
-        os.kill(writer, signal.SIGKILL)
+        os.kill(writer, signal.SIGKILL), time.sleep(4), os.kill(leader, signal.SIGKILL)
         if not wait([looking := pool.submit(os.stat, f"{M[2]}/log")], 10).done:
             return False
         return looking.result().st_size > 5 and aio.read(behind, 100, 5) == b""

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use shoal_env::Outbox;
 use shoal_format::file_lock::FileLock;
-use shoal_format::lock::Mode;
+use shoal_format::key::range;
+use shoal_format::lock::{Intent, Mode};
 use shoal_format::wire::ToNode;
-use shoal_format::{Incarnation, KeyRange, Slot};
+use shoal_format::{Incarnation, Ino, Key, KeyRange, Slot};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
@@ -158,6 +159,17 @@ impl Locks {
                 state.table.keep_open_files(who, holder, away.end);
             }
         });
+    }
+
+    /// Gives a new holder, with no connection, that keeps `ino` as `holder` has it: exclusively, or not at all.
+    pub fn stand_in(&self, holder: Holder, ino: Ino) -> Option<Holder> {
+        self.with(|State { table, .. }| {
+            table.serves(holder, &Key::inode(ino), Intent::Write).then(|| {
+                let stand_in = table.enter();
+                table.declare(stand_in, &[(range::body(ino), Mode::Exclusive)], |_| false, self.env.now());
+                stand_in
+            })
+        })
     }
 
     /// The connection has broken.

@@ -325,6 +325,9 @@ pub async fn reclaim(members: Arc<Members>) -> Result<()> {
             for (who, seat) in closed.iter().filter_map(|who| Some((*who, roster.seats.get(who)?))) {
                 let is_known = !seat.undeclared && roster.lock_map.is_none();
                 members.locks.keep_open_files(who, seat.holder.filter(|_| is_known));
+                if let Some(holder) = seat.holder.filter(|_| is_known) {
+                    members.notices.keep_untold_files(who, holder, &members.locks);
+                }
             }
             roster.remove(&closed)
         });

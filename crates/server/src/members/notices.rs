@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::Members;
 use super::owed::Owed;
 use super::roster::{Roster, Seat};
-use crate::locks::Holder;
+use crate::locks::{Holder, Locks};
 
 #[derive(Default)]
 pub struct Notices {
@@ -34,6 +34,9 @@ pub struct Notices {
 struct Answers {
     /// Who sent it, if it is of a larger size.
     grown_by: Option<Incarnation>,
+    ino: Option<Ino>,
+    /// Has the file's lock, if the sender has been fenced.
+    stand_in: Mutex<Option<Holder>>,
     /// Who has answered, and whether they heeded it.
     noted: Mutex<BTreeMap<Incarnation, bool>>,
     /// The file's neighbours that their kernels have. Each answer is added here first.
@@ -46,6 +49,15 @@ impl Notices {
     pub fn has_untold_size(&self, of: Incarnation) -> bool {
         // In this order, since a size is posted before it is paid.
         self.owed.is_by(of) || self.posted.lock().values().any(|answers| answers.grown_by == Some(of))
+    }
+
+    /// For a node that is fenced although a follower still lacks a size, before its `holder` departs. The follower may need
+    /// any of its other locks, but that file's stays until the notice is over.
+    pub fn keep_untold_files(&self, of: Incarnation, holder: Holder, locks: &Locks) {
+        for answers in self.posted.lock().values().filter(|answers| answers.grown_by == Some(of)) {
+            let stand_in = &mut *answers.stand_in.lock();
+            *stand_in = stand_in.or_else(|| locks.stand_in(holder, answers.ino?));
+        }
     }
 
     pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool, kept: Neighbours) {
@@ -84,6 +96,9 @@ enum Openers {
 impl Drop for Posted {
     fn drop(&mut self) {
         self.members.notices.posted.lock().remove(&self.ticket.number);
+        if let Some(stand_in) = self.answers.stand_in.lock().take() {
+            self.members.locks.depart(&[stand_in]);
+        }
     }
 }
 
@@ -92,7 +107,7 @@ impl Posted {
         let (ticket, (told, awaited, lapsed)) =
             (Ticket { ino, number: members.env.random() }, Default::default());
         let grown_by = matches!(notice, Notice::Size(_)).then_some(by);
-        let answers = Arc::new(Answers { grown_by, ..Answers::default() });
+        let answers = Arc::new(Answers { grown_by, ino: Some(ino), ..Answers::default() });
         members.notices.posted.lock().insert(ticket.number, answers.clone());
         if let Notice::Size(size) = notice {
             members.notices.owed.pay(by, ino, size);

@@ -146,3 +146,18 @@ fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_and_the_leader_a
         });
     }
 }
+
+#[test]
+fn no_node_shows_a_size_that_a_follower_lacks_though_its_writer_has_been_fenced() {
+    play(0..4, small(), async |cluster, [writer, follower, other]| {
+        let absence = cluster.shape.settings.absence_timeout;
+        let (ino, kept) = slowly_followed_file(&writer, &follower, 2 * absence).await;
+        // The follower will need this lock, and so the fence.
+        writer.call(Op::Permit { ino: Ino::ROOT, mode: 0o755, uid: 0 }).await.unwrap();
+        writer.call(Op::Write { ino, offset: None, data: "line".into() }).await.unwrap();
+        writer.node.commit_now().await.unwrap();
+        sever(cluster, writer.process.machine, cluster.servers());
+        assert_eq!(other.node.stat(ino).await.unwrap().size, 4);
+        assert_eq!(kept.load(Ordering::Relaxed), 4);
+    });
+}
