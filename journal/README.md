@@ -263,6 +263,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H30](bug-H30-many-logs-in-an-outage.md): an outage stalled a node that had many logs open
 - [H31](bug-H31-mknod-by-an-unseen-caller.md): `tar --xattrs` fails outside the mount's PID namespace (open)
 - [H32](bug-H32-unreadable-after-a-failed-write.md): after a failed write, the mended disk of a store still gave `EIO`
+- [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

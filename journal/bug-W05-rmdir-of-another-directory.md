@@ -9,6 +9,8 @@ that directory still exists, nothing changes. The answer is `ESTALE`, on which t
 
 **Tests.** The trial `rmdir-spares-the-other-directory`, and `posix::races`.
 
-**Cost.** The kernel tries again only once, so a call that loses this race twice running gives `ESTALE`, as posix.md says of directories that several nodes move at once.
+The kernel tries again only once. So on that try it gets a [stand-in](bug-W03-one-rename-wins.md), which it may mark as it likes.
+
+**Cost.** A caller that can't be seen or traced gets no stand-in, and so `ESTALE` if it loses this race twice running, as posix.md says of directories that several nodes move at once.
 
 An independent check ran the trial's program for 348 rounds on a node that couldn't see its callers, beside another program, and no directory was harmed.

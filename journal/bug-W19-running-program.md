@@ -8,11 +8,16 @@
 have the file open, by a notice. A node that has the other kind first catches up with its kernel's closes. Truncation by path asks too. Nobody is asked if no other node can have the file open.
 File locks would have ended any node that was fenced while it ran a program.
 
-**What is left.** Writers ask only about a file with an execute bit, so `chmod -x` ends the protection. The library doesn't ask, and a node without a lease isn't heard.
+At first writers asked only about a file with an execute bit, so `chmod -x` ended the protection. Now the inode remembers that it has had one. Asking about every file would have made each opening of a shared log wait for any silent node that has it open.
 
-**Tests.** The trial `running-program-overwritten`, and `posix::programs`.
+A change that comes by no handle, as the library's do, is stopped in its transaction if the file may be running. It is then made again, counted as a writer for as long as it lasts. A file that a program has open for writing through its ring counts too,
+on its own node as well: no kernel knows of that descriptor.
 
-**Cost.** A round trip, to each node that has the file open, for every `execve` and every opening of an executable for writing. They wait out the lease of such a node that is silent. Protocol 10 has the notice `Wanted`.
+**What is left.** A node without a lease isn't heard.
 
-An independent check replaced programs and scripts on one node and ran them at once on another, with no refusal. The trial `running-program-made-plain` shows the case of `chmod -x`, and is expected to fail.
-The Python library only makes new files, so that case needs a Rust program that links the node.
+**Tests.** The trials `running-program-overwritten` and `running-program-made-plain`, `posix::programs`, `programs` in the simulation, and `a_file_that_is_open_for_writing_through_a_ring_cannot_be_run`.
+
+**Cost.** A round trip, to each node that has the file open, for every `execve` and every opening for writing of a file that has been executable. The library pays it at its first write to one, and again once it has let go of the file or somebody has wanted to run it.
+Asking at every write failed the simulation's test of appends beside a reader. They wait out the lease of such a node that is silent. Protocol 10 has the notice `Wanted`, and format 9 a bit in the inode's mode.
+
+An independent check replaced programs and scripts on one node and ran them at once on another, with no refusal. It found the case of `chmod -x`.

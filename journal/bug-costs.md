@@ -41,6 +41,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
   A volume of format 7 opens, and its first leader relabels it. An older build can't open it then, nor a store's directory that this build has used.
 - **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
 - **Format 8 to 9, protocol 10 to 11.** The records `Away` and `StillAway` and the message `Returned` replace the lists of open files (L28).
+  An inode's mode has one more bit, for a file that was executable (W19).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
@@ -50,7 +51,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 
 What waits longer:
 
-- Renaming a directory waits for all nodes. A truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
+- Renaming or removing a directory that another node may have seen waits for all nodes. The library's writes to a file that has been executable, a truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
 - A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
@@ -65,6 +66,7 @@ What is now refused:
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
+- **Callers outside the PID namespace.** A change to a file that another node has just renamed waits 20 to 120 ms (W3). A call on a descriptor can get `ESTALE` once, after another node has taken a permission away (S1).
 - **Calls.** An append through `io_uring` can get `EAGAIN` after another node's, if its ring has gone round meanwhile. Zeroing a range of a mapped file can get `EINTR` beside another node's truncation (H27). `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.

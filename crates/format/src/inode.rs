@@ -10,6 +10,10 @@ use crate::{Ino, Timestamp};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 
+const EXECUTE: u16 = 0o111;
+/// In a stored mode that has none of those bits.
+const WAS_EXECUTABLE: u16 = 0o10000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileType {
     Regular,
@@ -27,6 +31,8 @@ pub struct Inode {
     pub file_type: FileType,
     /// The twelve permission bits.
     pub mode: u16,
+    /// A regular file that has ever been stored with an execute bit. It may be running, whatever its mode is now.
+    pub was_executable: bool,
     pub uid: u32,
     pub gid: u32,
     /// Zero once the last name is gone: the file then has an orphan item, and no search finds it.
@@ -104,6 +110,7 @@ pub fn with_outline<T>(inode: &[u8], use_bytes: impl FnOnce(&[u8]) -> T) -> Resu
     }
     let nlink = head.nlink.min(if head.file_type == FileType::Directory { 1 } else { 2 });
     let head = Head {
+        mode: head.mode & !WAS_EXECUTABLE,
         nlink,
         rdev: 0,
         sectors: 0,
@@ -131,6 +138,7 @@ impl Inode {
         Self {
             file_type,
             mode,
+            was_executable: file_type == FileType::Regular && mode & EXECUTE != 0,
             uid: 0,
             gid: 0,
             nlink: if file_type == FileType::Directory { 2 } else { 1 },
@@ -165,7 +173,8 @@ impl Inode {
     pub fn with_encoded<T>(&self, use_bytes: impl FnOnce(&[u8]) -> T) -> T {
         let head = Head {
             file_type: self.file_type,
-            mode: self.mode,
+            mode: self.mode
+                | if self.was_executable && self.mode & EXECUTE == 0 { WAS_EXECUTABLE } else { 0 },
             uid: self.uid,
             gid: self.gid,
             nlink: self.nlink,
@@ -192,7 +201,9 @@ impl Inode {
         let stored: Stored = codec::decode(bytes, "inode")?;
         Ok(Self {
             file_type: stored.head.file_type,
-            mode: stored.head.mode,
+            mode: stored.head.mode & !WAS_EXECUTABLE,
+            was_executable: stored.head.file_type == FileType::Regular
+                && stored.head.mode & (EXECUTE | WAS_EXECUTABLE) != 0,
             uid: stored.head.uid,
             gid: stored.head.gid,
             nlink: stored.head.nlink,

@@ -295,7 +295,7 @@ pub enum Notice {
     Shorter,
     /// Notices of any file's size may have been lost. For every node, which asks for [those that it needs](Call::Sizes).
     Lost,
-    /// The directory has a new name or parent. For every node.
+    /// The directory has a new name or parent, or has been removed. For every node.
     Moved,
     /// A question, for the nodes that may have the file open. One heeds it if it has the other use.
     Wanted(Use),

@@ -105,14 +105,29 @@ pub fn may_be_renaming(thread: u32) -> bool {
     }
 }
 
-/// Whether it is seen to be in a rename that is no exchange.
-pub fn renames_one_way(thread: u32) -> bool {
-    match own_call_of(thread) {
+/// Whether it is seen to be renaming or removing `name`, by paths that have that only at their ends. Like [`path`], it is only a guess.
+pub fn changes(thread: u32, name: &[u8]) -> bool {
+    let Some((call, arguments)) = own_call_of(thread) else { return false };
+    let places: &[usize] = match call {
+        libc::SYS_renameat2 => &[1, 3],
+        libc::SYS_unlinkat => &[1],
         #[cfg(target_arch = "x86_64")]
-        Some((libc::SYS_rename | libc::SYS_renameat, _)) => true,
-        Some((libc::SYS_renameat2, [.., flags, _])) => flags as u32 & libc::RENAME_EXCHANGE == 0,
-        _ => false,
+        libc::SYS_renameat => &[1, 3],
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => &[0, 1],
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rmdir => &[0],
+        _ => &[],
+    };
+    let mut is_at_an_end = false;
+    for path in places.iter().map(|&place| string_at(thread, arguments[place]).unwrap_or_default()) {
+        let mut names = path.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty());
+        is_at_an_end |= names.next() == Some(name);
+        if names.any(|above| above == name) {
+            return false;
+        }
     }
+    is_at_an_end
 }
 
 /// The first argument of a call that takes a descriptor.

@@ -6,6 +6,9 @@
 //!
 //! The kernel gets modes only from us, and we note each before we send it. It always takes in a file's first.
 //! So we also know the files for which it can have gone by no other than the last (`node/fs/actor.rs`).
+//!
+//! Most changes are checked and asked for under the file's lock in the kernel. So such a check went by something that we
+//! sent after that lock was last seen in other hands (`mounted/unseen.rs`).
 
 use std::collections::HashMap;
 
@@ -29,6 +32,24 @@ struct File {
     /// As in [`Told`].
     is_steady: bool,
     has_one_group: bool,
+    recent: Recent,
+}
+
+/// What has been sent since the file's lock was last seen.
+#[derive(Default)]
+struct Recent {
+    has_mode: bool,
+    acl: Option<u64>,
+    is_narrowed: bool,
+    /// We have set out to see that lock again.
+    is_being_cleared: bool,
+}
+
+/// Whether somebody who could write to a file, or search it, may no longer.
+fn narrows((old, old_uid, old_gid): Permissions, (new, uid, gid): Permissions) -> bool {
+    // An ACL counts only while the group has some bit, and can refuse what everybody else may do.
+    let wakes_acl = old & 0o070 == 0 && new & 0o070 != 0 && old & 0o002 != 0;
+    old & !new & 0o333 != 0 || (old_uid, old_gid) != (uid, gid) || wakes_acl
 }
 
 #[derive(Default)]
@@ -51,14 +72,17 @@ impl KeptModes {
         let files = &mut *self.files.lock();
         let is_offer = first != Stage::Set;
         let stage = if is_offer { first } else { Stage::Offered };
-        let new = File { mode, stage, changes: 0, is_steady: true, has_one_group: true };
+        let new =
+            File { mode, stage, changes: 0, is_steady: true, has_one_group: true, recent: Recent::default() };
         let file = files.entry(attr.ino).or_insert(new);
         if file.mode != mode {
             // No check of the kernel's can span a `SETATTR`, since both hold the file's lock.
             file.is_steady &= !is_offer;
             file.has_one_group &= !is_offer || file.mode.2 == attr.gid;
+            file.recent.is_narrowed |= file.recent.has_mode && narrows(file.mode, mode);
             (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
         }
+        file.recent.has_mode = true;
         then(file)
     }
 
@@ -67,12 +91,33 @@ impl KeptModes {
         self.files.lock().entry(ino).and_modify(|file| file.is_steady = false);
     }
 
+    /// The same, for its access ACL or the lack of one.
+    pub fn offer_access_acl(&self, ino: Ino, acl: Option<&[u8]>) {
+        let digest = Told::digest(acl);
+        self.files.lock().entry(ino).and_modify(|File { recent, .. }| {
+            recent.is_narrowed |= recent.acl.replace(digest).is_some_and(|old| old != digest);
+        });
+    }
+
+    /// Whoever has the file's lock at this moment will ask for no further change under it.
+    pub fn see_lock(&self, ino: Ino) {
+        self.files.lock().entry(ino).and_modify(|file| file.recent = Recent::default());
+    }
+
+    /// Whether a change would be doubted until the file's lock is seen. Only the first to ask is told so.
+    pub fn needs_clearing(&self, ino: Ino) -> bool {
+        let files = &mut self.files.lock();
+        let recent = files.get_mut(&ino).map(|file| &mut file.recent);
+        recent.is_some_and(|it| it.is_narrowed && !std::mem::replace(&mut it.is_being_cleared, true))
+    }
+
     /// What it has been sent for those of these files that it has.
     pub fn told(&self, inos: impl IntoIterator<Item = Ino>) -> Vec<Told> {
         let files = self.files.lock();
         let told = |ino| {
-            let &File { mode, is_steady, has_one_group, .. } = files.get(&ino)?;
-            Some(Told { ino, last: mode, is_steady, has_one_group })
+            let &File { mode, is_steady, has_one_group, recent: Recent { is_narrowed, acl, .. }, .. } =
+                files.get(&ino)?;
+            Some(Told { ino, last: mode, is_steady, has_one_group, is_narrowed, acl })
         };
         inos.into_iter().filter_map(told).collect()
     }

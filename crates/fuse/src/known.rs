@@ -32,6 +32,8 @@ struct File {
     parent: Option<Ino>,
     /// It was told of that place, but may have failed to move the directory there from one of these.
     former_parents: Vec<Ino>,
+    /// Our own renames of it since it was last settled. The kernel makes each when it has the answer, and until then finds it at the old name.
+    renames: u32,
 }
 
 impl File {
@@ -71,10 +73,14 @@ impl Known {
                 place: None,
                 parent: None,
                 former_parents: Vec::new(),
+                renames: 0,
             });
             (file.attr, file.lookups) = (attr.clone(), file.lookups + 1);
             let is_in_place = file.place.as_ref().is_some_and(|place| place.0 == dir && place.1 == name);
             if attr.file_type == FileType::Directory && !is_in_place && !matches!(name, b"." | b"..") {
+                if file.renames > 0 && file.former_parents.is_empty() {
+                    file.former_parents.extend(file.parent);
+                }
                 tables.put(attr.ino, (dir, name.to_vec()));
             }
         }
@@ -86,11 +92,39 @@ impl Known {
         }
     }
 
-    pub fn renamed(&self, from: Place, to: Place, exchanged: bool) {
-        let mut tables = self.0.lock();
-        let (source, target) = (tables.take_from(&from), tables.take_from(&to));
-        source.inspect(|ino| tables.put(*ino, to));
-        target.filter(|_| exchanged).inspect(|ino| tables.put(*ino, from));
+    /// The kernel is about to move whichever of `found` it had under each name when it looked. Others may have been found there since.
+    pub fn renamed(&self, [from, to]: [Place; 2], found: [Vec<Ino>; 2], exchanged: bool) {
+        let tables = &mut *self.0.lock();
+        let [sources, targets] = found;
+        tables.take_from(&from);
+        tables.take_from(&to);
+        for (moved, (old, new)) in
+            [(sources, (&from, &to)), (targets, (&to, &from))].into_iter().take(1 + usize::from(exchanged))
+        {
+            for ino in &moved {
+                tables.put(*ino, new.clone());
+                if let Some(file) = tables.files.get_mut(ino) {
+                    file.renames = file.renames.wrapping_add(1).max(1);
+                    file.former_parents.extend((moved.len() > 1).then_some(old.0));
+                }
+            }
+        }
+    }
+
+    /// Where the kernel believes a directory to be.
+    pub fn place(&self, ino: Ino) -> Option<Place> {
+        self.0.lock().files.get(&ino)?.place.clone()
+    }
+
+    /// The kernel no longer has it under any name.
+    pub fn unname(&self, ino: Ino) {
+        let tables = &mut *self.0.lock();
+        tables.files.get_mut(&ino).and_then(|file| tables.directories.remove(&file.place.take()?));
+    }
+
+    /// All to which the kernel has given a parent.
+    pub fn directories(&self) -> Vec<Ino> {
+        self.0.lock().files.iter().filter(|(_, file)| file.parent.is_some()).map(|(ino, _)| *ino).collect()
     }
 
     pub fn forget(&self, ino: Ino, lookups: u64) {
@@ -128,13 +162,17 @@ impl Known {
         self.0.lock().files.get(&dir.ino).is_some_and(|file| file.parent.is_some() && is_astray(file))
     }
 
-    /// A lookup of that name has succeeded. False if it found something else.
-    pub fn settled(&self, dir: &Whereabouts) -> bool {
+    pub fn renames(&self, ino: Ino) -> u32 {
+        self.0.lock().files.get(&ino).map_or(0, |file| file.renames)
+    }
+
+    /// A lookup of that name has succeeded, after so many `renames` had ended. False if it found something else, or there were more.
+    pub fn settled(&self, dir: &Whereabouts, renames: u32) -> bool {
         let files = &mut self.0.lock().files;
         files
             .get_mut(&dir.ino)
-            .filter(|file| file.is_at(dir))
-            .map(|file| file.former_parents.clear())
+            .filter(|file| file.is_at(dir) && file.renames == renames)
+            .map(|file| (file.former_parents, file.renames) = Default::default())
             .is_some()
     }
 

@@ -27,6 +27,11 @@ fn private_name(ino: Ino) -> String {
     format!("{PRIVATE}{}{:x}", "0".repeat(COUNT.fetch_add(1, Ordering::Relaxed) % 5), ino.0)
 }
 
+/// One that leads nowhere. The kernel keeps no such name, so it looks it up under the directory's lock.
+pub fn name_of_nothing() -> Vec<u8> {
+    private_name(Ino::VOLUME).into()
+}
+
 /// The file that a name stands for, if it is private and `thread` is one of our own.
 pub fn by_private_name(thread: u32, name: &[u8]) -> Option<Ino> {
     let number = str::from_utf8(name.strip_prefix(PRIVATE.as_bytes())?).ok()?;

@@ -208,6 +208,11 @@ impl OuterCache for Revoker {
         OptionFuture::from(mounted.map(|mounted| mounted.follow_move(ino))).map(drop).boxed()
     }
 
+    fn follow_all_moves(&self) -> BoxFuture<'static, ()> {
+        let mounted = self.mounted.get().and_then(Weak::upgrade);
+        OptionFuture::from(mounted.map(Mounted::follow_all_moves)).map(drop).boxed()
+    }
+
     fn can_refresh(&self) -> bool {
         outside::can_look()
     }

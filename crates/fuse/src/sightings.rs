@@ -4,7 +4,7 @@
 //! caller has just looked that name up, with the directory locked.
 //!
 //! Before any other lookup the kernel checks the directory's permissions, and so asks for its attributes. Two lookups with
-//! no such request between them are therefore those of one `rename`.
+//! no such request between them are therefore those of one `rename`. None of this holds for callers that can't be told apart (`unseen`).
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use shoal_env::Instant;
 use shoal_format::Ino;
-use shoal_node::Entry;
+use shoal_node::{Entry, FileType};
 
 use crate::known::Place;
 use crate::owners::Asker;
@@ -24,6 +24,24 @@ const KEPT_OF_UNSEEN: usize = 256;
 /// Once there are so many threads, those that have been silent for so long are forgotten.
 const MANY: usize = 4096;
 const MEMORY: Duration = Duration::from_secs(120);
+
+/// What the kernel may have for a name that is about to change.
+#[derive(Default)]
+pub struct Seen {
+    pub files: Vec<Entry>,
+    /// It may have any of them, or nothing.
+    pub is_in_doubt: bool,
+}
+
+impl Seen {
+    pub fn checked(&self) -> Option<Ino> {
+        self.files.first().filter(|_| !self.is_in_doubt).map(|file| file.ino)
+    }
+
+    pub fn directories(&self) -> Vec<Ino> {
+        self.files.iter().filter(|file| file.file_type == FileType::Directory).map(|file| file.ino).collect()
+    }
+}
 
 #[derive(Default)]
 pub struct Sightings(Mutex<Tables>);
@@ -44,6 +62,10 @@ struct Thread {
     is_renaming: bool,
     /// The files whose attributes it last asked for, the latest first, since it changed a name.
     asked_about: [Option<Ino>; 2],
+    /// The name whose change it was last refused as stale, and so is about to look up again.
+    refused: Option<Place>,
+    /// The directories for which it has been given stand-ins.
+    hidden: Vec<Ino>,
     last: Instant,
 }
 
@@ -119,11 +141,34 @@ impl Sightings {
         Some((place.clone(), (*found)?))
     }
 
+    pub fn note_refusal(&self, asker: Asker, place: Place) {
+        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.refused = Some(place));
+    }
+
+    pub fn was_refused(&self, asker: Asker, dir: Ino, name: &[u8]) -> bool {
+        let threads = &self.0.lock().threads;
+        threads.get(&key(asker)).and_then(|it| it.refused.as_ref()).is_some_and(|place| is(place, dir, name))
+    }
+
+    pub fn note_hidden(&self, asker: Asker, dir: Ino, now: Instant) {
+        let tables = &mut *self.0.lock();
+        let hidden = &mut tables.thread(asker, now).hidden;
+        // Each name may be looked up twice.
+        hidden.insert(0, dir);
+        hidden.truncate(2 * KEPT);
+    }
+
+    pub fn take_hidden(&self, asker: Asker) -> Vec<Ino> {
+        let threads = &mut self.0.lock().threads;
+        threads.get_mut(&key(asker)).map(|thread| std::mem::take(&mut thread.hidden)).unwrap_or_default()
+    }
+
     /// What the kernel has for a name that is about to change. `None` if it has nothing, or we don't know.
     pub fn take(&self, asker: Asker, dir: Ino, name: &[u8]) -> Option<Entry> {
         let threads = &mut self.0.lock().threads;
         let thread = threads.get_mut(&key(asker))?;
         (thread.in_a_row, thread.is_renaming, thread.asked_about) = (0, false, [None; 2]);
+        thread.refused = None;
         thread.found.remove(thread.found.iter().position(|(place, _)| is(place, dir, name))?)?.1
     }
 }

@@ -48,7 +48,7 @@ pub use crate::fs::{
     Actor, Attr, Caller, Existing, KeptLock, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
     SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
 };
-pub use crate::locks::{Cached, OuterCache, Revocation};
+pub use crate::locks::{Cached, OuterCache, Revocation, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};

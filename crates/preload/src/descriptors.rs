@@ -78,13 +78,30 @@ impl Process {
         if onto.is_some() {
             replace(fd, new.as_fd()).ok()?;
         }
-        let slot = open(self.link(link))?;
+        if flags.intersects(OFlags::RWMODE) {
+            // The node must never take it for a reader's, and we don't yet know its slot.
+            self.link(link).shared.read_only.store(0, SeqCst);
+        }
+        let Some(slot) = open(self.link(link)) else {
+            self.show_readers(link);
+            return None;
+        };
         let anchor = anchor.into_number();
         self.descriptors[free] =
             Some(Descriptor { fd, link, slot, flags, offset: 0, dir: place.dir, anchor });
         [fd, anchor].iter().for_each(|fd| self.home.is_placeholder[*fd as usize].store(true, SeqCst));
         self.home.placeholders.fetch_add(1, SeqCst);
+        self.show_readers(link);
         Some(onto.unwrap_or_else(|| new.into_number()))
+    }
+
+    fn show_readers(&mut self, link: usize) {
+        let slots = |writes| {
+            let is_one = |it: &&Descriptor| it.link == link && it.flags.intersects(OFlags::RWMODE) == writes;
+            self.descriptors.iter().flatten().filter(is_one).fold(0, |slots, it| slots | 1 << it.slot)
+        };
+        let read_only = slots(false) & !slots(true);
+        self.link(link).shared.read_only.store(read_only, SeqCst);
     }
 
     fn index_of(&self, fd: i32) -> Option<usize> {
@@ -116,6 +133,7 @@ impl Process {
                 link.ring();
             }
         }
+        self.show_readers(link);
         Some(old)
     }
 

@@ -29,7 +29,10 @@ const PLACE_OF_LEASE: [u16; LEASES] = {
         }
         place += 1;
     }
-    assert!(place <= PLACES && has_no_guard(offset_of!(Shared, words), 8 * RING_WORDS));
+    assert!(
+        place <= PLACES
+            && has_no_guard(offset_of!(Shared, words), size_of::<Shared>() - offset_of!(Shared, words))
+    );
     places
 };
 
@@ -71,6 +74,8 @@ pub struct Shared {
     pub swap: AtomicU32,
     places: [LeaseSlot; PLACES],
     pub words: [AtomicU64; RING_WORDS],
+    /// The program's: the slots whose files it has open only for reading. Those may be run.
+    pub read_only: AtomicU32,
 }
 
 impl Shared {

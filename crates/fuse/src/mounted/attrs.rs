@@ -5,7 +5,8 @@
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, Use};
+use shoal_format::inode::ACCESS_ACL;
+use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
 
 use super::Mounted;
 use crate::outside;
@@ -61,6 +62,7 @@ impl Mounted {
         set: &SetAttr,
         by: Option<FileHandle>,
     ) -> Result<Attr> {
+        let _locked = self.locked(ino);
         self.resizers.lock_was_taken(ino);
         if outside::is_looking(asker.thread) {
             self.revoker.seekers.lock_was_taken(ino);
@@ -74,9 +76,6 @@ impl Mounted {
             if let Some(unchanged) = Box::pin(checking).await? {
                 return Ok(unchanged);
             }
-        }
-        if set.size.is_some() && by.is_none() {
-            Box::pin(self.node.while_truncating(ino, self.check_use(ino, Use::Writing))).await?;
         }
         let setting = self.set_and_tell(asker, ino, set);
         let outcome = if set.size.is_some() {
@@ -105,7 +104,7 @@ impl Mounted {
         }
     }
 
-    pub async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
+    pub async fn get_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         if name == crate::VOLUME_XATTR.to_bytes() {
             return Ok(self.terms.options.volume.clone().into());
         }
@@ -122,6 +121,14 @@ impl Mounted {
         } else {
             self.node.get_xattr(ino, name).await
         };
+        if name == ACCESS_ACL && matches!(value, Ok(_) | Err(Error::NoAttribute)) {
+            self.kept_modes.offer_access_acl(ino, value.as_deref().ok());
+            if asker.thread == 0 {
+                Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
+                // That may have ended the time for which the note counts.
+                self.kept_modes.offer_access_acl(ino, value.as_deref().ok());
+            }
+        }
         self.or_remains(value, ino, &SetAttr::default(), |_| Err(Error::NoAttribute))
     }
 
@@ -143,10 +150,12 @@ impl Mounted {
         existing: Existing,
         drop_sgid: bool,
     ) -> Result<()> {
+        let _locked = self.locked(ino);
         self.node.set_xattr_as(&self.actor(asker, [ino]), ino, (name, value), existing, drop_sgid).await
     }
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
+        let _locked = self.locked(ino);
         self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await
     }
 

@@ -9,6 +9,7 @@ mod names;
 mod opens;
 mod replies;
 mod setting;
+mod unseen;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use crate::known::Known;
 use crate::linger::Linger;
 use crate::locks::Locks;
 use crate::moves::Moves;
+use crate::own_lookup::OwnLookup;
 use crate::owners::Asker;
 use crate::requests::Terms;
 use crate::resizers::Resizers;
@@ -38,6 +40,7 @@ use crate::revoker::Revoker;
 use crate::rings::Rings;
 use crate::shares::Shares;
 use crate::sightings::Sightings;
+use crate::unseen::Unseen;
 use crate::warden::Warden;
 use crate::whole_paths::WholePaths;
 
@@ -58,6 +61,8 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     sightings: Sightings,
+    unseen: Unseen,
+    tries_of_locks: Mutex<BTreeMap<Ino, Arc<OwnLookup>>>,
     whole_paths: WholePaths,
     pub retries: Retries,
     pub locks: Arc<Locks>,
@@ -97,6 +102,8 @@ impl Mounted {
             known,
             moves,
             sightings: Sightings::default(),
+            unseen: Unseen::default(),
+            tries_of_locks: Mutex::default(),
             whole_paths: WholePaths::default(),
             retries,
             locks,

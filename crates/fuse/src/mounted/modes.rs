@@ -28,6 +28,9 @@ impl Mounted {
             Box::pin(self.end_doubt(asker, &attr, &doubt)).await?;
             self.kept_modes.settle(doubt);
         }
+        if asker.thread == 0 {
+            Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
+        }
         Ok(attr)
     }
 
@@ -73,7 +76,7 @@ impl Mounted {
     }
 
     /// Empty if the directory has been deleted.
-    async fn trail(&self, dir: Ino) -> Trail {
+    pub(super) async fn trail(&self, dir: Ino) -> Trail {
         self.node.trail(dir).await.unwrap_or_default().into_iter().map(|dir| (dir.parent, dir.name)).collect()
     }
 }

@@ -1,4 +1,5 @@
-//! Has the kernel follow the directories that other nodes move, by looking up their new names ourselves.
+//! Has the kernel follow the directories that other nodes move, by looking up their new names ourselves. For one that
+//! they remove we look up its old name, which the kernel then drops.
 //!
 //! - **On a notice,** which the rename waits for. `getcwd` makes no request, so nothing later would do.
 //! - **Before we give a directory's attributes,** in case that failed. The kernel asks for those before it follows `..`.
@@ -25,7 +26,7 @@ use super::Mounted;
 use crate::entrance::ONLY_PATH;
 use crate::moves::Work;
 use crate::owners::Asker;
-use crate::reach::{Target, Trail};
+use crate::reach::{self, Target, Trail};
 use crate::{callers, outside};
 
 /// Our lookup waits for the caller only if we have mistaken what the caller is doing.
@@ -57,7 +58,7 @@ impl Mounted {
                 None => self.hold_back(asker, ino).await,
             }
         }
-        if !has_parent || !self.is_astray(ino).await {
+        if !has_parent || !self.is_left_astray(ino).await {
             return Ok(());
         }
         // A rename that has looked up both names has followed its paths, and has the locks that we would need.
@@ -83,7 +84,7 @@ impl Mounted {
         }
         let (mounted, env, (ending, mut ended)) = (self.clone(), self.node.env(), oneshot::channel::<()>());
         env.detach(Lane::Prompt, async move {
-            if mounted.is_astray(dir).await {
+            if mounted.is_left_astray(dir).await {
                 mounted.put_in_place(dir, 0).await;
             }
             drop(ending);
@@ -93,6 +94,32 @@ impl Mounted {
             && env.now() < until
             && !self.moves.is_announcing()
         {}
+    }
+
+    /// For a new connection, when notices may have been lost with the last.
+    pub async fn follow_all_moves(self: Arc<Self>) {
+        let (directories, mounted) = (self.known.directories(), Arc::downgrade(&self));
+        drop(self);
+        for dir in directories {
+            let Some(mounted) = mounted.upgrade() else { return };
+            mounted.follow_move(dir).await;
+        }
+    }
+
+    /// Like [`Self::is_astray`], but first has the kernel drop the name of a directory that has been removed.
+    async fn is_left_astray(&self, dir: Ino) -> bool {
+        let found = self.node.whereabouts(dir).await;
+        if found == Err(Error::NotFound) {
+            Box::pin(self.drop_name(dir)).await;
+        }
+        found.is_ok_and(|dir| self.known.is_astray(&dir))
+    }
+
+    async fn drop_name(&self, dir: Ino) {
+        if let Some((parent, name)) = self.known.place(dir) {
+            self.look_up_own(parent, name).await.progress(self.node.env()).await;
+            self.known.unname(dir);
+        }
     }
 
     async fn is_astray(&self, dir: Ino) -> bool {
@@ -135,9 +162,9 @@ impl Mounted {
         let trail = Arc::new(Trail::from_iter(above.iter().map(|dir| (dir.parent, dir.name.clone()))));
         let (mut began, mut last_sign) = (env.now(), env.now());
         while env.now() - last_sign < QUIET && env.now() - began < PERSISTENCE {
-            let asked = env.now();
-            match self.look_up_ourselves(trail.clone(), step, thread).await? {
-                Ok(()) => return Some(self.known.settled(step)),
+            let (asked, renames) = (env.now(), self.known.renames(step.ino));
+            match self.look_up_ourselves(trail.clone(), step, thread, renames > 0).await? {
+                Ok(()) => return Some(self.known.settled(step, renames)),
                 // Somebody else may have got it there.
                 Err(Errno::STALE) if !self.known.is_astray(step) => return Some(true),
                 Err(Errno::STALE) if self.node.whereabouts(step.ino).await.as_ref() == Ok(step) => {}
@@ -162,11 +189,15 @@ impl Mounted {
         trail: Arc<Trail>,
         step: &Whereabouts,
         thread: u32,
+        after_renames: bool,
     ) -> Option<Result<(), Errno>> {
         let (env, name) = (self.node.env(), step.name.clone());
         let parent = Target { ino: step.parent, entrance: self.revoker.entrance.clone(), thread };
         let look = move || {
             let parent = parent.by_any_way(Some(&trail)).ok_or(Errno::NOENT)?;
+            if after_renames {
+                let _ = openat(&parent, reach::name_of_nothing(), ONLY_PATH, Mode::empty());
+            }
             openat(parent, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop)
         };
         let mut looking = pin!(env.blocking(move || outside::call(look)));

@@ -7,7 +7,14 @@ use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, R
 use super::Mounted;
 use crate::moves::Work;
 use crate::owners::Asker;
+use crate::rings::{Rings, is_ticket};
+use crate::sightings::Seen;
 use crate::{callers, outside, reach};
+
+/// The kernel's word on the sticky bit counts only if we know which file it checked. On its second try we will.
+fn or_again<T>(outcome: Result<T>, is_in_doubt: bool) -> Result<T> {
+    outcome.map_err(|error| if error == Error::NotPermitted && is_in_doubt { Error::Stale } else { error })
+}
 
 impl Mounted {
     pub async fn lookup(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
@@ -15,6 +22,9 @@ impl Mounted {
             return ticket;
         }
         if let Some(ino) = reach::by_private_name(asker.thread, name) {
+            if ino == Ino::VOLUME {
+                self.see_lock(dir);
+            }
             return self.node.find(ino).await;
         }
         let is_last = !matches!(name, b"." | b"..")
@@ -24,6 +34,9 @@ impl Mounted {
         let entry = found.as_ref().ok().map(|found| Entry { ino: found.ino, file_type: found.file_type });
         if !matches!(name, b"." | b"..") {
             self.sightings.note_lookup(asker, dir, name, entry, self.node.env().now());
+            if asker.thread == 0 {
+                self.unseen.note_lookup(dir, name, entry);
+            }
         }
         // A rename's own lookup can't move a directory.
         if found.as_ref().is_err_and(|error| *error != Error::NotFound) || self.moves.has_met(asker.thread) {
@@ -44,26 +57,51 @@ impl Mounted {
         found
     }
 
-    async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
+    pub(super) async fn find(&self, thread: u32, dir: Ino, name: &[u8]) -> Result<Attr> {
         let _under_way = self.moves.begin(Work::Request(self.node.env().now()));
-        let found = match name {
+        match name {
             // The kernel asks for the dots only to open a file handle, and for `.` of any type of file.
-            b"." => return self.node.find(dir).await,
-            b".." => return self.node.find(self.node.parent(dir).await?).await,
-            _ => self.retries.lookup(&self.node, asker.thread, dir, name).await?,
+            b"." => self.node.find(dir).await,
+            b".." => self.node.find(self.node.parent(dir).await?).await,
+            _ => self.retries.lookup(&self.node, thread, dir, name).await,
+        }
+    }
+
+    async fn look_up_one(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Attr> {
+        let found = match name {
+            b"." | b".." => return self.find(asker.thread, dir, name).await,
+            _ if asker.thread == 0 => Box::pin(self.find_for_unseen(dir, name)).await?,
+            _ => self.find(asker.thread, dir, name).await?,
         };
         // If both of a rename's names lead to one file, the kernel reports success without asking us.
-        if let Some((old, _)) =
-            self.sightings.source(asker, dir, name).filter(|(_, old)| old.ino == found.ino)
-            && Box::pin(self.node.are_both(found.ino, [(old.0, &old.1), (dir, name)])).await != Ok(true)
+        if let Some((old, _)) = self
+            .sightings
+            .source(asker, dir, name)
+            .filter(|(_, old)| old.ino == found.ino && asker.thread != 0)
         {
-            self.withhold(found.ino);
-            // If it takes the new name to be free, it does ask, and the node decides. "Stale" works only once in a call.
-            let is_plain = found.file_type != FileType::Directory
-                && self.node.env().blocking(move || callers::renames_one_way(asker.thread)).await;
-            return Err(if is_plain { Error::NotFound } else { Error::Stale });
+            let _under_way = self.moves.begin(Work::Request(self.node.env().now()));
+            match Box::pin(self.node.look_up_both([(old.0, &old.1), (dir, name)])).await {
+                Ok(both) if both == [Some(found.ino); 2] => {}
+                Ok([Some(_), Some(_)]) => return Ok(self.stand_in(asker, &found)),
+                // If it takes the new name to be free, it asks, or fails an exchange as the node would.
+                lacking => {
+                    self.withhold(found.ino);
+                    return lacking.and(Err(Error::NotFound));
+                }
+            }
         }
-        if self.known.has_moved(&found, dir) {
+        let has_moved = self.known.has_moved(&found, dir);
+        // Under a rename's locks the kernel can't move a directory. And a second try that is stale is the last.
+        if (has_moved
+            || found.file_type == FileType::Directory && self.sightings.was_refused(asker, dir, name))
+            && !outside::is_calling(asker.thread)
+        {
+            let name = name.to_vec();
+            if self.node.env().blocking(move || callers::changes(asker.thread, &name)).await {
+                return Ok(self.stand_in(asker, &found));
+            }
+        }
+        if has_moved {
             if !outside::is_calling(asker.thread) {
                 self.moves.note(asker.thread, found.ino, self.node.env().now());
             }
@@ -76,8 +114,37 @@ impl Mounted {
         Ok(found)
     }
 
+    /// For a call that has come to the name that it will change. The kernel finds nothing against a stand-in, and leaves all to the node.
+    fn stand_in(&self, asker: Asker, found: &Attr) -> Attr {
+        self.withhold(found.ino);
+        if found.file_type == FileType::Directory {
+            self.sightings.note_hidden(asker, found.ino, self.node.env().now());
+        }
+        Rings::stand_in(asker, self.next_handle(), found.file_type)
+    }
+
+    /// `may_lack` is whether the kernel asks for this change even if it finds no such name.
+    fn seen(&self, asker: Asker, (dir, name): (Ino, &[u8]), may_lack: bool) -> Seen {
+        let own = self.sightings.take(asker, dir, name);
+        match asker.thread {
+            0 => self.unseen.seen(dir, name, may_lack),
+            _ => Seen { files: Vec::from_iter(own), is_in_doubt: false },
+        }
+    }
+
     /// Makes a file of any type.
     pub async fn make(&self, asker: Asker, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
+        let _locked = self.locked(dir);
+        self.make_locked(asker, dir, name, new).await
+    }
+
+    pub(super) async fn make_locked(
+        &self,
+        asker: Asker,
+        dir: Ino,
+        name: &[u8],
+        new: New<'_>,
+    ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
         let attr = self.node.create_as(&self.actor(asker, [dir]), dir, name, new).await?;
@@ -85,41 +152,83 @@ impl Mounted {
         Ok(attr)
     }
 
+    pub async fn link(&self, asker: Asker, ino: Ino, dir: Ino, name: &[u8]) -> Result<Attr> {
+        let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
+        self.node.link_as(&self.actor(asker, [dir]), ino, dir, name).await
+    }
+
     pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
-        let _under_way = self.moves.begin_change(self.node.env().now());
-        let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
-        self.node.unlink_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name).await
+        let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
+        let seen = self.seen(asker, (dir, name), false);
+        let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
+        or_again(self.node.unlink_as(&actor, dir, name).await, seen.is_in_doubt)
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
-        let _under_way = self.moves.begin_change(self.node.env().now());
-        let seen = self.sightings.take(asker, dir, name).map(|seen| seen.ino);
-        self.node.rmdir_as(&self.actor(asker, seen.into_iter().chain([dir])), dir, name, seen).await
+        let (under_way, _locked) = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
+        let seen = self.seen(asker, (dir, name), false);
+        let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
+        let removed =
+            or_again(self.node.rmdir_as(&actor, dir, name, &seen.directories()).await, seen.is_in_doubt);
+        drop(under_way);
+        if let Ok(removed) = &removed
+            && seen.checked() == Some(*removed)
+        {
+            self.known.unname(*removed);
+        }
+        self.end_change(asker, (dir, name), removed.map(|removed| vec![removed]), Vec::new()).await
     }
 
     pub async fn rename(
         &self,
         asker: Asker,
-        (dir, old): (Ino, &[u8]),
-        (new_dir, new): (Ino, &[u8]),
+        from @ (dir, old): (Ino, &[u8]),
+        to @ (new_dir, new): (Ino, &[u8]),
         how: Rename,
     ) -> Result<()> {
         let under_way = self.moves.begin_change(self.node.env().now());
-        let seen = [(dir, old), (new_dir, new)].map(|(dir, name)| self.sightings.take(asker, dir, name));
-        let told =
-            |dir, seen: Option<Entry>| self.kept_modes.told(seen.map(|it| it.ino).into_iter().chain([dir]));
-        let at_old = asker.actor(told(dir, seen[0]));
-        let at_new = Actor { told: told(new_dir, seen[1]), ..at_old.clone() };
-        let directories = seen.map(|seen| Some(seen.filter(|it| it.file_type == FileType::Directory)?.ino));
+        let _locked = [dir, new_dir].map(|dir| self.locked(dir));
+        let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
+        let told = |dir, seen: &Seen| self.kept_modes.told(seen.checked().into_iter().chain([dir]));
+        let at_old = asker.actor(told(dir, &source));
+        let at_new = Actor { told: told(new_dir, &target), ..at_old.clone() };
         // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
-        let doomed = directories[1].filter(|_| how != Rename::Exchange);
-        let moved = self.node.rename_as([&at_old, &at_new], (dir, old), (new_dir, new), how, doomed).await?;
+        let doomed = if how == Rename::Exchange { Vec::new() } else { target.directories() };
+        let changed = self.node.rename_as([&at_old, &at_new], from, to, how, &doomed).await;
         drop(under_way);
-        self.known.renamed((dir, old.to_vec()), (new_dir, new.to_vec()), how == Rename::Exchange);
-        for other in directories.into_iter().flatten().filter(|seen| !moved.contains(seen)) {
-            self.node.env().detach(Lane::Prompt, self.revoker.follow_move(other));
+        let mut misplaced = Vec::new();
+        if changed.is_ok() {
+            let found = [source.directories(), target.directories()];
+            misplaced = found.concat();
+            self.known.renamed(
+                [(dir, old.to_vec()), (new_dir, new.to_vec())],
+                found,
+                how == Rename::Exchange,
+            );
         }
-        for directory in moved {
+        self.end_change(asker, to, or_again(changed, source.is_in_doubt || target.is_in_doubt), misplaced)
+            .await
+    }
+
+    /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.
+    async fn end_change(
+        &self,
+        asker: Asker,
+        (dir, name): (Ino, &[u8]),
+        changed: Result<Vec<Ino>>,
+        mut misplaced: Vec<Ino>,
+    ) -> Result<()> {
+        if changed == Err(Error::Stale) {
+            self.sightings.note_refusal(asker, (dir, name.to_vec()));
+        }
+        misplaced.extend(self.sightings.take_hidden(asker));
+        misplaced.extend(changed.iter().flatten());
+        misplaced.sort_unstable();
+        misplaced.dedup();
+        for directory in misplaced.into_iter().filter(|ino| !is_ticket(*ino)) {
+            self.node.env().detach(Lane::Prompt, self.revoker.follow_move(directory));
+        }
+        for directory in changed? {
             let _announcing = self.moves.begin(Work::Announcement);
             self.node.owner_known(directory).await?;
         }
@@ -134,7 +243,7 @@ impl Mounted {
 
     /// Gives the files that the kernel no longer has.
     fn let_go(&self, lookups: impl Iterator<Item = (Ino, u64)>) -> Vec<Ino> {
-        self.kept_sizes.forget(|| self.kept_modes.forget(|| self.node.forget(lookups)))
+        self.unseen.forget(|| self.kept_sizes.forget(|| self.kept_modes.forget(|| self.node.forget(lookups))))
     }
 
     pub fn forget(&self, forgotten: impl Iterator<Item = (Ino, u64)> + Clone) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, New, Result, SetAttr, Use};
+use shoal_node::{Attr, Error, New, Result, SetAttr, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -45,7 +45,7 @@ pub struct OpenDir {
 }
 
 impl Mounted {
-    fn next_handle(&self) -> u64 {
+    pub(super) fn next_handle(&self) -> u64 {
         self.held.losses.next_serial()
     }
 
@@ -96,15 +96,13 @@ impl Mounted {
     pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
         let account = asker.account();
         self.check_room(account, Some(ino), flags)?;
+        let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
         let (FileHandle(handle), needs_recount) = self.new_handle(account, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
-        }
-        if let Some(wanted) = use_of(handle) {
-            Box::pin(self.check_use(ino, wanted)).await.inspect_err(|_| self.close(ino, handle))?;
         }
         self.node.follow(ino).await;
         if has(handle, APPENDS) {
@@ -117,10 +115,14 @@ impl Mounted {
         Ok(handle)
     }
 
-    /// The kernel has just checked the file's mode. One that nobody may run isn't asked about, which spares most writers a round trip.
-    pub(super) async fn check_use(&self, ino: Ino, wanted: Use) -> Result<()> {
-        let is_data = self.kept_modes.told([ino]).iter().any(|told| told.last.0 & 0o111 == 0);
-        if is_data && wanted == Use::Writing { Ok(()) } else { self.node.check_use(ino, wanted).await }
+    /// The result must be kept until the handle has been made.
+    async fn begin_use(&self, ino: Ino, flags: i32) -> Result<Option<Using>> {
+        let wanted = match flags & libc::O_ACCMODE {
+            _ if flags & FOR_RUNNING != 0 => Use::Running,
+            libc::O_RDONLY => return Ok(None),
+            _ => Use::Writing,
+        };
+        Box::pin(self.node.begin_use(ino, wanted)).await.map(Some)
     }
 
     pub fn close(&self, ino: Ino, handle: FileHandle) {
@@ -178,15 +180,16 @@ impl Mounted {
         name: &[u8],
         new: New<'_>,
         flags: i32,
-    ) -> Result<Attr> {
+    ) -> Result<(Attr, Option<Using>)> {
         self.check_room(asker.account(), None, flags)?;
         if is_ticket(dir) {
-            return Box::pin(self.rings.redeem(asker, dir)).await;
+            return Ok((Box::pin(self.rings.redeem(asker, dir)).await?, None));
         }
+        let _locked = self.locked(dir);
         loop {
-            match self.make(asker, dir, name, new).await {
+            match self.make_locked(asker, dir, name, new).await {
                 Err(Error::Exists) if flags & libc::O_EXCL == 0 => {}
-                created => return created,
+                created => return Ok((created?, None)),
             }
             match Box::pin(self.open_existing(asker, dir, name, flags)).await {
                 Err(Error::NotFound) => {}
@@ -197,7 +200,13 @@ impl Mounted {
 
     /// The kernel takes this for a new file and checks no permissions, so the node does. If it can't, "stale"
     /// makes the kernel look the name up again and decide for itself. That works only once in a call.
-    async fn open_existing(&self, asker: Asker, dir: Ino, name: &[u8], flags: i32) -> Result<Attr> {
+    async fn open_existing(
+        &self,
+        asker: Asker,
+        dir: Ino,
+        name: &[u8],
+        flags: i32,
+    ) -> Result<(Attr, Option<Using>)> {
         let (mode, truncates) = (flags & libc::O_ACCMODE, flags & libc::O_TRUNC != 0);
         let uses = (mode != libc::O_WRONLY, mode != libc::O_RDONLY || truncates);
         let setting = std::fs::read_to_string("/proc/sys/fs/protected_regular");
@@ -205,12 +214,10 @@ impl Mounted {
         let found = self.node.open_instead(&self.actor(asker, []), (dir, name), uses, protection).await?;
         let set = SetAttr { size: Some(0), drop_privileges: !asker.keeps_privileges(), ..SetAttr::default() };
         let finishing = async {
-            if uses.1 && found.mode & 0o111 != 0 {
-                self.node.check_use(found.ino, Use::Writing).await?;
-            }
-            if truncates { self.node.set_attr(found.ino, set).await } else { Ok(found.clone()) }
+            let using = self.begin_use(found.ino, flags).await?;
+            Ok((if truncates { self.node.set_attr(found.ino, set).await? } else { found.clone() }, using))
         };
-        finishing.await.inspect_err(|_| {
+        finishing.await.inspect_err(|_: &Error| {
             self.node.close(found.ino);
             self.withhold(found.ino);
         })

@@ -157,7 +157,7 @@ impl Filesystem for Requests {
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
         change!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
-            |attr| fs.created(reply, setter, asker.account(), attr, flags).await);
+            |(attr, _using)| fs.created(reply, setter, asker.account(), attr, flags).await);
     }
 
     fn tmpfile(
@@ -176,7 +176,7 @@ impl Filesystem for Requests {
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| {
             fs.check_setter(setter, true)?;
-            fs.node.link_as(&fs.actor(asker, [dir]), ino(file), dir, &name).await
+            fs.link(asker, ino(file), dir, &name).await
         }, |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
 
@@ -382,7 +382,7 @@ impl Filesystem for Requests {
 
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let (asker, name) = (Asker::of(request), own(name));
-        answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(ino(file), &name)).await,
+        answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)).await,
             |value| send_xattr(reply, &value, room));
     }
 

@@ -13,8 +13,9 @@ use crate::owners::Asker;
 
 /// Such a directory's number is its file's with this bit, which no real one has.
 const TICKET: u64 = 1 << 63;
+const STAND_IN: u64 = 1 << 61;
 
-/// Also true of a blank.
+/// Also true of a blank, and of a stand-in.
 pub fn is_ticket(dir: Ino) -> bool {
     dir.0 & TICKET != 0
 }
@@ -28,6 +29,7 @@ impl Rings {
             Some(ino) if takes_tickets && self.has_open(asker, Ino(ino)) => {
                 Some(Ok(Self::ticket(asker, Ino(ino | TICKET))))
             }
+            _ if is_ticket(dir) && dir.0 & STAND_IN != 0 => Some(Err(Error::Stale)),
             _ => is_ticket(dir).then_some(Err(Error::NotFound)),
         }
     }
@@ -37,6 +39,12 @@ impl Rings {
         let [atime, mtime, ctime] = [Timestamp(0); 3];
         let (file_type, mode, uid, nlink) = (FileType::Directory, 0o300, asker.uid, 1);
         Attr { ino, file_type, mode, uid, gid, nlink, rdev, size, bytes_used, atime, mtime, ctime }
+    }
+
+    /// A file that doesn't exist either, for a kernel that needs one before it will send a request (`mounted/names.rs`).
+    pub fn stand_in(asker: Asker, serial: u64, file_type: FileType) -> Attr {
+        let file_type = if file_type == FileType::Directory { file_type } else { FileType::Regular };
+        Attr { file_type, ..Self::ticket(asker, Ino(TICKET | STAND_IN | serial)) }
     }
 
     /// Opens the file that a ticket stands for.

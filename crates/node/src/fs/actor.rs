@@ -6,7 +6,9 @@
 //!
 //! Ours can't simply replace the kernel's, since a request doesn't carry its caller's groups or capabilities. We can't see
 //! those outside our process namespace, nor where the kernel acts with another's, as overlayfs and the NFS server do.
+//! What depends on them goes by the kernel's word if no permission has been taken away since its check, and is otherwise stale.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use shoal_format::Ino;
@@ -54,6 +56,16 @@ pub struct Told {
     pub is_steady: bool,
     /// Likewise, no other group.
     pub has_one_group: bool,
+    /// Since the file's lock was last in another call's hands, the kernel has been told permissions that allow more than the last.
+    pub is_narrowed: bool,
+    /// The [digest](Told::digest) of the last ACL that it has been told in that time.
+    pub acl: Option<u64>,
+}
+
+impl Told {
+    pub fn digest(acl: Option<&[u8]>) -> u64 {
+        foldhash::quality::FixedState::default().hash_one(acl)
+    }
 }
 
 impl Powers {
@@ -130,11 +142,22 @@ impl Actor {
         };
         Ok(match &self.groups {
             Some(groups) => Some(may_with(groups)),
-            None => (acl.is_none() && may_with(&[]) && may_with(&[file.gid])).then_some(true),
+            None => ((acl.is_none() || self.uid == file.uid) && may_with(&[]) && may_with(&[file.gid]))
+                .then_some(true),
         })
     }
 
+    /// For what the kernel checks and asks for under the file's lock.
     fn check_access(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
+        self.check_access_unlocked(txn, file, wanted)?;
+        let Some(told) = self.told_of(file).filter(|_| self.groups.is_none()) else { return Ok(()) };
+        let acl = Told::digest(file.xattr(txn, ACCESS_ACL)?.as_deref());
+        let is_current = !told.is_narrowed && told.acl.is_none_or(|told| told == acl);
+        if is_current || self.may(txn, file, wanted)?.is_some() { Ok(()) } else { Err(Error::Stale.into()) }
+    }
+
+    /// For what it checks before it takes that lock. A `chmod` can come in between on any file system.
+    fn check_access_unlocked(&self, txn: &Txn, file: &File, wanted: u16) -> Step<()> {
         match self.may(txn, file, wanted)? {
             Some(true) => Ok(()),
             _ if self.is_vouched_for(txn, file)? => Ok(()),
@@ -150,6 +173,10 @@ impl Actor {
         self.check_access(txn, dir, Caller::WRITE | Caller::SEARCH)
     }
 
+    pub(super) fn check_making_unnamed(&self, txn: &Txn, dir: &File) -> Step<()> {
+        self.check_access_unlocked(txn, dir, Caller::WRITE | Caller::SEARCH)
+    }
+
     /// For taking a name of `file` out of `dir`.
     pub(super) fn check_removal(&self, txn: &Txn, dir: &File, file: &File) -> Step<()> {
         self.check_adding(txn, dir)?;
@@ -163,7 +190,7 @@ impl Actor {
 
     /// For giving a directory another parent.
     pub(super) fn check_moving(&self, txn: &Txn, dir: &File) -> Step<()> {
-        self.check_access(txn, dir, Caller::WRITE)
+        self.check_access_unlocked(txn, dir, Caller::WRITE)
     }
 
     /// For an `open` that was to make a file in `dir`, and has found one. The kernel has checked nothing.

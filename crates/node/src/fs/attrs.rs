@@ -93,6 +93,16 @@ impl File {
         self.attr(txn)
     }
 
+    pub fn load_to_open(txn: &mut Txn, ino: Ino) -> Step<File> {
+        let file = File::load(txn, ino, Intent::Pass)?;
+        // Somebody may be waiting to delete it, and we would wait behind them.
+        if file.nlink == 0 && !txn.state.opens.contains_key(&ino) {
+            Err(Error::Stale.into())
+        } else {
+            Ok(file)
+        }
+    }
+
     pub fn drop_privileges(&mut self) {
         self.mode &= !(SET_UID | if self.mode & GROUP_EXECUTE != 0 { SET_GID } else { 0 });
     }
@@ -186,6 +196,7 @@ impl Node {
         self.change_file_for(set.size.map(|_| ino), ino, effect, |txn, file| {
             let (set, now) = (judge(txn, file)?, txn.wall_time());
             if let Some(size) = set.size {
+                file.check_not_running(txn)?;
                 file.resize(txn, size)?;
                 file.mtime = now;
             }
@@ -227,10 +238,7 @@ impl Node {
     /// Keeps a file readable, even once it has no name, until [`Node::close`].
     pub async fn open(&self, ino: Ino) -> Result<()> {
         let opening = self.core.transact(Effect::Reads, |txn| {
-            // Somebody may be waiting to delete it, and we would wait behind them.
-            if File::load(txn, ino, Intent::Pass)?.nlink == 0 && !txn.state.opens.contains_key(&ino) {
-                return Err(Error::Stale.into());
-            }
+            File::load_to_open(txn, ino)?;
             txn.open(ino)
         });
         opening.await

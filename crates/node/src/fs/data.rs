@@ -13,7 +13,7 @@ use super::{File, streak};
 use crate::locks::{BusyPages, PageUse};
 use crate::orphans::Trimmer;
 use crate::txn::{Effect, Step, Txn};
-use crate::{Attr, Error, Node, Result};
+use crate::{Attr, Error, Node, Result, Use};
 
 /// The most that one call copies. The caller can't be interrupted meanwhile.
 const COPY_STEP: u64 = 256 << 20;
@@ -81,7 +81,7 @@ impl Node {
         effect: Effect,
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
-        let mut trimmer = Trimmer::default();
+        let (mut trimmer, mut _using) = (Trimmer::default(), None);
         loop {
             let changing = self.core.transact_for(pages_of, effect, |txn| {
                 txn.join_turn(ino);
@@ -96,7 +96,12 @@ impl Node {
                 txn.resize(ino, size, file.size)?;
                 Ok(output)
             });
-            match changing.await? {
+            let changed = changing.await;
+            if matches!(changed, Err(Error::TextBusy)) {
+                _using = Some(Box::pin(self.begin_use_for(pages_of, ino, Use::Writing)).await?);
+                continue;
+            }
+            match changed? {
                 Break(output) => return Ok(output),
                 // A reaper always stands back. Of two writers one should, and a recall may be waiting for pages.
                 Continue((_, true)) if pages_of.is_none() && self.core.env.random().is_multiple_of(8) => {
@@ -118,6 +123,7 @@ impl Node {
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
         self.change_file(ino, effect, |txn, file| {
+            file.check_not_running(txn)?;
             file.touch_contents(txn)?;
             change(txn, file)
         })

@@ -13,6 +13,7 @@ use shoal_format::{Ino, Key, Kind, Malformed};
 
 use super::attrs::{GROUP_EXECUTE, SET_GID};
 use super::{Actor, Attr, Caller, File, New};
+use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
 use crate::{Error, Node, Result};
 
@@ -146,6 +147,7 @@ impl Node {
     pub async fn create_as(&self, actor: &Actor, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
         let creating = self.core.transact(Effect::Adds, |txn| {
             let (mut parent, key) = vacancy(txn, dir, name)?;
+            actor.check_adding(txn, &parent)?;
             let mut file = make_as(txn, actor, &parent, name, new)?;
             parent.stamp(txn, file.is_dir().into())?;
             txn.put(key, &file.entry())?;
@@ -179,11 +181,11 @@ impl Node {
         opening.await
     }
 
-    /// Whether both these names lead to `ino`, at one moment.
-    pub async fn are_both(&self, ino: Ino, names: [(Ino, &[u8]); 2]) -> Result<bool> {
+    /// The files that these names lead to, at one moment.
+    pub async fn look_up_both(&self, names: [(Ino, &[u8]); 2]) -> Result<[Option<Ino>; 2]> {
         let looking = self.core.transact(Effect::Reads, |txn| {
             let [first, second] = names.map(|(dir, name)| entry(txn, dir, name, Intent::Read));
-            Ok([first?.1, second?.1].iter().all(|found| found.is_some_and(|found| found.ino == ino)))
+            Ok([first?.1, second?.1].map(|found| Some(found?.ino)))
         });
         looking.await
     }
@@ -197,6 +199,7 @@ impl Node {
         let creating = self.core.transact(Effect::Adds, |txn| {
             let parent = File::load_dir(txn, dir, Intent::Pass)?;
             let new = New { open: true, file_type: FileType::Regular, ..new };
+            actor.check_making_unnamed(txn, &parent)?;
             let mut file = make_as(txn, actor, &parent, b"", new)?;
             file.store(txn)?;
             txn.orphan(file.ino)?;
@@ -246,14 +249,16 @@ impl Node {
     }
 
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.rmdir_as(Actor::ROOT, dir, name, None).await
+        self.rmdir_as(Actor::ROOT, dir, name, &[]).await.map(drop)
     }
 
-    /// `seen` is the directory that its kernel has under that name.
-    pub async fn rmdir_as(&self, actor: &Actor, dir: Ino, name: &[u8], seen: Option<Ino>) -> Result<()> {
+    /// `seen` are the directories that its kernel may have under that name. Gives the one that was removed.
+    pub async fn rmdir_as(&self, actor: &Actor, dir: Ino, name: &[u8], seen: &[Ino]) -> Result<Ino> {
         let removing = self.core.transact(Effect::Deletes, |txn| {
             let removed = remove(txn, actor, dir, name, true)?;
-            check_seen(txn, seen, Some(removed))
+            check_seen(txn, seen, Some(removed))?;
+            txn.announce(State::announce_move, removed);
+            Ok(removed)
         });
         removing.await
     }
@@ -267,9 +272,8 @@ impl Node {
     }
 }
 
-/// [`File::make`], if `actor` may.
+/// [`File::make`], with no set-group-ID bit that `actor` may not give.
 fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: New) -> Step<File> {
-    actor.check_adding(txn, parent)?;
     let runs_as_group = new.mode & (SET_GID | GROUP_EXECUTE) == SET_GID | GROUP_EXECUTE;
     if runs_as_group && parent.mode & SET_GID != 0 && !actor.keeps_set_gid(txn, parent)? {
         new.mode &= !SET_GID;
@@ -279,10 +283,13 @@ fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: Ne
 
 /// A kernel marks as dead for good the directory that it has `seen` under a name, whatever we have `found`
 /// there. Unless that is the same, or has been deleted anyway, it must look again.
-pub fn check_seen(txn: &mut Txn, seen: Option<Ino>, found: Option<Ino>) -> Step<()> {
-    let Some(other) = seen.filter(|seen| found != Some(*seen)) else { return Ok(()) };
-    let is_alive = File::find(txn, other, Intent::Pass)?.is_some_and(|dir| dir.nlink > 0);
-    if is_alive { Err(Error::Stale.into()) } else { Ok(()) }
+pub fn check_seen(txn: &mut Txn, seen: &[Ino], found: Option<Ino>) -> Step<()> {
+    for other in seen.iter().filter(|seen| found != Some(**seen)) {
+        if File::find(txn, *other, Intent::Pass)?.is_some_and(|dir| dir.nlink > 0) {
+            return Err(Error::Stale.into());
+        }
+    }
+    Ok(())
 }
 
 /// Gives the file that had the name.

@@ -36,10 +36,10 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, None).await.map(drop)
+        self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await.map(drop)
     }
 
-    /// `seen` is the directory that its kernel takes to be replaced. Gives the directories that were moved.
+    /// `seen` are the directories that its kernel may take to be replaced. Gives those that were moved or replaced.
     ///
     /// There is an actor for each name, since what the kernel checked under one says nothing of the other.
     pub async fn rename_as(
@@ -48,7 +48,7 @@ impl Node {
         from: Place<'_>,
         to: Place<'_>,
         how: Rename,
-        seen: Option<Ino>,
+        seen: &[Ino],
     ) -> Result<Vec<Ino>> {
         let mut climbed = None;
         loop {
@@ -84,7 +84,7 @@ impl Node {
 }
 
 pub fn rename(txn: &mut Txn, from: Place, to: Place, how: Rename) -> Step<()> {
-    rename_as(txn, [Actor::ROOT; 2], from, to, how, None, None).map(drop)
+    rename_as(txn, [Actor::ROOT; 2], from, to, how, &[], None).map(drop)
 }
 
 fn rename_as(
@@ -93,7 +93,7 @@ fn rename_as(
     from: Place,
     to: Place,
     how: Rename,
-    seen: Option<Ino>,
+    seen: &[Ino],
     climbed: Option<&Climbed>,
 ) -> Step<Vec<Ino>> {
     let mut old_parent = File::load_dir(txn, from.0, Intent::Stamp)?;
@@ -149,7 +149,10 @@ fn rename_as(
             match (is_dir(source), is_dir(target)) {
                 (true, false) => return Err(Error::NotDir.into()),
                 (false, true) => return Err(Error::IsDir.into()),
-                (true, true) => check_empty(txn, target.ino)?,
+                (true, true) => {
+                    check_empty(txn, target.ino)?;
+                    txn.announce(State::announce_move, target.ino);
+                }
                 (false, false) => {}
             }
             File::load(txn, target.ino, Intent::Write)?.unname(txn, to.0, to.1)?;
@@ -176,8 +179,12 @@ fn rename_as(
         Some(entry) => txn.put(old_key, &entry)?,
         None => txn.delete(old_key)?,
     }
-    let moved = [Some(source), target.filter(|_| how == Rename::Exchange)].into_iter().flatten();
-    Ok(moved.filter(|entry| is_dir(*entry)).map(|entry| entry.ino).collect())
+    Ok([Some(source), target]
+        .into_iter()
+        .flatten()
+        .filter(|entry| is_dir(*entry))
+        .map(|entry| entry.ino)
+        .collect())
 }
 
 /// Changes one of a file's ways back to its names.

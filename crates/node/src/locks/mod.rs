@@ -38,7 +38,7 @@ pub use self::own_kernel::OwnKernel;
 pub use self::owners::Owners;
 pub use self::passing::Origin;
 use self::pending::PendingRecalls;
-pub use self::programs::Programs;
+pub use self::programs::{Programs, Using};
 pub use self::promises::{BusyPages, Cached, OuterCache, PageUse, Promises, Revocation};
 pub use self::sizes::Sizes;
 pub use self::tails::Tails;

@@ -148,8 +148,10 @@ impl State {
 
     /// For a new connection, when notices may have been lost with the last.
     pub fn look_at_all_again(&mut self) {
+        self.programs.note_gap();
         if let Some(cache) = self.promises.cache() {
             let inos = self.promises.inodes();
+            self.env.detach(Lane::Prompt, cache.follow_all_moves());
             let (settling, looking) = (cache.settle(inos.clone()), cache.refresh(inos));
             self.env.detach(Lane::Prompt, settling.then(|()| looking).map(drop));
         }

@@ -1,5 +1,5 @@
 //! Tells other nodes' kernels of a file's new owner (`notices`), unless none of them can have the file. Likewise
-//! of a directory's new place.
+//! of a directory's new place, or its removal.
 //!
 //! A notice is a round trip to every node, and `chown -R` would wait for one for each file. So each answer also says
 //! which of the file's [`Neighbours`] any other kernel has. A kernel gets a file only under its lock. So one that no

@@ -2,24 +2,101 @@
 //!
 //! Whoever begins the one first notes that here, and then asks the nodes that have the file open whether they are doing
 //! the other. So of two that begin together, at least one is refused. A node without a lease isn't heard.
+//!
+//! A writer needn't ask about a file that has never had an execute bit. A change that comes by no handle, as the library's
+//! do, counts as a writer while it lasts, and the next needn't ask again unless somebody has wanted to run the file since.
+//! A program that has the file open through its ring counts too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use shoal_env::Lane;
 use shoal_format::wire::{Call, Notice, Reply, Ticket, Use};
-use shoal_format::{Ino, Key};
+use shoal_format::{Ino, Key, KeyRange};
 
-use crate::state::State;
+use crate::fs::File;
+use crate::state::{Core, State};
+use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
-/// How many handles have each use of each file.
+/// Forgetting that a file is idle costs one round trip.
+const MAX_IDLE: usize = 4096;
+
 #[derive(Default)]
-pub struct Programs(BTreeMap<(Ino, Use), u32>);
+pub struct Programs {
+    /// How many have each use of each file.
+    users: Counts,
+    /// How many are still asking for it.
+    askers: Counts,
+    /// Found not to be running. We have kept their `Open` keys and our lease since, so whoever would run one has had to tell us.
+    idle: BTreeSet<Ino>,
+    /// How often we may have missed notices.
+    gaps: u64,
+}
+
+impl Programs {
+    /// We no longer hold `keys` at all.
+    pub fn let_go(&mut self, keys: &KeyRange) {
+        self.idle
+            .extract_if(keys.start.ino..=keys.end.ino.max(keys.start.ino), |ino| {
+                keys.contains(&Key::open(*ino))
+            })
+            .for_each(drop);
+    }
+
+    pub fn note_gap(&mut self) {
+        self.idle.clear();
+        self.gaps += 1;
+    }
+}
+
+#[derive(Default)]
+struct Counts(BTreeMap<(Ino, Use), u32>);
+
+impl Counts {
+    fn add(&mut self, what: (Ino, Use)) {
+        *self.0.entry(what).or_default() += 1;
+    }
+
+    fn remove(&mut self, what: (Ino, Use)) {
+        match self.0.get_mut(&what) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.0.remove(&what)),
+        }
+    }
+
+    fn has(&self, what: (Ino, Use)) -> bool {
+        self.0.contains_key(&what)
+    }
+}
+
+/// Keeps a file open, and others from the other use.
+pub struct Using {
+    core: Arc<Core>,
+    what: (Ino, Use),
+    is_granted: bool,
+}
+
+impl Drop for Using {
+    fn drop(&mut self) {
+        self.core.with(|state| {
+            let Programs { users, askers, .. } = &mut state.programs;
+            if self.is_granted { users } else { askers }.remove(self.what);
+            state.close(self.what.0);
+        });
+    }
+}
 
 impl State {
-    fn is_in_the_way(&self, ino: Ino, wanted: Use) -> bool {
-        self.programs.0.contains_key(&(ino, if wanted == Use::Running { Use::Writing } else { Use::Running }))
+    fn is_in_the_way(&mut self, ino: Ino, wanted: Use) -> bool {
+        if wanted == Use::Running {
+            self.programs.idle.remove(&ino);
+        }
+        let other = (ino, if wanted == Use::Running { Use::Writing } else { Use::Running });
+        self.programs.users.has(other)
+            || self.programs.askers.has(other)
+            || wanted == Use::Running && self.is_written_through_ring(ino)
     }
 
     pub(super) fn answer_use(&mut self, ticket: Ticket, wanted: Use) {
@@ -30,37 +107,87 @@ impl State {
         let (core, catching_up) = (self.core.clone(), self.file_locks.catch_up_with(ticket.ino));
         self.env.detach(Lane::Prompt, async move {
             OptionFuture::from(catching_up).await;
-            let answer = |state: &mut State| state.note(ticket, state.is_in_the_way(ticket.ino, wanted));
+            let answer = |state: &mut State| {
+                let is_in_the_way = state.is_in_the_way(ticket.ino, wanted);
+                state.note(ticket, is_in_the_way)
+            };
             core.upgrade().inspect(|core| core.with(answer));
         });
     }
 }
 
+impl File {
+    /// Comes before its contents change. If this fails, the change is made again as a writer's, or refused.
+    pub(crate) fn check_not_running(&self, txn: &Txn) -> Step<()> {
+        let Programs { users, idle, .. } = &txn.state.programs;
+        let is_unsure =
+            self.was_executable && !users.has((self.ino, Use::Writing)) && !idle.contains(&self.ino);
+        if is_unsure { Err(Error::TextBusy.into()) } else { Ok(()) }
+    }
+}
+
 impl Node {
-    /// One of the handles that `ino` is open with has this use.
+    /// One of the handles that `ino` is open with has this use. Unless the file is new, [`Node::begin_use`] has allowed that.
     pub fn add_use(&self, ino: Ino, how: Use) {
-        self.core.with(|state| *state.programs.0.entry((ino, how)).or_default() += 1);
+        self.core.with(|state| state.programs.users.add((ino, how)));
     }
 
     /// Comes before that handle's [`Node::close`].
     pub fn remove_use(&self, ino: Ino, how: Use) {
-        self.core.with(|state| match state.programs.0.get_mut(&(ino, how)) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(state.programs.0.remove(&(ino, how))),
-        });
+        self.core.with(|state| state.programs.users.remove((ino, how)));
     }
 
-    /// Fails if another node has the other use.
-    pub async fn check_use(&self, ino: Ino, wanted: Use) -> Result<()> {
-        if self
-            .core
-            .with(|state| state.locks.is_exclusive(&Key::open(ino)) && state.has_lease(state.env.now()))
-        {
-            return Ok(());
+    /// Fails if another node, or a ring, has the other use.
+    pub async fn begin_use(&self, ino: Ino, wanted: Use) -> Result<Using> {
+        self.begin_use_for(None, ino, wanted).await
+    }
+
+    /// The same, with `pages_of` as for [`Core::transact_for`].
+    pub(crate) async fn begin_use_for(&self, pages_of: Option<Ino>, ino: Ino, wanted: Use) -> Result<Using> {
+        let what = (ino, wanted);
+        let note = match wanted {
+            Use::Running => |state: &mut State, ino| state.programs.askers.add((ino, Use::Running)),
+            Use::Writing => |state: &mut State, ino| state.programs.askers.add((ino, Use::Writing)),
+        };
+        let opening = self.core.transact_for(pages_of, Effect::Reads, |txn| {
+            let file = File::load_to_open(txn, ino)?;
+            txn.open(ino)?;
+            txn.afterwards(note, ino);
+            Ok((file.was_executable || wanted == Use::Running, txn.state.programs.gaps))
+        });
+        let (is_program, gaps) = opening.await?;
+        let mut using = Using { core: self.core.clone(), what, is_granted: false };
+        if is_program && self.is_used_otherwise(ino, wanted).await? {
+            return Err(Error::TextBusy);
         }
-        match self.core.call(Call::Announce(ino, Notice::Wanted(wanted))).await? {
-            Reply::Done => Err(Error::TextBusy),
-            _ => Ok(()),
+        self.core.with(|State { programs, .. }| {
+            programs.askers.remove(what);
+            programs.users.add(what);
+            if wanted == Use::Running {
+                programs.idle.remove(&ino);
+            } else if is_program
+                && programs.gaps == gaps
+                && programs.idle.insert(ino)
+                && programs.idle.len() > MAX_IDLE
+            {
+                programs.idle.clear();
+            }
+        });
+        using.is_granted = true;
+        Ok(using)
+    }
+
+    async fn is_used_otherwise(&self, ino: Ino, wanted: Use) -> Result<bool> {
+        let known = self.core.with(|state| {
+            let is_only_here = state.locks.is_exclusive(&Key::open(ino)) && state.has_lease(state.env.now());
+            let is_written = wanted == Use::Running && state.is_written_through_ring(ino);
+            (is_written || is_only_here).then_some(is_written)
+        });
+        match known {
+            Some(is_used) => Ok(is_used),
+            None => {
+                Ok(matches!(self.core.call(Call::Announce(ino, Notice::Wanted(wanted))).await?, Reply::Done))
+            }
         }
     }
 }

@@ -83,6 +83,7 @@ impl State {
     /// For when a lease comes after a time without one.
     pub fn note_lapse(&mut self) {
         self.sizes.lapses += 1;
+        self.programs.note_gap();
         self.reopen_soon();
     }
 
@@ -91,6 +92,7 @@ impl State {
         self.growth.let_go(keys);
         self.own_kernel.let_go(keys);
         if !keep_shared {
+            self.programs.let_go(keys);
             self.sizes.doubt(self.promises.handed.within(keys));
             let open = self.opens.range(keys.start.ino..=keys.end.ino).map(|(ino, _)| *ino);
             for ino in open.filter(|ino| range::overlap(keys, &range::body(*ino))) {

@@ -226,6 +226,15 @@ impl State {
         }
     }
 
+    /// Whether a program has a placeholder for `ino` that is open for writing. No kernel knows of that.
+    pub fn is_written_through_ring(&mut self, ino: Ino) -> bool {
+        Shut::new(self).rings.all.iter().any(|ring| {
+            let slots = ring.shared.open.load(SeqCst) & !ring.shared.read_only.load(SeqCst);
+            let is_it = |file: &LeasedFile| file.is_open && file.file.ino == ino.0;
+            (0..FILES).any(|slot| slots & 1 << slot != 0 && ring.files[slot].as_deref().is_some_and(is_it))
+        })
+    }
+
     /// Applies all the calls that programs have published.
     pub fn drain_rings(&mut self) {
         drop(Shut::new(self));

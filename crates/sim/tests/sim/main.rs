@@ -27,6 +27,7 @@ mod own_changes;
 mod owners;
 mod pages;
 mod paths;
+mod programs;
 mod pruning;
 mod returning_blocks;
 mod rings;

@@ -22,7 +22,7 @@ fn run(module: &str, function: &str, flags: &str) {
     let cluster = if has_faults { Scratch::on_disk() } else { Scratch::new() }.with_cluster(flags);
     let scripts = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/posix");
     // Into a file: a pipe would stay open for as long as any process that a failure left behind.
-    let under = if module == "preload" { "shoal run --" } else { "" };
+    let under = if matches!(module, "preload" | "ring_races") { "shoal run --" } else { "" };
     let script =
         format!("PYTHONPATH='{scripts}' {under} python3 -Buc 'import {module}; {module}.{function}()'");
     print!("{}", cluster.ok(&format!("chmod 755 .; trap 'cat output' EXIT; {script} &> output")));
@@ -84,11 +84,16 @@ scenarios! {
         a_working_directory_follows_another_nodes_renames: "--nodes 2 --servers 1",
         a_parent_is_right_though_the_node_was_paused_during_the_move: "--nodes 2 --servers 1",
         nodes_that_move_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
+        a_working_directory_that_another_node_removes_or_replaces_has_no_path: "--nodes 2 --servers 1",
+        a_working_directory_that_was_removed_during_a_pause_has_no_path: "--nodes 2 --servers 1",
+        a_working_directory_on_a_users_mount_follows_renames_and_removals: "--nodes 2 --servers 1",
+        nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
         deep_moves_make_no_loop: "--nodes 2 --servers 1",
     }
     programs {
         a_file_is_never_both_running_and_open_for_writing: "--nodes 2 --servers 1",
         a_close_or_an_exit_frees_it_at_once: "--nodes 2 --servers 1",
+        a_program_stays_busy_whatever_becomes_of_its_mode: "--nodes 2 --servers 1",
     }
     races {
         the_first_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
@@ -96,7 +101,20 @@ scenarios! {
         the_third_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
         the_last_quarter_of_all_pairs_of_changes: "--nodes 2 --servers 1",
     }
+    ring_races {
+        all_pairs_with_a_change_through_a_ring: "--nodes 2 --servers 1 --set commit_interval=1h",
+    }
+    unseen {
+        a_token_has_one_holder_at_a_time: "--nodes 2 --servers 1",
+        what_another_node_has_renamed_or_linked_is_found_moved_and_removed: "--nodes 2 --servers 1",
+        a_member_of_a_group_keeps_its_rights_when_others_lose_theirs: "--nodes 2 --servers 1",
+        no_name_is_added_once_another_node_has_closed_the_directory: "--nodes 2 --servers 1",
+        no_file_of_anothers_is_removed_from_a_sticky_directory: "--nodes 2 --servers 1",
+    }
     renames {
+        a_directory_is_passed_by_renaming_it_to_and_fro: "--nodes 3 --servers 1",
+        every_exchange_is_made_once: "--nodes 3 --servers 1",
+        a_slow_call_is_not_stale_though_directories_keep_changing_places_under_its_name: "--nodes 2 --servers 1",
         a_token_is_passed_by_renaming_it_to_and_fro: "--nodes 3 --servers 1",
         a_file_that_was_seen_as_the_source_is_not_replaced_in_a_sticky_directory: "--nodes 2 --servers 1",
     }
@@ -222,6 +240,7 @@ scenarios! {
         a_full_volume_refuses_the_call_that_does_not_fit: "--nodes 2 --servers 1 --size 128MiB",
         archivers_go_through_the_ring_and_leave_the_same_tree: "--nodes 2 --servers 1",
         a_mount_that_root_did_not_make_gives_rings_and_real_descriptors: "--nodes 1 --servers 1",
+        a_file_that_is_open_for_writing_through_a_ring_cannot_be_run: "--nodes 2 --servers 1",
         a_hostile_ring_harms_only_its_own_files: "--nodes 2 --servers 1",
     }
     locks {

@@ -3,6 +3,7 @@
 import multiprocessing
 
 from cluster import *
+from ends import mount_without_root
 
 A, B = M[:2]
 
@@ -70,3 +71,52 @@ def deep_moves_make_no_loop():
     for number, results in enumerate(zip(*on_every_node(move))):
         same(set(results), {None, "EINVAL"})
         same(len(os.listdir(f"{A}/{number}")), 1)
+
+
+def has_no_working_directory():
+    with fails("ENOENT"):
+        os.getcwd()
+    same(os.stat(".").st_nlink, 0)
+
+
+def a_working_directory_that_another_node_removes_or_replaces_has_no_path():
+    for remove in os.rmdir, lambda path: (os.mkdir(f"{B}/spare"), os.rename(f"{B}/spare", path)):
+        os.makedirs(f"{A}/top/work"), os.chdir(f"{A}/top/work")
+        remove(f"{B}/top/work")
+        has_no_working_directory()
+
+
+def a_working_directory_that_was_removed_during_a_pause_has_no_path():
+    node = pid_of("node-0")
+    os.mkdir(f"{A}/work"), os.chdir(f"{A}/work"), os.fsync(os.open(".", os.O_RDONLY))
+    pause(node)
+    os.rmdir(f"{B}/work")
+    os.kill(node, signal.SIGCONT)
+    eventually(lambda: os.readlink("/proc/self/cwd").endswith(" (deleted)"))
+    has_no_working_directory()
+
+
+def a_working_directory_on_a_users_mount_follows_renames_and_removals():
+    with mount_without_root() as node:
+        own = os.path.abspath("own/mnt")
+        os.makedirs(f"{own}/top/work"), os.mkdir(f"{own}/other"), os.chdir(f"{own}/top/work")
+        os.rename(f"{B}/top/work", f"{B}/other/renamed")
+        same(os.getcwd(), f"{own}/other/renamed")
+        os.rename(f"{B}/other", f"{B}/top/other")
+        same(os.getcwd(), f"{own}/top/other/renamed")
+        os.rmdir(f"{B}/top/other/renamed")
+        has_no_working_directory()
+        os.chdir("/"), os.kill(node, signal.SIGTERM)
+
+
+def nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other():
+    def remove(side):
+        for number in range(100):
+            os.mkdir(f"{M[side]}/{side}-{number}"), os.chdir(f"{M[side]}/{side}-{number}")
+            together.wait()
+            os.rmdir(f"{M[side]}/{1 - side}-{number}")
+            together.wait()
+            eventually(lambda: os.readlink("/proc/self/cwd").endswith(" (deleted)"))
+
+    together = multiprocessing.get_context("fork").Barrier(2, timeout=100)
+    on_every_node(remove)

@@ -584,3 +584,37 @@ def a_hostile_ring_harms_only_its_own_files():
     same((read(there(path)), os.listdir(there(private))), (b"secret", before))
     same({it.stat().st_uid for it in os.scandir(there(shared))}, {1001})
     fast(private)
+
+
+def a_file_that_is_open_for_writing_through_a_ring_cannot_be_run():
+    def runner():
+        """It is started first, since starting a process makes all placeholders real."""
+        for path in open("requests"):
+            try:
+                outcome = str(subprocess.run(path.strip()).returncode)
+            except OSError as error:
+                outcome = errno.errorcode[error.errno]
+            os.write(os.open("outcomes", os.O_WRONLY), outcome.encode())
+
+    def run(path):
+        os.write(requests, f"{path}\n".encode())
+        return os.read(outcomes, 100).decode()
+
+    def only_for_reading():
+        fd, path = fast(top, 0o755)
+        os.write(fd, b"#!/bin/sh\n")
+        reader = os.open(path, os.O_RDONLY)
+        os.close(fd)
+        return is_placeholder(reader) and path
+
+    os.mkfifo("requests"), os.mkfifo("outcomes")
+    top, running = directory("programs"), Child(runner)
+    requests, outcomes = os.open("requests", os.O_WRONLY), os.open("outcomes", os.O_RDWR)
+    for where in str, there:
+        fd, path = fast(top, 0o755)
+        os.write(fd, b"#!/bin/sh\n")
+        same(run(where(path)), "ETXTBSY")
+        os.close(fd)
+        same(run(where(path)), "0")
+        same(run(where(eventually(only_for_reading))), "0")
+    os.close(requests), running.result()

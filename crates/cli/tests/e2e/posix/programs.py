@@ -24,3 +24,16 @@ def a_close_or_an_exit_frees_it_at_once():
     for _ in range(100):
         shutil.copy("/bin/true", f"{B}/true")
         subprocess.run(f"{A}/true", check=True)
+
+
+def a_program_stays_busy_whatever_becomes_of_its_mode():
+    for take_away in lambda path: os.chmod(path, 0o644), lambda path: setfacl("--set", "u::rw,g::r,o::r", path):
+        shutil.copy("/bin/cat", f"{A}/cat")
+        with subprocess.Popen(f"{A}/cat", stdin=subprocess.PIPE):
+            take_away(f"{B}/cat"), os.chmod(f"{B}/cat", 0o600)
+            same(os.stat(f"{B}/cat").st_mode, 0o100600)
+            with fails("ETXTBSY"):
+                os.open(f"{B}/cat", os.O_WRONLY)
+            with fails("ETXTBSY"):
+                os.truncate(f"{B}/cat", 0)
+        os.truncate(f"{B}/cat", 0)

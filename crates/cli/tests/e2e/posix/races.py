@@ -1,5 +1,6 @@
 """Two users make one change each, on two nodes, at the same moment."""
 
+import fcntl
 import itertools
 import multiprocessing
 import random
@@ -19,6 +20,40 @@ def acl(*rules):
 FOR_OTHER = acl((1, 7, -1), (2, 7, OTHER), (4, 5, -1), (16, 7, -1), (32, 0, -1))
 NOT_FOR_OWNER = acl((1, 7, -1), (2, 5, OWNER), (4, 7, -1), (16, 7, -1), (32, 7, -1))
 CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
+
+# A descriptor of `shared/empty`, wherever that goes.
+EMPTY = [None]
+
+
+def is_changed_in_bulk(tags, keys):
+    """Asks the mount as `shoal tag` does, for `shared/file` alone."""
+
+    def listed(items):
+        return bytes([len(items)]) + b"".join(bytes([len(item)]) + item for item in items)
+
+    size, retag, skipped, complete = (1 << 14) - 1, 3, 5, 3
+    send, receive = (way << 30 | size << 16 | ord("S") << 8 | number for way, number in [(1, 0xE0), (2, 0xE1)])
+    ask, answers = bytes([retag]) + listed(tags) + listed(keys) + b"\x0cshared/file\0", b""
+    top = os.open(".", os.O_RDONLY)
+    try:
+        fcntl.ioctl(top, send, bytearray((struct.pack("<H", len(ask)) + ask).ljust(size, b"\0")))
+        while not answers.endswith(struct.pack("<IB", 1, complete)):
+            fcntl.ioctl(top, receive, packet := bytearray(size))
+            answers += packet[2:][: struct.unpack_from("<H", packet)[0]]
+        return struct.pack("<IBB", 2, skipped, 0) in answers
+    except OSError as error:
+        same(error.errno, errno.ENOTTY)
+    finally:
+        os.close(top)
+
+
+def untag_in_bulk(_):
+    try:
+        is_changed_in_bulk([], [b"old"]) or os.removexattr("shared/file", "user.tag.old")
+    except OSError as error:
+        if error.errno != errno.ENODATA:
+            raise
+
 
 # Each is one system call, in a working directory that `prepare` has filled. `file` is a descriptor of `shared/file`.
 CHANGES = {
@@ -56,6 +91,20 @@ CHANGES = {
     "replace as the keeper": (KEEPER, lambda _: os.rename("shared/others", "shared/file")),
     "move a directory": (OWNER, lambda _: os.rename("shared/empty", "open/moved")),
     "exchange directories": (KEEPER, lambda _: rename("shared/empty", "shared/full", RENAME_EXCHANGE)),
+    "append": (OTHER, lambda file: os.pwritev(file, [b"more"], 0, os.RWF_APPEND)),
+    "copy": (OTHER, lambda file: os.copy_file_range(file, file, 1, 0, 4096)),
+    "allocate": (OTHER, lambda file: fallocate(file, 0, 0, 100)),
+    "link the file": (OWNER, lambda file: os.link(f"/proc/self/fd/{file}", "open/claimed", src_dir_fd=file)),
+    "give it a default ACL": (KEEPER, lambda _: os.setxattr("shared", "system.posix_acl_default", FOR_OTHER)),
+    "mknod": (OTHER, lambda _: os.mknod("shared/new", 0o102755)),
+    "create with no name": (OWNER, lambda _: os.close(os.open("shared", os.O_TMPFILE | os.O_RDWR))),
+    "fill what is removed": (OWNER, lambda _: os.mkdir("inside", dir_fd=EMPTY[0])),
+    "claim a free name": (OWNER, lambda _: rename("shared/file", "open/claimed", RENAME_NOREPLACE)),
+    "claim with a whiteout": (0, lambda _: rename("shared/file", "open/claimed", RENAME_WHITEOUT)),
+    "exchange files": (OWNER, lambda _: rename("shared/file", "open/spare", RENAME_EXCHANGE)),
+    "replace a directory": (KEEPER, lambda _: os.rename("shared/full", "shared/empty")),
+    "tag in bulk": (OTHER, lambda _: is_changed_in_bulk([b"old\0b\0\0"], []) or os.setxattr("shared/file", "user.tag.old", b"b")),
+    "untag in bulk": (OTHER, untag_in_bulk),
 }
 
 
@@ -65,7 +114,7 @@ def prepare(top):
     owners = {"shared/file": OWNER, "open/spare": OWNER, "shared/others": OTHER, "shared/full/inside": OTHER}
     for name, owner in owners.items():
         write(f"{top}/{name}", name.encode()), os.chown(f"{top}/{name}", owner, FOREIGN_GROUP)
-    os.setxattr(f"{top}/shared/file", "user.old", b"1")
+    os.setxattr(f"{top}/shared/file", "user.old", b"1"), os.setxattr(f"{top}/shared/file", "user.tag.old", b"a")
     os.chown(f"{top}/shared/empty", OWNER, OWNER), os.chown(f"{top}/shared/full", OTHER, OTHER)
     os.chown(f"{top}/shared", KEEPER, FOREIGN_GROUP), os.chmod(f"{top}/shared", 0o3777)
 
@@ -85,9 +134,9 @@ def contents(top):
 @contextlib.contextmanager
 def entered(top):
     os.chdir(top)
-    file = os.open("shared/file", os.O_RDWR)
+    file, EMPTY[0] = os.open("shared/file", os.O_RDWR), os.open("shared/empty", os.O_PATH)
     yield file
-    os.close(file), os.chdir("/")
+    os.close(file), os.close(EMPTY[0]), os.chdir("/")
 
 
 def outcome(name, file, wait=lambda: None):
@@ -132,7 +181,9 @@ def race(quarter):
         if first[1] != second[1] or found not in allowed[pair]:
             return f"{pair}: {found}\n  on the other node: {second[1]}\n  allowed: {allowed[pair]}"
 
-    os.umask(0)
+    os.umask(0), prepare(f"{M[0]}/bulk")
+    with entered(f"{M[0]}/bulk"), user(OTHER):
+        assert is_changed_in_bulk([b"new\0b\0\0"], [b"old"])
     all_pairs = list(itertools.combinations_with_replacement(CHANGES, 2))
     allowed = {pair: list(one_after_the_other(pair)) for pair in all_pairs[quarter::4]}
     # Where the order makes no difference, once will do.

@@ -30,6 +30,11 @@ pub trait OuterCache: Send {
         Box::pin(async {})
     }
 
+    /// The same, for every directory that it has.
+    fn follow_all_moves(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// If not, [`OuterCache::raise_size`] is the best that it can do.
     fn can_refresh(&self) -> bool {
         true

@@ -1,0 +1,129 @@
+//! Callers that we can neither see nor tell apart. What they may be doing is learnt from the kernel's locks instead.
+//!
+//! A file's lock is *seen* when a request comes that was made under it: any change, or a lookup of our own. No earlier call
+//! can still have it then, so what those were told (`unseen`, `kept_modes`) no longer matters.
+//!
+//! - **A rename whose two lookups find one file succeeds without a request.** So a file isn't given under a new name while some
+//!   call may have it under a former one. If that name's directory stays locked, the caller may be that call, and must start again.
+//! - **A change may have been checked by permissions that are gone.** The node refuses it as stale, and we try to see the lock first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_format::Ino;
+use shoal_node::{Attr, Error, FileType, Result};
+
+use super::Mounted;
+use crate::known::Place;
+use crate::outside;
+use crate::own_lookup::{OwnLookup, Progress};
+use crate::owners::Asker;
+use crate::reach::{self, Target};
+
+/// How long a directory must stay locked, for no reason that we can see, before a lookup is refused. The kernel tries a call
+/// only so often, and the lock may be a starved bystander's. So it is five times as long after each refusal, up to [`LONGEST`].
+const PATIENCE: Duration = Duration::from_millis(20);
+const LONGEST: Duration = Duration::from_secs(3);
+/// For a lock that the caller itself may have, where waiting only spares it an error.
+const BRIEF: Duration = Duration::from_millis(250);
+/// A file's other names cost a transaction each, so no more are kept for long.
+const MANY_NAMES: usize = 16;
+
+/// For a request that is made under a file's lock. It must be dropped after the change, and before the answer.
+pub(super) struct Locked<'a>(&'a Mounted, Ino);
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        self.0.see_lock(self.1);
+    }
+}
+
+impl Mounted {
+    pub(super) fn locked(&self, ino: Ino) -> Locked<'_> {
+        Locked(self, ino)
+    }
+
+    pub(super) fn see_lock(&self, ino: Ino) {
+        self.kept_modes.see_lock(ino);
+        self.unseen.see_lock(ino);
+    }
+
+    pub(super) async fn look_up_own(&self, dir: Ino, name: Vec<u8>) -> Arc<OwnLookup> {
+        OwnLookup::start(self.node.env(), self.way_to(dir), self.trail(dir).await, name)
+    }
+
+    fn way_to(&self, ino: Ino) -> Target {
+        Target { ino, entrance: self.revoker.entrance.clone(), thread: 0 }
+    }
+
+    /// Sets out to see a directory's lock, unless that is under way.
+    async fn try_lock_of(&self, dir: Ino) -> Arc<OwnLookup> {
+        let trail = self.trail(dir).await;
+        let tries = &mut *self.tries_of_locks.lock();
+        tries.retain(|_, lookup| !lookup.is_over());
+        let start = || OwnLookup::start(self.node.env(), self.way_to(dir), trail, reach::name_of_nothing());
+        tries.entry(dir).or_insert_with(start).clone()
+    }
+
+    pub(super) async fn find_for_unseen(&self, dir: Ino, name: &[u8]) -> Result<Attr> {
+        let (env, mut locked_since) = (self.node.env(), None);
+        loop {
+            let found = self.find(0, dir, name).await?;
+            let former = self.former_place(found.ino, (dir, name)).await;
+            let Some((former, _)) = former.inspect_err(|_| self.withhold(found.ino))? else {
+                return Ok(found);
+            };
+            self.withhold(found.ino);
+            match self.try_lock_of(former).await.progress(env).await {
+                Progress::AtLock => {}
+                // The kernel takes a deleted directory's lock too, but then doesn't ask.
+                Progress::Ended => {
+                    if self.node.whereabouts(former).await == Err(Error::NotFound) {
+                        self.unseen.see_lock(former);
+                    }
+                    locked_since = None;
+                    continue;
+                }
+                Progress::Failed => {
+                    self.unseen.see_lock(former);
+                    return Err(Error::Stale);
+                }
+            }
+            let waited = env.now() - *locked_since.get_or_insert(env.now());
+            let patience = LONGEST.min(PATIENCE * 5u32.pow(self.unseen.refusals(former).min(4)));
+            // An older request may be why it is locked.
+            if waited >= patience && self.moves.longest_wait(env.now()).is_none_or(|wait| wait < waited) {
+                self.unseen.note_refusal(former);
+                return Err(Error::Stale);
+            }
+        }
+    }
+
+    /// A name under which some call may have this file, and which doesn't lead there along with `here`.
+    async fn former_place(&self, ino: Ino, here: (Ino, &[u8])) -> Result<Option<Place>> {
+        let others = self.unseen.other_places(ino, here);
+        if let Some((dir, _)) = others.get(MANY_NAMES) {
+            self.try_lock_of(*dir).await;
+        }
+        for other in others {
+            if self.node.look_up_both([(other.0, &other.1), here]).await? != [Some(ino); 2] {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Comes before an answer with permissions. A call on a descriptor isn't tried again, so a doubt should be ended before one comes.
+    pub(super) async fn clear_doubt_of_unseen(&self, asker: Asker, ino: Ino) {
+        if asker.thread != 0 || asker.uid == 0 || !self.kept_modes.needs_clearing(ino) {
+            return;
+        }
+        let (env, target) = (self.node.env(), self.way_to(ino));
+        if self.node.glance(ino).await.is_ok_and(|found| found.file_type == FileType::Directory) {
+            self.try_lock_of(ino).await.progress(env).await;
+        } else {
+            let look = move || outside::look_between_writes_of(|| target.by_any_way(None));
+            let _ = env.timeout(BRIEF, env.blocking(look)).await;
+        }
+    }
+}
