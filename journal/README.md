@@ -206,6 +206,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S19](bug-S19-rings-at-the-nodes-expense.md): a user kept any amount of memory that the node had paid for
 - [S20](bug-S20-searches-pile-up.md): one user's abandoned searches piled up threads in the node
 - [S21](bug-S21-slow-memory.md): a user left root's node unable to end
+- [S22](bug-S22-socket-that-lingers.md): a user stopped all rings with a socket that lingers
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`

@@ -13,4 +13,5 @@ The node went on serving, but `shoal down` hung, and a killed node kept its desc
 
 **What else was tried,** by hand, as an ordinary user in a chroot, and did no harm. Calls were left stuck on such memory with a directory's lock in hand (`getdents`), with a file's (`write`), and with the lock on the caller's own mappings.
 Meanwhile another node changed, moved and truncated those files, the leader was killed, and the node was fenced. `userfaultfd` is weaker than that, since a fault there can be killed.
+A program that was frozen in its control group for 5 s at a time, amid truncations, appends, mapped stores and calls by ring, held nobody up.
 A process that hangs in `execve`, closing a file, held up no look at `/proc` on Linux 7.3.

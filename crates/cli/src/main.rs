@@ -110,7 +110,7 @@ enum Command {
     Warden { keys: Option<std::path::PathBuf> },
     /// Started by `mount`
     #[command(hide = true)]
-    Peeker { node: i32, name: String },
+    Peeker,
     /// Run a benchmark
     #[command(subcommand)]
     Bench(shoal_bench::Bench),
@@ -143,7 +143,7 @@ impl Command {
             Command::Manuals(manuals) => manuals.run(),
             Command::Fstab(helper) => helper.run(),
             Command::Warden { keys } => Ok(shoal_fuse::run_warden(keys.as_deref())?),
-            Command::Peeker { node, name } => Ok(shoal_fuse::run_peeker(node, &name)?),
+            Command::Peeker => Ok(shoal_fuse::run_peeker()?),
             Command::Bench(bench) => bench.run(),
         }
     }

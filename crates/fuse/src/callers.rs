@@ -79,9 +79,8 @@ pub fn may_forgo_appending(thread: u32, offset: u64, data: &[u8]) -> bool {
         |iocb: &u64| words(thread, *iocb, 2).is_some_and(|it| (it[1] >> 32) as i32 & libc::RWF_NOAPPEND == 0);
     match own_call_of(thread) {
         Some((libc::SYS_io_submit, [_, count, list, ..])) => {
-            let are_all_plain =
-                || Some(words(thread, list, count.min(MOST_SUBMITTED) as usize)?.iter().all(is_plain));
-            crate::outside::call(are_all_plain).flatten() != Some(true)
+            !words(thread, list, count.min(MOST_SUBMITTED) as usize)
+                .is_some_and(|all| all.iter().all(is_plain))
         }
         Some((libc::SYS_io_uring_enter, _)) => {
             crate::outside::call(|| crate::submissions::is_plain(thread, offset, data)) != Some(true)

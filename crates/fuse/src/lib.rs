@@ -8,6 +8,7 @@
 
 mod accounts;
 mod anchors;
+mod apart;
 mod appenders;
 mod attach;
 mod background;
@@ -127,7 +128,7 @@ pub struct Mount {
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
-    /// Our own, given `peeker`, a number and a name, must call [`run_peeker`].
+    /// Our own, given `peeker`, must call [`run_peeker`].
     pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {
@@ -141,7 +142,7 @@ impl Mount {
                 "this process may not open files by handle, so the mount has the limits of one that root didn't make; give it CAP_DAC_READ_SEARCH (in Docker, `--cap-add DAC_READ_SEARCH`)"
             );
         }
-        peeker::start_now();
+        peeker::start();
         let open_files = Arc::new(OpenFiles::new()?);
         let (revoker, warden) =
             (Revoker::new(node.env(), &at, open_files.clone())?, Arc::<Warden>::default());

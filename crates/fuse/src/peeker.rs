@@ -3,29 +3,36 @@
 //! It can be a mapping of a file that the caller's own FUSE server never reads. A thread that faults there can't even be
 //! killed, so its process never ends, and keeps its descriptors and memory. The peeker has nothing that anybody waits for.
 //!
-//! It is nobody's child, and exits with the node. Each of the node's threads has its own
-//! connection, so one that is held up holds up no other, and [`crate::outside::call`] makes no difference. All of this blocks.
+//! It is nobody's child, and has no address. The node passes it a connection for each access that is under way, so one that is
+//! held up holds up no other. It exits once no more can come. All of this blocks.
 
-use std::cell::Cell;
 use std::fs::File;
-use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read, Write};
-use std::os::fd::{AsRawFd, FromRawFd};
-use std::os::linux::net::SocketAddrExt;
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 
 use nix::errno::Errno;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::net::sockopt::socket_peercred;
-use rustix::process::{Pid, PidfdFlags, geteuid, getppid, pidfd_open};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
 
-/// Of the peeker's socket, once one has been started.
-static NAME: Mutex<Option<String>> = Mutex::new(None);
+use crate::{apart, outside};
+
+/// Each has a thread in the peeker.
+const MOST_IDLE: usize = 4;
+
+/// Over which connections are passed.
+static LINE: Mutex<Option<UnixStream>> = Mutex::new(None);
+static IDLE: Mutex<Vec<UnixStream>> = Mutex::new(Vec::new());
+/// Starts threads for those that are in an [`outside::call`], and so have none of these descriptors.
+static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new();
 
 /// It is sent as four words, and then the bytes if it writes. The answer is an error's number or 0, and then the bytes if it has read.
 #[derive(Clone, Copy)]
@@ -36,29 +43,46 @@ struct Access {
     writes: bool,
 }
 
+/// Comes before any access.
+pub fn start() {
+    DEPUTY.get_or_init(|| {
+        let (deputy, jobs) = mpsc::channel();
+        let start_each = move || jobs.into_iter().for_each(|job| _ = std::thread::Builder::new().spawn(job));
+        let _ = std::thread::Builder::new().name("peeker".into()).spawn(start_each);
+        deputy
+    });
+    IDLE.lock().extend(connect());
+}
+
 pub fn read(thread: u32, address: u64, len: usize) -> Result<Vec<u8>, Errno> {
-    let mut bytes = vec![0; len];
-    Access { thread, address, len, writes: false }.have_made(&mut bytes).map(|()| bytes)
+    Access { thread, address, len, writes: false }.have_made(vec![0; len])
 }
 
 /// As a store would, and so only where the thread could.
 pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
-    Access { thread, address, len: bytes.len(), writes: true }.have_made(&mut bytes.to_vec())
+    Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
 }
 
 impl Access {
-    fn have_made(self, bytes: &mut [u8]) -> Result<(), Errno> {
-        thread_local!(static CONNECTION: Cell<Option<UnixStream>> = const { Cell::new(None) });
-        // A second time, in case the peeker has been killed.
-        for _ in 0..2 {
-            let Ok(mut stream) = CONNECTION.take().map_or_else(connect, Ok) else { break };
-            if let Ok(outcome) = self.ask(&mut stream, bytes) {
-                CONNECTION.set(Some(stream));
-                return outcome;
+    fn have_made(self, mut bytes: Vec<u8>) -> Result<Vec<u8>, Errno> {
+        if outside::is_calling(nix::unistd::gettid().as_raw() as u32) {
+            let (tell, told) = mpsc::channel();
+            DEPUTY.get().map(|deputy| deputy.send(Box::new(move || _ = tell.send(self.have_made(bytes)))));
+            return told.recv().unwrap_or(Err(Errno::EAGAIN));
+        }
+        // If the peeker has been killed, all that are idle lead nowhere.
+        for _ in 0..MOST_IDLE + 2 {
+            let idle = IDLE.lock().pop();
+            let Ok(mut stream) = idle.map_or_else(connect, Ok) else { break };
+            if let Ok(outcome) = self.ask(&mut stream, &mut bytes) {
+                let mut idle = IDLE.lock();
+                idle.push(stream);
+                idle.truncate(MOST_IDLE);
+                return outcome.map(|()| bytes);
             }
         }
-        // Answers depend on this, so if no process can be started we take the risk.
-        self.make(bytes)
+        // Answers depend on this, so if no process can be had we take the risk.
+        outside::call(|| self.make(&mut bytes)).unwrap_or(Err(Errno::EAGAIN)).map(|()| bytes)
     }
 
     fn ask(self, stream: &mut UnixStream, bytes: &mut [u8]) -> io::Result<Result<(), Errno>> {
@@ -89,79 +113,52 @@ impl Access {
     }
 }
 
-/// So that no call has to wait for that.
-pub fn start_now() {
-    let _ = connect();
-}
-
 fn connect() -> io::Result<UnixStream> {
-    let to = |name: &String| {
-        let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?)?;
-        // Anybody can take the name of one that has been killed.
-        if socket_peercred(&stream)?.uid == geteuid() {
-            Ok(stream)
-        } else {
-            Err(io::ErrorKind::NotFound.into())
-        }
+    let (ours, theirs) = UnixStream::pair()?;
+    let pass = |line: &UnixStream| {
+        let (files, mut space) =
+            ([theirs.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        sendmsg(line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)
     };
-    let mut name = NAME.lock();
-    name.as_ref().and_then(|name| to(name).ok()).map_or_else(|| to(name.insert(start()?)), Ok)
-}
-
-fn start() -> io::Result<String> {
-    let name = format!("shoal-peeker-{:016x}", RandomState::new().hash_one(0));
-    let mut peeker = Command::new("/proc/self/exe");
-    peeker.arg0("shoal").args(["peeker", &std::process::id().to_string(), &name]).current_dir("/");
-    peeker.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).status()?;
-    Ok(name)
-}
-
-/// The peeker's whole life. The process that calls this, which must have one thread, returns once it can be reached.
-pub fn run(node: i32, name: &str) -> io::Result<()> {
-    // SAFETY: nothing here has a descriptor yet.
-    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
-    let node = Pid::from_raw(node).ok_or(io::ErrorKind::InvalidInput)?;
-    let life = pidfd_open(node, PidfdFlags::empty())?;
-    if getppid() != Some(node) {
-        return Err(io::Error::other("only a mount can start this"));
+    let mut line = LINE.lock();
+    if line.as_ref().is_none_or(|line| pass(line).is_err()) {
+        pass(line.insert(spawn()?))?;
     }
-    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
-    // SAFETY: there is no other thread.
-    if unsafe { nix::unistd::fork() }?.is_parent() {
+    Ok(ours)
+}
+
+fn spawn() -> io::Result<UnixStream> {
+    let ((ours, theirs), mut peeker) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
+    peeker.arg0("shoal").arg("peeker").current_dir("/");
+    peeker.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).status()?;
+    Ok(ours)
+}
+
+/// The peeker's whole life. The process that calls this, which must have one thread, returns at once.
+pub fn run() -> io::Result<()> {
+    // SAFETY: nothing here has a descriptor yet, and there is no other thread.
+    let forked = unsafe {
+        libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0);
+        nix::unistd::fork()?
+    };
+    if forked.is_parent() {
         return Ok(());
     }
-    std::thread::Builder::new().spawn(move || {
-        let _ = rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&life, PollFlags::IN)], None));
-        std::process::exit(0)
-    })?;
-    for stream in listener.incoming().flatten() {
-        if socket_peercred(&stream).is_ok_and(|peer| (peer.pid, peer.uid) == (node, geteuid())) {
-            let _ = serve_apart(stream);
+    loop {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let receive =
+            || recvmsg(io::stdin(), &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty());
+        if rustix::io::retry_on_intr(receive)?.bytes == 0 {
+            return Ok(());
+        }
+        if let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() {
+            // If we are killed while that thread is stuck, the node must still see the other connections close.
+            files.next().map(|stream| apart::give(stream.into(), |stream| _ = serve(stream)));
         }
     }
-    Ok(())
-}
-
-/// On a thread that has no other descriptor. If we are killed while it is stuck, the node must still see the others close.
-fn serve_apart(stream: UnixStream) -> io::Result<()> {
-    let (number, (parting, parted)) = (stream.as_raw_fd(), mpsc::channel::<()>());
-    std::thread::Builder::new().spawn(move || {
-        // SAFETY: with this flag the thread gets a table of its own first, in which nothing else owns that descriptor.
-        let own = unsafe {
-            Errno::result(libc::syscall(
-                libc::SYS_close_range,
-                number + 1,
-                u32::MAX,
-                libc::CLOSE_RANGE_UNSHARE,
-            ))?;
-            libc::syscall(libc::SYS_close_range, 0, number - 1, 0);
-            UnixStream::from_raw_fd(number)
-        };
-        drop(parting);
-        serve(own)
-    })?;
-    let _ = parted.recv();
-    Ok(())
 }
 
 fn serve(mut stream: UnixStream) -> io::Result<()> {

@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
-use crate::{callers, outside, peeker};
+use crate::{callers, peeker};
 
 /// Our own store pins its page too, for a microsecond. So it is read back, and if need be made again.
 const TRIES: u32 = 8;
@@ -49,9 +49,8 @@ impl Read {
             return Ok(());
         }
         let answer = self.parts.concat();
-        let storing = || pieces.iter().all(|piece| self.store(piece, &answer));
         // As when there is no space for a page that has to be faulted in again.
-        if outside::call(storing) == Some(true) { Ok(()) } else { Err(Error::BadBuffer) }
+        if pieces.iter().all(|piece| self.store(piece, &answer)) { Ok(()) } else { Err(Error::BadBuffer) }
     }
 
     fn pieces(&self) -> Option<Vec<Piece>> {
@@ -61,10 +60,8 @@ impl Read {
         let (buffers, offset) = match call {
             libc::SYS_read => (vec![address, count], None),
             libc::SYS_pread64 => (vec![address, count], Some(offset)),
-            libc::SYS_readv => (outside::call(vectors)??, None),
-            libc::SYS_preadv | libc::SYS_preadv2 => {
-                (outside::call(vectors)??, Some(offset).filter(|it| *it != u64::MAX))
-            }
+            libc::SYS_readv => (vectors()?, None),
+            libc::SYS_preadv | libc::SYS_preadv2 => (vectors()?, Some(offset).filter(|it| *it != u64::MAX)),
             _ => return None,
         };
         let about = callers::read(self.thread, &format!("fdinfo/{}", fd as u32)).ok()?;
@@ -93,7 +90,7 @@ impl Read {
         }
     }
 
-    /// False if the page can't be had. Only within an [`outside::call`].
+    /// False if the page can't be had.
     fn store(&self, Piece { addresses, place }: &Piece, answer: &[u8]) -> bool {
         let bytes = &answer[*place..][..(addresses.end - addresses.start) as usize];
         for _ in 0..TRIES {

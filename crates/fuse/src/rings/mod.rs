@@ -70,7 +70,12 @@ impl Rings {
         let (rings, accepting) = (self.clone(), listener.clone());
         std::thread::Builder::new().name("rings".into()).spawn(move || {
             for stream in accepting.incoming() {
-                match stream.and_then(|stream| rings.admit(stream)) {
+                let admit = |stream: UnixStream| {
+                    let outcome = stream.try_clone().and_then(|stream| rings.admit(stream));
+                    crate::apart::discard(stream);
+                    outcome
+                };
+                match stream.and_then(admit) {
                     Err(_) if rings.listener.lock().is_none() => return,
                     Err(error) => debug!(%error, "a program got no ring"),
                     Ok(()) => {}
