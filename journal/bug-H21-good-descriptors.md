@@ -20,4 +20,5 @@ Now a placeholder is itself a directory, which no user can close or remove (`fus
 so a call that goes past the library still fails. The search for a directory is gone, and the node no longer tells programs where it is mounted.
 A second descriptor for such a directory would have done too, at two more requests for each file.
 
-**What remains.** Swapping takes a free number. In a process that has used up a limit of over 16,384 descriptors and can't raise it, another thread can take the one that we free. The call then fails, until some descriptor is closed.
+**What remains.** Swapping takes a free number. In a process that has used up a limit of over 16,384 descriptors and can't raise it, another thread can take the one that we free. The call then fails, until some descriptor is closed (`run-with-no-number-left`, expected to fail).
+No call puts a file at a number that is taken, unless it already has another. Standing aside in every threaded program whose limit is at its maximum would mend that case, and end `shoal run` for most in containers. That wasn't tried.
