@@ -6,9 +6,17 @@
 
 **Fix.** For AIO the node reads the flags of what is being submitted from the caller's memory. If none has `RWF_NOAPPEND`, it appends as before. For `io_uring` it looks for the write's entry in the program's rings, and knows it by its data (`fuse/submissions.rs`). It appends if it finds that, and no entry with the flag that could lead to this offset. Otherwise it sets the kernel right and refuses with `EAGAIN`. Made again, an append has the true end in it, and the other write gets `EOPNOTSUPP`.
 
-**What is left.** A caller whose call can't be seen at all, as from another process namespace, still appends. Refusing there would fail the plain `write` of every shared log in a container, each time that another node had appended. The trial `hidden-noappend` shows it.
+A caller whose call can't be seen at all, as from another process namespace, can't be refused: that would fail the plain `write` of every shared log in a container.
+Instead its kernel is kept from having a former end (`fuse/former_ends.rs`). It follows the file, and takes the inode's lock before it answers a notice of a larger size. A write at a smaller offset is then no append, and gets `EOPNOTSUPP`.
 
-**Test.** `posix::ends::an_asynchronous_write_that_must_not_append_never_does`, which was a case in `limits.py`. The trials `append-by-io-uring` and `shared-log-by-io-uring`.
+**What is left.** Such a caller's write that another node's append overtakes: the trial `hidden-noappend-in-a-race`. **No daemon can get that right.** Let two nodes each have a write at the file's end, on a descriptor with `O_APPEND`.
+The one that goes second must append if it is plain, and overwrite if it has the flag, and its request is the same either way. Only refusing it is safe for both, and then no two such programs could share a log.
+
+By reading, an end also stays in doubt if it was cut off, if a call of that node's held the inode's lock during the notice, or if the descriptor was opened in sight or got `O_APPEND` later. Those weren't tried.
+
+**Test.** `posix::ends::an_asynchronous_write_that_must_not_append_never_does`, which was a case in `limits.py`. The trials `append-by-io-uring`, `shared-log-by-io-uring`, `hidden-noappend` and `hidden-shared-log`.
 
 **Cost.** At first every append through `io_uring` that followed another node's got `EAGAIN`, as an independent check found. Now only one whose entry is gone does: the trial `append-by-a-reused-entry`.
 Its flags are then in the kernel alone, and to guess would put data in the wrong place.
+
+On a user's mount, and for callers outside the node's process namespace, a descriptor that only appends now slows other nodes' appends as a reader does.

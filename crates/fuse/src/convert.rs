@@ -97,3 +97,27 @@ pub fn existing(flags: XattrFlags) -> Existing {
 pub fn whence(whence: fuser::Whence) -> Whence {
     if whence == fuser::Whence::Data { Whence::Data } else { Whence::Hole }
 }
+
+/// A regular file that nobody may use.
+pub fn unknown_file(ino: Ino) -> FileAttr {
+    let [atime, mtime, ctime, crtime] = [std::time::UNIX_EPOCH; 4];
+    let (size, blocks, perm, uid, gid, rdev, blksize, flags) = Default::default();
+    let (ino, kind, nlink) = (INodeNo(ino.0), fuser::FileType::RegularFile, 1);
+    FileAttr {
+        ino,
+        size,
+        blocks,
+        atime,
+        mtime,
+        ctime,
+        crtime,
+        kind,
+        perm,
+        nlink,
+        uid,
+        gid,
+        rdev,
+        blksize,
+        flags,
+    }
+}

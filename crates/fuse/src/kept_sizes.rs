@@ -8,6 +8,7 @@
 //! A size is struck off only by these facts about Linux's `fs/fuse`:
 //!
 //! - Writes, truncations and other changes of a file hold its inode's lock, so they reach us one at a time.
+//!   An append reads the size under that lock.
 //! - One that ends at an offset raises the size to that at least. A `SETATTR` sets it to our answer.
 //! - Either of those, and any revocation, makes the kernel disregard the answers to requests that began earlier.
 //!   The exceptions are `LINK`, which holds the inode's lock too, and `CREATE`, which we list apart.
@@ -61,6 +62,8 @@ struct File {
     /// Handles that can write, and how many there have ever been.
     writers: u32,
     opens: u32,
+    /// How many sizes have been sent in answers.
+    offers: u64,
 }
 
 /// Of the regular files that the kernel has.
@@ -114,7 +117,25 @@ impl KeptSizes {
 
     /// The kernel is about to be sent this size, and may or may not take it in.
     pub fn offer(&self, ino: Ino, size: u64) {
-        self.0.lock().entry(ino).or_default().sizes.add((size, size));
+        let files = &mut *self.0.lock();
+        let file = files.entry(ino).or_default();
+        file.sizes.add((size, size));
+        file.offers += 1;
+    }
+
+    pub fn offers(&self, ino: Ino) -> u64 {
+        self.0.lock().get(&ino).map_or(0, |file| file.offers)
+    }
+
+    /// After so many `offers` the kernel was forced to `floor`, and since then we have had the inode's lock.
+    /// Only a later offer could have lowered its size again.
+    pub fn strike_below(&self, ino: Ino, floor: u64, offers: u64) {
+        self.change(ino, |file| {
+            if file.offers == offers {
+                file.created.iter_mut().for_each(|(_, size)| *size = floor.max(*size));
+                std::mem::take(&mut file.sizes).raised_to(floor).for_each(|sizes| file.sizes.add(sizes))
+            }
+        });
     }
 
     /// The same, for a size that the kernel can't disregard. It may land until the result is dropped.

@@ -20,6 +20,7 @@ mod convert;
 mod copiers;
 mod credentials;
 mod entrance;
+mod former_ends;
 mod fusermount;
 mod held;
 mod hurry;

@@ -152,18 +152,18 @@ pub fn look_at(entrance: &Entrance, inos: &[Ino]) -> bool {
 /// The same, at a moment when no write to the file is under way. Setting a time waits for that, and
 /// the mount knows not to set it.
 pub fn look_between_writes(entrance: &Entrance, ino: Ino) {
-    as_looker(entrance, &[ino], set_no_time);
+    as_looker(entrance, &[ino], |file| _ = set_no_time(file));
 }
 
 /// The same, for a file that `open` finds a way to. Only within a [`call`].
 pub fn look_between_writes_of(open: impl FnOnce() -> Option<OwnedFd>) {
-    as_only_looking(|| open().inspect(set_no_time).is_some());
+    as_only_looking(|| open().map(|file| set_no_time(&file)).is_some());
 }
 
-fn set_no_time(file: &OwnedFd) {
+pub fn set_no_time(file: &OwnedFd) -> Result<(), Errno> {
     let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
     let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
-    let _ = utimensat(file, "", &times, AtFlags::EMPTY_PATH);
+    utimensat(file, "", &times, AtFlags::EMPTY_PATH)
 }
 
 /// With `dir` for a working directory. Unlike opening it for reading, that takes no `OPENDIR`. Only within a [`call`].

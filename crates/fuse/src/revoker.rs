@@ -21,6 +21,7 @@ use shoal_format::limits::MAX_FILE_SIZE;
 use shoal_node::{Cached, OuterCache, Revocation};
 
 use crate::entrance::Entrance;
+use crate::former_ends::FormerEnds;
 use crate::kept_sizes::KeptSizes;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
@@ -40,6 +41,7 @@ pub struct Revoker {
     env: Env,
     pub entrance: Arc<Entrance>,
     pub kept_sizes: Arc<KeptSizes>,
+    pub former_ends: Arc<FormerEnds>,
     pub open_files: Arc<OpenFiles>,
     pub seekers: Arc<Seekers>,
     pub setters: Arc<Setters>,
@@ -59,6 +61,7 @@ impl Revoker {
         Ok(Self {
             env: env.clone(),
             kept_sizes: Arc::default(),
+            former_ends: Arc::default(),
             seekers: Arc::new(Seekers::new(entrance.clone())),
             setters: Arc::new(Setters::new(open_files.clone(), entrance.clone())?),
             entrance,
@@ -221,7 +224,13 @@ impl OuterCache for Revoker {
         let revoker = self.clone();
         let raising = async move {
             revoker.seekers.before_raising(&revoker.env, ino, size).await;
-            revoker.push_size(ino, size).await;
+            let (kept, entrance) = (revoker.kept_sizes.clone(), revoker.entrance.clone());
+            // In this order. The kernel will disregard the answers that have been offered, but for a setter's.
+            let (offers, has_setter) = (kept.offers(ino), revoker.setters.has(ino));
+            if revoker.push_size(ino, size).await && !has_setter {
+                let target = Target { ino, entrance, thread: 0 };
+                revoker.former_ends.strike_off(&revoker.env, kept, target, size, offers).await;
+            }
         };
         raising.boxed()
     }

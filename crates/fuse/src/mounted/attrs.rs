@@ -32,7 +32,7 @@ impl Mounted {
     /// about the file has changed meanwhile. So unless it can have no other size, it is first seen to take the true one in.
     /// The [`Seek`] must be kept until the answer has been sent.
     pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek)> {
-        self.resizers.lock_was_taken(ino);
+        let _request = self.under_lock(ino);
         // The warden's lapses, from before the size was seen to be in.
         let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
         loop {
@@ -63,7 +63,7 @@ impl Mounted {
         by: Option<FileHandle>,
     ) -> Result<Attr> {
         let _locked = self.locked(ino);
-        self.resizers.lock_was_taken(ino);
+        let _request = self.under_lock(ino);
         if outside::is_looking(asker.thread) {
             self.revoker.seekers.lock_was_taken(ino);
             // Its caller holds appends back until the next lease (`appenders`).

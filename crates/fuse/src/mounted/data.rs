@@ -82,7 +82,7 @@ impl Mounted {
             self.held.write_back(&self.node, ino, offset, data).await?;
             return Box::pin(self.commit_pages_if_due(ino, end)).await;
         }
-        self.resizers.lock_was_taken(ino);
+        let _request = self.under_lock(ino);
         if asker.thread == 0 {
             self.revoker.seekers.lock_was_taken(ino);
         }
@@ -153,7 +153,7 @@ impl Mounted {
         len: u64,
         by: FileHandle,
     ) -> Result<(u64, Copying, Option<Resizer>)> {
-        self.resizers.lock_was_taken(to.0);
+        let _request = self.under_lock(to.0);
         let copying = self.copiers.begin(to.0, asker.thread);
         // We couldn't wait for a thread that we can't see.
         let may_be_mapped = asker.thread == 0 || self.node.is_writable(to.0);
@@ -178,7 +178,7 @@ impl Mounted {
         how: FallocateFlags,
         by: FileHandle,
     ) -> Result<Option<Resizer>> {
-        self.resizers.lock_was_taken(ino);
+        let _request = self.under_lock(ino);
         let drop_privileges = !asker.keeps_privileges();
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             self.node

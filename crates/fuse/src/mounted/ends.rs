@@ -18,6 +18,7 @@ use shoal_format::Ino;
 use shoal_node::{Attr, Error, Node, Place, Result, Written};
 
 use super::Mounted;
+use crate::former_ends::UnderLock;
 use crate::kept_sizes::Found;
 use crate::open_files::ENDLESS;
 use crate::owners::Asker;
@@ -158,6 +159,12 @@ impl Mounted {
         }
         self.node.env().spawn_blocking(Box::new(move || target.look_between_writes()));
         Err(fail)
+    }
+
+    /// Comes first in a request whose caller holds the inode's lock. The result must be kept while it may wait.
+    pub(super) fn under_lock(&self, ino: Ino) -> Option<UnderLock<'_>> {
+        self.resizers.lock_was_taken(ino);
+        self.revoker.former_ends.under_lock(ino)
     }
 
     /// True from a sixteenth of a lease before it closes.

@@ -8,6 +8,7 @@ use shoal_node::{Attr, Error, New, Result, SetAttr, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
+use crate::former_ends;
 use crate::listing::Listing;
 use crate::owners::Asker;
 use crate::rings::is_ticket;
@@ -19,6 +20,8 @@ const APPENDS: u64 = 1 << 62;
 const READS: u64 = 1 << 61;
 const WRITES: u64 = 1 << 60;
 const RUNS: u64 = 1 << 59;
+/// In a handle: it appends, and we may not see its calls (`former_ends`).
+const MAY_HIDE: u64 = 1 << 58;
 /// Among the flags of an `open` that the kernel makes in order to run a program.
 const FOR_RUNNING: i32 = 0x20;
 /// In a handle: its `open` left the file's pages alone. They are up to date, and a direct read may have them pinned.
@@ -50,12 +53,13 @@ impl Mounted {
     }
 
     /// Also says whether this is the moment to find out what size the kernel has.
-    pub(super) fn new_handle(&self, uid: u32, ino: Ino, flags: i32) -> (FileHandle, bool) {
+    pub(super) fn new_handle(&self, uid: u32, thread: u32, ino: Ino, flags: i32) -> (FileHandle, bool) {
         let mode = flags & libc::O_ACCMODE;
         let bits = [
             // `O_SYNC` includes this bit.
             (SYNCS, flags & libc::O_DSYNC != 0),
             (APPENDS, flags & libc::O_APPEND != 0),
+            (MAY_HIDE, flags & libc::O_APPEND != 0 && former_ends::may_hide(thread)),
             (READS, mode != libc::O_WRONLY),
             (WRITES, mode != libc::O_RDONLY),
             (RUNS, flags & FOR_RUNNING != 0),
@@ -67,7 +71,9 @@ impl Mounted {
             self.revoker.open_files.add_appender(ino);
         }
         use_of(handle).inspect(|how| self.node.add_use(ino, *how));
-        if appends && !reads {
+        if has(handle, MAY_HIDE) {
+            self.revoker.former_ends.add_handle(ino);
+        } else if appends && !reads {
             self.node.add_appender(ino);
         }
         if reads && writes {
@@ -77,7 +83,7 @@ impl Mounted {
             self.revoker.setters.add_reader(ino);
         }
         self.shares.add(uid, reads.then_some(ino), handle.0);
-        (handle, writes && self.kept_sizes.add_writer(ino) && !appends)
+        (handle, writes && self.kept_sizes.add_writer(ino) && (!appends || has(handle, MAY_HIDE)))
     }
 
     /// Comes before an `open` has done anything. A file that it will make has no number yet.
@@ -99,7 +105,7 @@ impl Mounted {
         let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
-        let (FileHandle(handle), needs_recount) = self.new_handle(account, ino, flags);
+        let (FileHandle(handle), needs_recount) = self.new_handle(account, asker.thread, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
@@ -131,7 +137,9 @@ impl Mounted {
             self.revoker.open_files.remove_appender(ino);
         }
         use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
-        if appends && !reads {
+        if has(handle, MAY_HIDE) {
+            self.revoker.former_ends.remove_handle(ino);
+        } else if appends && !reads {
             self.node.remove_appender(ino);
         }
         if reads && writes {

@@ -56,9 +56,18 @@ impl Mounted {
         reply.entry(NO_TIME, shown, GENERATION);
     }
 
+    /// For a probe, which can't wait for the file's attributes (`former_ends`). The kernel is made to disregard these.
+    pub fn entry_for_probe(&self, reply: ReplyEntry, ino: Ino) {
+        if !self.node.find_open(ino) {
+            return reply.error(Errno::ENOENT);
+        }
+        self.revoker.drop_attributes(ino);
+        reply.entry(NO_TIME, &convert::unknown_file(ino), GENERATION);
+    }
+
     /// No other node can change such a file yet.
     pub fn created_unnamed(&self, reply: ReplyCreate, account: u32, attr: &Attr, flags: i32) {
-        let (handle, _) = self.new_handle(account, attr.ino, flags);
+        let (handle, _) = self.new_handle(account, 0, attr.ino, flags);
         self.created_as(reply, attr, &convert::attr(attr), (handle, flags));
     }
 

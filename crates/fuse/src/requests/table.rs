@@ -21,12 +21,13 @@ use shoal_node::{Attr, New};
 
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
+use crate::former_ends::is_probing;
 use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
 use crate::setters::{Proof, Setter};
-use crate::{control, locks};
+use crate::{control, locks, reach};
 
 /// Verifying more than this would hold up recalls.
 const SMALL_IO: usize = 32 << 10;
@@ -77,6 +78,9 @@ impl Filesystem for Requests {
         if blank::is_name(name) && !is_ticket(ino(dir)) {
             return blank::send_entry(reply, dir);
         }
+        if let Some(file) = reach::by_private_name(request.pid(), name.as_bytes()).filter(|_| is_probing(request.pid())) {
+            return self.mounted.entry_for_probe(reply, file);
+        }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         answer!(self, reply, |fs| unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await,
             |attr| fs.entry(reply, dir, &name, &attr));
@@ -112,6 +116,9 @@ impl Filesystem for Requests {
         reply: ReplyAttr,
     ) {
         if blank::is(file) {
+            return reply.error(Errno::EPERM);
+        }
+        if is_probing(request.pid()) {
             return reply.error(Errno::EPERM);
         }
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));

@@ -136,6 +136,11 @@ impl Node {
         finding.await
     }
 
+    /// Counts a lookup of a file that is open, and takes no lock. False if it isn't.
+    pub fn find_open(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.opens.contains_key(&ino).then(|| state.count_lookup(ino)).is_some())
+    }
+
     pub async fn parent(&self, dir: Ino) -> Result<Ino> {
         self.core.transact(Effect::Reads, |txn| Ok(File::load_dir(txn, dir, Intent::Pass)?.parent)).await
     }
