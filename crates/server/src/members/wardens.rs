@@ -167,7 +167,7 @@ impl Members {
     async fn ask_warden(&self, who: Incarnation, line: &Arc<Line>, outbox: &Outbox, delivery: Delivery) {
         // A machine that has gone is known to be so before its node is missed.
         let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
-        let (mut last_sent, mut warned) = (env.now(), 0);
+        let (mut last_sent, mut asked, mut warned) = (env.now(), (0, env.now()), 0);
         while self.wardens.lines.lock().get(&who).is_some_and(|latest| Arc::ptr_eq(latest, line)) {
             let Some((heard, lease_ends, question)) = self.with_roster(|roster| {
                 let seat = roster.seats.get(&who)?;
@@ -193,9 +193,12 @@ impl Members {
                 outbox.send(&if now < lease_ends { ToWarden::Probe } else { ToWarden::Ask(question) });
                 last_sent = now;
             }
+            if question != asked.0 || now < lease_ends {
+                asked = (question, now);
+            }
             if is_delivered
                 && is_owed
-                && now - lease_ends > patience / 2
+                && now - asked.1 > patience / 2
                 && std::mem::replace(&mut warned, question) != question
             {
                 warn!(
