@@ -43,6 +43,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - **Format 8 to 9, protocol 10 to 11.** The records `Away` and `StillAway` and the message `Returned` replace the lists of open files (L28).
   An inode's mode has one more bit, for a file that was executable (W19).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
+- **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
 - **Settings and files.** `kernel_cache_time` is gone and `backlog_state_bytes` is new. A server needs a writable `--state-dir`. `D/seen` and `D/lock` are new, and `cluster.toml` has one more optional field.

@@ -134,6 +134,8 @@ pub enum Mark {
     VolumeFull,
     /// A node gave back what it had of the reserve.
     ReserveReturned,
+    /// A compaction freed the part of a segment that it had read.
+    SegmentCut,
     DoubleFreeRefused,
     /// A merge or compaction didn't balance, and was not published. Always a bug or damage.
     Unbalanced,

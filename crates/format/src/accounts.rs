@@ -166,6 +166,7 @@ impl Accounts {
             Record::Committed { by, commit } => self.commit(*by, commit)?,
             Record::Merged { space, .. }
             | Record::Compacted { space, .. }
+            | Record::SegmentCut { space, .. }
             | Record::Reindexed { space, .. } => self.turn_over(space)?,
             Record::Settled(settlement) => self.settle(settlement)?,
             Record::CheckpointGrown { area, space } => {

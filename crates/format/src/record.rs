@@ -141,6 +141,12 @@ pub enum Record {
         who: Incarnation,
         at: SocketAddr,
     },
+    /// The segment with this root, which a compaction is reading, gives up leaves that have been passed.
+    SegmentCut {
+        root: Ptr,
+        segment: Segment,
+        space: Turnover,
+    },
 }
 
 impl Record {
@@ -152,6 +158,7 @@ impl Record {
             Record::Merged { space, .. }
             | Record::Compacted { space, .. }
             | Record::Reindexed { space, .. }
+            | Record::SegmentCut { space, .. }
             | Record::CheckpointGrown { space, .. }
             | Record::CheckpointResized { space, .. }
             | Record::Settled(Settlement { space, .. }) => Some(&space.freed),

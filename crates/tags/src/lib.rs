@@ -9,6 +9,7 @@
 
 mod clause;
 mod compact;
+mod cut;
 mod lists;
 mod matches;
 mod scout;
@@ -20,6 +21,7 @@ mod write;
 
 pub use clause::Clause;
 pub use compact::{ENTRY_BYTES, compact_slice};
+pub use cut::cut_front;
 pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};
 pub use terms::{Piece, Terms, is_wide};

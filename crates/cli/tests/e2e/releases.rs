@@ -120,3 +120,21 @@ fn read_and_change(archive: &Path) {
     let versions = scratch.ok("for d in disk?; do od -An -tu4 -N4 -j2097160 $d/chunk-0000; done | sort -u");
     assert_eq!(versions.trim(), FORMAT_VERSION.to_string());
 }
+
+/// That build filled it with 879 files of eight long tags, and then with `ballast`. `shoal compact` took the reserve and
+/// stopped half way through segments of megabytes, and nothing could be deleted.
+#[test]
+fn a_volume_that_format_7_left_stuck_is_emptied_and_filled_again() {
+    let scratch = Scratch::new();
+    scratch.ok(&format!("tar -xf {VOLUMES}/7-stuck.tar.xz; mkdir mnt"));
+    let (_store, address) = scratch.store("disk0", "64MiB", "--no-tls");
+    let flags = format!("--no-tls --store {address}");
+    let mut server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
+    let mut node = scratch.daemon("node", &format!("mount mnt {flags}"));
+    // The large file stays, since deleting it would make the rest easy.
+    scratch.ok("rm mnt/*[1-9]; sync mnt");
+    assert_eq!(scratch.ok("shoal search mnt 'k7=*' | sort"), scratch.ok("cd mnt; ls -d *0 | sort"));
+    scratch.ok("rm mnt/*; sync mnt; head -c 36M /dev/zero > mnt/again; sync mnt/again");
+    assert!(node.stop() && server.stop());
+    scratch.ok(&format!("shoal check {flags}"));
+}

@@ -134,6 +134,7 @@ impl Catalog {
                 return Ok(Some(effect));
             }
             Record::Compacted { slice, space } => self.judge_slice(slice, space)?,
+            Record::SegmentCut { root, segment, space } => self.judge_cut(*root, segment, space)?,
             Record::Reindexed { segments, space } => {
                 require!(self.frozen().next().is_some(), "no sorted file is frozen");
                 let frozen = space_of(self.frozen().flat_map(SortedFile::segments));
@@ -154,6 +155,10 @@ impl Catalog {
             Record::Committed { commit, .. } => self.commit(commit),
             Record::Merged { .. } => self.take_effect(effect.expect("a merge has an effect")),
             Record::Compacted { slice, .. } => self.compact(slice),
+            Record::SegmentCut { root, segment, .. } => {
+                let mut inputs = self.files.iter_mut().flat_map(|file| &mut file.inputs).flatten();
+                *inputs.find(|old| old.part.root == *root).expect("it was judged") = segment.clone();
+            }
             Record::IndexFrozen { through } => {
                 let files = self.files.iter_mut().take_while(|file| file.last <= *through);
                 files.for_each(|file| file.tier = SortedFile::FROZEN);
@@ -248,6 +253,22 @@ impl Catalog {
         let passed = space_of(inputs.into_iter().filter(|input| is_before_resume(input)));
         require!(space.freed == passed, "a slice frees something other than the inputs that it has read");
         require!(space.used == space_of(output), "a slice isn't in the space that it takes");
+        Ok(())
+    }
+
+    fn judge_cut(&self, root: Ptr, new: &Segment, space: &Turnover) -> Result<(), Refusal> {
+        let files = self.files.iter().filter(|file| file.tier != SortedFile::FROZEN);
+        let old = files.flat_map(|file| &file.inputs).flatten().find(|old| old.part.root == root);
+        let old = old.ok_or_else(|| Refusal("a cut is of no compaction's input".into()))?;
+        require!(new.part == Part { root: new.part.root, ..old.part.clone() }, "a cut changes what counts");
+        let mut left = old.space.clone();
+        require!(space.freed.iter().all(|extent| left.contains(extent)), "a cut frees another's space");
+        left.remove_all(&space.freed);
+        left.insert_all(&space.used);
+        require!(
+            left == new.space && left.contains(new.part.root.extent()),
+            "a cut isn't in the space that it takes"
+        );
         Ok(())
     }
 

@@ -19,9 +19,10 @@ use shoal_format::catalog::{Catalog, SortedFile};
 use tracing::error;
 
 use super::Compactor;
+use super::cuts::make_room;
 use super::slices::{Job, compact};
 use crate::backlog::{self, Load, most_inputs};
-use crate::journal::overlap;
+use crate::journal::overlap_if_cut;
 use crate::pace::{Work, look_interval};
 use crate::space::Need;
 
@@ -32,7 +33,7 @@ const STRETCH: Duration = Duration::from_secs(1);
 pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
     let env = &compactor.tools.env;
     let mut settings = compactor.tools.settings.clone();
-    let mut has_worked = false;
+    let (mut has_worked, mut lacked_space) = (false, false);
     loop {
         compactor.compacted.when(|| tier == 0 || !due_jobs(&compactor, tier).is_empty()).await;
         let working = compactor.reindexer.compactions.read().await;
@@ -57,7 +58,16 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
             let load = Load { count: segments().count() as u64, size: segments().map(|s| s.entries).sum() };
             compactor.tools.backlog.begin_step(newest.last, load);
         }
-        let outcome = compact(&compactor, &jobs, &settings, STRETCH).await;
+        let outcome = match make_room(&compactor, &jobs, lacked_space).await {
+            Ok(false) => compact(&compactor, &jobs, &settings, STRETCH).await,
+            // The jobs are out of date.
+            Ok(true) => {
+                lacked_space = false;
+                continue;
+            }
+            Err(error) => Err(error),
+        };
+        lacked_space = outcome == Err(Error::NoSpace);
         if let Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) = outcome {
             compactor.reindexer.report_damage();
         }
@@ -96,7 +106,7 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
         let budget = compactor.tools.allocator.budget();
         let mut spare = Some(budget.spare(Need::Compacting));
         let fits = |chunk: &&SortedFile| {
-            spare = spare.and_then(|spare| spare.checked_sub(overlap(chunk.bodies())));
+            spare = spare.and_then(|spare| spare.checked_sub(overlap_if_cut(chunk.bodies())));
             spare.is_some()
         };
         let chunks = of_tier(catalog, 0).take_while(fits);

@@ -1,8 +1,9 @@
-//! Compacts the tag index. [`lanes`] says when and which files, and [`slices`] carries that out. [`purge`] merges all
+//! Compacts the tag index. [`lanes`] says when and which files, and [`slices`] carries that out, with [`cuts`] if it lacks space. [`purge`] merges all
 //! files into one, and [`reindex`] replaces a damaged index.
 //!
 //! Invariant: while a purge begins or the index is frozen, no lane is at work.
 
+mod cuts;
 mod lanes;
 mod purge;
 mod reindex;

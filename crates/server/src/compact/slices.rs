@@ -24,7 +24,7 @@ use shoal_format::{CommitNo, ExtentSet, Settings};
 use shoal_tags::ENTRY_BYTES;
 
 use super::{Compactor, Tools};
-use crate::journal::overlap;
+use crate::journal::overlap_if_cut;
 use crate::pace::{Work, keep_to};
 use crate::space::{Budget, Loan, Need};
 use crate::workers::{Done, Receipt};
@@ -61,10 +61,10 @@ impl Job {
         Job { first, last, inputs: file.inputs.clone(), begun: true }
     }
 
-    /// The most space that it holds beyond what its inputs take.
+    /// The space that it can't do without, beyond what its inputs take.
     pub fn space_needed(&self, budget: &Budget) -> u64 {
         let all: u64 = self.inputs.iter().flatten().map(|segment| segment.space.bytes()).sum();
-        all.min(overlap(&self.inputs) + budget.segment_bytes())
+        all.min(overlap_if_cut(&self.inputs) + budget.segment_bytes().min(budget.reserve() / 16))
     }
 
     /// Moves on past a slice, as the catalog will when that is published.

@@ -26,7 +26,7 @@ use shoal_format::state::State;
 
 pub use self::notes::Notes;
 use self::sizes::Scales;
-pub use self::sizes::{Sizes, overlap};
+pub use self::sizes::{Sizes, overlap_if_cut};
 pub use self::write::{Witness, Writer, write_batches};
 
 pub struct Journal {

@@ -16,6 +16,8 @@ const MEMBER_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 96;
 const AWAY_BYTES: u64 = 32;
 const WARDEN_BYTES: u64 = 32;
+/// What a cut may leave of the part of a segment that has been read: a leaf, and the pages above it.
+const UNCUT_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Sizes {
@@ -28,6 +30,8 @@ pub struct Sizes {
     pub middle: u64,
     /// The sum of [`overlap`] over the whole index.
     pub index: u64,
+    /// Likewise of [`overlap_if_cut`].
+    pub index_if_cut: u64,
     pub checkpoint_areas: [u64; 2],
     pub volume: u64,
     pub free: u64,
@@ -39,6 +43,11 @@ pub struct Sizes {
 /// The most by which a compaction of `inputs` holds their entries twice. It frees a segment only once it has read all of it.
 pub fn overlap<'a>(inputs: impl IntoIterator<Item = &'a Body>) -> u64 {
     inputs.into_iter().filter_map(|body| body.iter().map(|segment| segment.space.bytes()).max()).sum()
+}
+
+/// The same, if it takes the trouble to cut off what it has read.
+pub fn overlap_if_cut<'a>(inputs: impl IntoIterator<Item = &'a Body>) -> u64 {
+    inputs.into_iter().map(|body| overlap([body]).min(UNCUT_BYTES)).sum()
 }
 
 #[derive(Default)]
@@ -53,6 +62,7 @@ pub struct Scales {
     middle: u64,
     has_spared_leaves: bool,
     index: u64,
+    index_if_cut: u64,
 }
 
 impl Scales {
@@ -75,8 +85,11 @@ impl Scales {
                 catalog.files.back().filter(|_| commit.chunk.is_some()).inspect(|file| self.add_file(file));
             }
             Record::Merged { .. } => self.weigh_main_tree(catalog),
-            Record::Compacted { .. } | Record::IndexFrozen { .. } | Record::Reindexed { .. } => {
-                (self.file_bytes, self.index) = (0, 0);
+            Record::Compacted { .. }
+            | Record::SegmentCut { .. }
+            | Record::IndexFrozen { .. }
+            | Record::Reindexed { .. } => {
+                (self.file_bytes, self.index, self.index_if_cut) = (0, 0, 0);
                 catalog.files.iter().for_each(|file| self.add_file(file));
             }
             _ => {}
@@ -102,7 +115,10 @@ impl Scales {
                 + EXTENT_BYTES * space.len() as u64
         };
         self.file_bytes += file.segments().map(size).sum::<u64>();
-        self.index += if file.tier == SortedFile::FROZEN { 0 } else { overlap(file.bodies()) };
+        if file.tier != SortedFile::FROZEN {
+            self.index += overlap(file.bodies());
+            self.index_if_cut += overlap_if_cut(file.bodies());
+        }
     }
 
     pub fn read(&self, State { accounts, catalog, away, wardens, .. }: &State) -> Sizes {
@@ -124,6 +140,7 @@ impl Scales {
             unmerged: catalog.unmerged_bytes,
             middle: self.middle,
             index: self.index,
+            index_if_cut: self.index_if_cut,
             checkpoint_areas: [one.bytes(), other.bytes()],
             volume: accounts.extent.bytes(),
             free: accounts.free_bytes(),

@@ -82,10 +82,11 @@ impl Budget {
     /// What can be taken for `need`, and leave enough for all that gives space back to it.
     pub fn spare(&self, need: Need) -> u64 {
         let owed = match need {
-            Need::Data | Need::Log | Need::Helping | Need::Deleting => self.owed(),
+            Need::Data | Need::Log | Need::Helping => self.owed(),
+            Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
             Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
             Need::Merging => self.owed_to_checkpoints(),
-            Need::Checkpoint | Need::FreeTree => 0,
+            Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
         // A volume that was filled in format 7 has kept no more than this, and only deleting can make up the rest.
         let reserve = if need == Need::DeletingLast { self.reserve_at_hand } else { self.reserve() };

@@ -149,7 +149,9 @@ impl Allocator {
         for record in records {
             match record {
                 Record::Merged { .. } => self.state.lock().merged = self.env.now(),
-                Record::Compacted { .. } => self.state.lock().compacted = self.env.now(),
+                Record::Compacted { .. } | Record::SegmentCut { .. } => {
+                    self.state.lock().compacted = self.env.now()
+                }
                 _ => {}
             }
         }
@@ -217,6 +219,10 @@ pub struct Loan {
 impl Loan {
     pub fn new(allocator: &Arc<Allocator>, need: Need) -> Self {
         Self { allocator: allocator.clone(), need, taken: Mutex::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.taken.lock().is_empty()
     }
 
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {

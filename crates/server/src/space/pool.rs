@@ -22,6 +22,8 @@ pub enum Need {
     DeletingLast,
     Merging,
     Checkpoint,
+    /// Of a compaction's input, which frees more than it takes.
+    Cutting,
     FreeTree,
 }
 
@@ -35,7 +37,7 @@ impl Need {
             Need::Compacting => (6, 4),
             Need::DeletingLast => (3, 2),
             Need::Merging => (2, 2),
-            Need::Checkpoint => (1, 0),
+            Need::Checkpoint | Need::Cutting => (1, 0),
             Need::FreeTree => (0, 0),
         }
     }

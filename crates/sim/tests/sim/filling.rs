@@ -6,7 +6,8 @@
 use futures::future::join_all;
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use shoal_node::Rename;
+use shoal_env::Mark;
+use shoal_node::{Caller, Existing, Rename};
 use shoal_server::Work;
 use shoal_sim::model::Op;
 
@@ -23,6 +24,24 @@ enum Filler {
     /// Files with long names go to and fro between directories, which makes the leader's state grow.
     Renames,
     Sectors,
+    /// Files with hundreds of long tags.
+    ManyTags,
+    LargeAttributes,
+    Links,
+}
+
+/// What makes a story worse.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Twist {
+    /// All the nodes fill it so.
+    Only(Filler),
+    /// Nobody lets merging and compaction go until all is deleted.
+    StillHeld,
+    /// It is full of tags when its index is found damaged, and there is no room for another.
+    IndexDamaged,
+    /// Its index was rebuilt while it was being filled, and so is one large segment.
+    IndexRebuilt,
+    FreeTreeDamaged,
 }
 
 #[derive(Debug)]
@@ -43,19 +62,26 @@ fn pick<T: Copy>(random: &mut impl RngExt, choices: &[T]) -> T {
 }
 
 impl Story {
-    fn draw(random: &mut impl RngExt) -> Self {
+    fn draw(random: &mut impl RngExt, twist: Option<Twist>) -> Self {
         use Filler::*;
         let kinds = [LongNames, UniqueTags, UniqueTags, Compressible, Noise, Renames, Sectors];
         let (common, is_mixed) = (pick(random, &kinds), random.random_bool(0.3));
         let nodes = 0..random.random_range(1..=4);
-        let fillers = Vec::from_iter(nodes.map(|_| if is_mixed { pick(random, &kinds) } else { common }));
+        let mut fillers = Vec::from_iter(nodes.map(|_| if is_mixed { pick(random, &kinds) } else { common }));
         let mut held =
             Vec::from_iter([Work::Merging, Work::Compacting].into_iter().filter(|_| random.random_bool(0.3)));
+        match twist {
+            Some(Twist::Only(filler)) => fillers.fill(filler),
+            Some(Twist::IndexDamaged | Twist::IndexRebuilt) => fillers.fill(UniqueTags),
+            Some(Twist::StillHeld) => held = vec![Work::Merging, Work::Compacting],
+            _ => {}
+        }
         // Or they would never fill it.
         held.extend(fillers.contains(&Renames).then_some(Work::Merging));
+        let most_ballast = if twist == Some(Twist::IndexRebuilt) { 12 } else { 40 };
         Self {
-            ballast: pick(random, &[25, 35, 40]) * MIB,
-            is_in_fragments: random.random_bool(0.25),
+            ballast: pick(random, &[25, 35, 40]).min(most_ballast) * MIB,
+            is_in_fragments: random.random_bool(0.25) && twist != Some(Twist::IndexRebuilt),
             fillers,
             held,
             adds_disk: random.random_bool(0.2),
@@ -105,6 +131,25 @@ async fn work(
             }
             Filler::Noise => node.write(ino, 0, Blob::noise(&mut random, 500)).await?,
             Filler::Sectors => node.write(ino, 0, Blob::noise(&mut random, 4096)).await?,
+            Filler::ManyTags => {
+                for key in 0..pick(&mut random, &[30, 40, 300, 2000]) {
+                    node.tag(ino, &format!("k{key}"), &letters(&mut random, 1000)).await?;
+                }
+            }
+            Filler::LargeAttributes => {
+                for key in 0..pick(&mut random, &[1, 3, 50]) {
+                    let (name, bytes) = (format!("user.{key}"), pick(&mut random, &[2000, 9000, 65536]));
+                    let value = Blob::noise(&mut random, bytes);
+                    node.call(Op::SetXattr { ino, name, value, existing: Existing::Either }).await?;
+                }
+            }
+            Filler::Links => {
+                for _ in 0..20 {
+                    let at = (pick(&mut random, dirs), letters(&mut random, 250));
+                    node.call(Op::Link { ino, at: at.clone() }).await?;
+                    names.push(at);
+                }
+            }
         }
     }
     unreachable!("the volume fills")
@@ -122,10 +167,30 @@ async fn under_failovers<T>(cluster: &Arc<Cluster>, story: &Story, work: impl Fu
     futures::future::select(Box::pin(work), Box::pin(killing)).await.factor_first().0
 }
 
-async fn fill_and_empty(cluster: &Arc<Cluster>) {
+/// Spoils a block of the index, and has a node come across it.
+async fn damage_index(cluster: &Cluster, node: &Client) {
+    while cluster.world.count(Mark::IndexFrozen) == 0 {
+        let files = state(cluster).await.catalog.files;
+        let part = &files.iter().flat_map(|file| file.segments()).last().expect("there are tags").part;
+        spoil(cluster, part.root);
+        let mut counts =
+            node.node.counts(Some(shoal_format::tag::split(&part.last.0).0), Ino::ROOT, Caller::ROOT);
+        while let Ok(Some(_)) = counts.next().await {}
+        cluster.world.sleep(SECOND).await;
+    }
+}
+
+fn spoil(cluster: &Cluster, ptr: shoal_format::Ptr) {
+    let (medium, offset) = (cluster.medium(ptr.addr.disk()), ptr.addr.offset());
+    let mut bytes = sector(&medium, offset / SECTOR * SECTOR);
+    bytes[(offset % SECTOR) as usize] = 0xa5;
+    medium.write(offset / SECTOR * SECTOR, &bytes).unwrap();
+}
+
+async fn fill_and_empty(cluster: &Arc<Cluster>, twist: Option<Twist>) {
     let (mut random, mut nodes) = (cluster.world.random(), Vec::new());
-    let story = Story::draw(&mut random);
-    tracing::warn!("{story:?}");
+    let story = Story::draw(&mut random, twist);
+    tracing::warn!("{story:?}, {twist:?}");
     for index in 0..story.fillers.len() {
         let (node, mut dirs) = (cluster.join(index).await.unwrap(), Vec::new());
         for dir in 0..100 {
@@ -148,6 +213,20 @@ async fn fill_and_empty(cluster: &Arc<Cluster>) {
         fragments::leave_single_sectors(cluster, first).await;
     }
 
+    if twist == Some(Twist::IndexRebuilt) {
+        let (node, dirs, names) = &mut nodes[0];
+        for number in 0..3000 {
+            let (dir, name) = (pick(&mut random, dirs), format!("early{number}"));
+            let ino = node.create(dir, &name, FileType::Regular).await.unwrap();
+            node.tag(ino, "k0", &letters(&mut random, 1000)).await.unwrap();
+            names.push((dir, name));
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        damage_index(cluster, node).await;
+        cluster.until("rebuilt", |_| cluster.world.count(Mark::IndexRebuilt) > 0).await;
+    }
+
     story.held.iter().for_each(|work| cluster.hold(*work, true));
     cluster.judge.model.lock().may_be_full = true;
     let fillers = nodes.iter_mut().zip(&story.fillers).map(|((node, dirs, names), filler)| async {
@@ -156,7 +235,17 @@ async fn fill_and_empty(cluster: &Arc<Cluster>) {
     });
     under_failovers(cluster, &story, join_all(fillers)).await;
     cluster.judge.model.lock().may_be_full = false;
-    story.held.iter().for_each(|work| cluster.hold(*work, false));
+    story.held.iter().for_each(|work| cluster.hold(*work, twist == Some(Twist::StillHeld)));
+    if let Some(Twist::IndexDamaged | Twist::FreeTreeDamaged) = twist {
+        cluster.world.sleep(30 * SECOND).await;
+        match state(cluster).await.accounts.free_root {
+            _ if twist == Some(Twist::IndexDamaged) => damage_index(cluster, &nodes[0].0).await,
+            root => {
+                root.inspect(|root| spoil(cluster, *root));
+                restart(cluster, cluster.leader().await.machine);
+            }
+        }
+    }
     tracing::warn!("it is full, with {} files", nodes.iter().map(|node| node.2.len()).sum::<usize>());
 
     // By new nodes, which have no space in hand. The large files go last, since they would make it easy.
@@ -175,6 +264,7 @@ async fn fill_and_empty(cluster: &Arc<Cluster>) {
     for name in ["ballast"].into_iter().chain(story.is_in_fragments.then_some("even")) {
         deleters[0].call(Op::Unlink((Ino::ROOT, name.into()))).await.unwrap();
     }
+    story.held.iter().for_each(|work| cluster.hold(*work, false));
     for (node, ..) in &nodes {
         node.leave().await.unwrap();
     }
@@ -190,7 +280,7 @@ async fn fill_and_empty(cluster: &Arc<Cluster>) {
     cluster.audit().await;
 }
 
-fn run(seed: u64) -> Outcome {
+fn run(seed: u64, twist: Option<Twist>) -> Outcome {
     let mut settings = Settings::default();
     match seed % 8 {
         5 => settings.page_bytes = 1024,
@@ -198,23 +288,46 @@ fn run(seed: u64) -> Outcome {
         7 => settings.shard_bytes = MIB,
         _ => {}
     }
-    Cluster::run(seed, Shape { settings, servers: 2, ..small() }, fill_and_empty)
+    Cluster::run(seed, Shape { settings, servers: 2, ..small() }, async |cluster| {
+        fill_and_empty(cluster, twist).await
+    })
 }
 
 /// A seed takes many seconds, so they run a few at a time, and with no limit on the wall's clock.
-#[test]
-fn a_volume_that_was_filled_in_any_way_can_be_emptied_and_filled_again() {
+fn run_seeds(usual: &str, twist: fn(u64) -> Option<Twist>) {
     const THREADS: usize = 6;
     shoal_sim::show_logs("off");
-    let seeds = std::env::var("FILL_SEEDS").unwrap_or("0..24".into());
+    let seeds = std::env::var("FILL_SEEDS").unwrap_or(usual.into());
     let (from, to) = seeds.split_once("..").expect("a range");
     let seeds: Range<u64> = from.parse().unwrap()..to.parse().unwrap();
     std::thread::scope(|scope| {
         for first in 0..THREADS {
             let seeds = seeds.clone().skip(first).step_by(THREADS);
-            scope.spawn(|| seeds.for_each(|seed| assert_eq!(run(seed).failure, None, "under seed {seed}")));
+            scope.spawn(|| {
+                seeds.for_each(|seed| assert_eq!(run(seed, twist(seed)).failure, None, "under seed {seed}"))
+            });
         }
     });
+}
+
+#[test]
+fn a_volume_that_was_filled_in_any_way_can_be_emptied_and_filled_again() {
+    run_seeds("0..24", |_| None);
+}
+
+#[test]
+fn a_volume_can_be_emptied_whatever_its_files_and_under_holds_and_damage() {
+    use {Filler::*, Twist::*};
+    const TWISTS: [Twist; 7] = [
+        Only(ManyTags),
+        Only(LargeAttributes),
+        Only(Links),
+        StillHeld,
+        IndexDamaged,
+        IndexRebuilt,
+        FreeTreeDamaged,
+    ];
+    run_seeds("0..7", |seed| Some(TWISTS[seed as usize % TWISTS.len()]));
 }
 
 /// Each keeps what it was granted out of the reserve, and its deletion frees nothing.

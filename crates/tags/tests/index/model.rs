@@ -53,6 +53,28 @@ async fn check_search(rng: &mut SmallRng, subject: &Subject) {
     assert_eq!(found.unwrap(), expected.copied().collect::<Vec<_>>());
 }
 
+#[test]
+fn searches_are_exact_after_each_cut_of_a_compactions_inputs() {
+    for (seed, (page_bytes, list_entries)) in (0..).zip([(128, 1), (128, 16), (512, 3), (4096, 1)]) {
+        block_on(async {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let settings =
+                Settings { page_bytes, list_entries, compact_slice_entries: 300, ..Settings::default() };
+            let (mut subject, mut cuts) = (Subject::new(settings).await, 0);
+            for _ in 0..3 {
+                subject.toggle((0..4000).map(|_| (draw_tag(rng), draw_ino(rng)))).await;
+            }
+            while !subject.slice(0..subject.catalog.files.len()).await.unwrap() {
+                cuts += subject.cut_all().await;
+                for _ in 0..10 {
+                    check_search(rng, &subject).await;
+                }
+            }
+            assert!(cuts > 0);
+        });
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 0, ..ProptestConfig::default() })]
 

@@ -12,7 +12,7 @@ use shoal_format::record::{Chunk, Commit, Record, Slice, Turnover};
 use shoal_format::tag::Change;
 use shoal_format::wire::{Sought, Sources};
 use shoal_format::{ExtentSet, Filter, Incarnation, Ino, Ledger, Settings, Tag};
-use shoal_tags::{Clause, Matches, Reach, compact_slice, entries_of, parts_for, write_chunk};
+use shoal_tags::{Clause, Matches, Reach, compact_slice, cut_front, entries_of, parts_for, write_chunk};
 
 use crate::rig::Rig;
 
@@ -98,6 +98,33 @@ impl Subject {
         let start = rng.random_range(0..self.catalog.files.len());
         let idle = self.catalog.files.range(start..).take_while(|file| !file.is_unfinished()).count();
         self.slice(start..start + rng.random_range(1..=idle.max(1))).await.unwrap();
+    }
+
+    /// Cuts every input that gains by it, and gives how many did. What that frees is overwritten at once.
+    pub async fn cut_all(&mut self) -> usize {
+        let inputs =
+            self.catalog.files.iter().flat_map(|file| &file.inputs).filter_map(|input| input.first());
+        let (rig, mut cuts) = (&self.rig, 0);
+        for old in Vec::from_iter(inputs.cloned()) {
+            let cut = cut_front(&rig.volume, rig.pool.clone(), &old, self.settings.page_bytes).await.unwrap();
+            if let Some(segment) = cut {
+                let (mut used, mut freed) = (segment.space.clone(), old.space.clone());
+                used.remove_all(&old.space);
+                freed.remove_all(&segment.space);
+                let record = Record::SegmentCut {
+                    root: old.part.root,
+                    segment,
+                    space: Turnover::from_pool(used, freed),
+                };
+                self.catalog.judge(&record).unwrap();
+                self.catalog.apply(&record, None);
+                cuts += 1;
+            }
+            let mut unused = rig.in_use();
+            unused.remove_all(&self.space());
+            rig.free(&unused).await;
+        }
+        cuts
     }
 
     pub async fn compact_all(&mut self) {
