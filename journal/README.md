@@ -231,6 +231,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W22](bug-W22-three-wrong-answers-under-run.md): three wrong answers under `shoal run`
 - [W23](bug-W23-silent-node-keeps-pages.md): a silent node's kernel keeps stale pages and ends
 - [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counted an append that its node had lost
+- [W25](bug-W25-getcwd-out-of-step.md): `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (open)
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

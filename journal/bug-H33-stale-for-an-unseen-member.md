@@ -2,6 +2,7 @@
 
 **How it shows.** A caller outside the mount's PID namespace has a file open, and may write to it only by a supplementary group, an ACL or a capability. Another node takes some permission away, from anybody.
 The caller's next `fsetxattr`, `fremovexattr` or `futimens` with no times fails with `ESTALE`, and changes nothing. The same call then works. User 0, the owner and the primary group are never affected.
+Such a call also gets `ESTALE` if it crosses the other node's change, as it did before: 2 of 341 pairs did, when `posix::races` was run with one such caller. The other pairs were right.
 
 **Cause.** It is the price of [S1's fix](bug-S01-chown-against-chmod.md), which was the worse bug. The node can't judge such a caller, and sees three requests: attributes under the old mode, attributes under the new, and the change.
 Those are also the requests of a call that was checked by the old mode, with another thread's `stat` in between. The kernel makes a call on a path again, but not one on a descriptor.
