@@ -27,7 +27,9 @@ def a_token_has_one_holder_at_a_time():
             make(f"{A}/left/free-{number}")
             with looking_at(f"{mount}/left", f"{mount}/{other}/held-{number}"):
                 outcomes = tally([A, mount], pass_token(f"left/free-{number}", f"{other}/held-{number}"))
-            same(set(outcomes) - {"ENOENT"}, {"ok"})
+            # One that loses the race for it twice running is told that it is stale, and has nothing.
+            same(set(outcomes) - {"ENOENT", "ESTALE"}, {"ok"})
+            assert outcomes["ESTALE"] <= 12, outcomes
 
 
 def what_another_node_has_renamed_or_linked_is_found_moved_and_removed():
