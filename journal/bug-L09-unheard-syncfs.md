@@ -11,15 +11,28 @@ A mapping's write-back is committed before its answer, so `munmap` and `close` s
 and `munmap` and `syncfs` could return 0 before the commit. But whatever waits for a file's write-backs waits for all of them. So one stays unanswered until the others are committed,
 and a second drop goes on behind it (`fuse/anchors.rs`). The warden goes round that one, as it does round a page that is being read.
 
-**What is left.** `syncfs` doesn't wait for stores to a mapping that is *still mapped*: the trial `syncfs-of-a-mapping`, which is expected to fail. Save a mapping by `msync` or `fsync` there.
+Stores to a mapping that is *still mapped* seemed beyond a daemon, which hears neither of the store nor of the call. `syncfs` doesn't wait for FUSE's write-backs. But it does wait for one pass of the flusher,
+and that waits for a `SETATTR` for each inode whose attributes are dirty. So while such pages exist, the node keeps a file that doesn't exist dirty, the *bell* (`fuse/bell/`).
+At its `SETATTR` the node makes it dirty again, drops the pages that can be stored to, and answers once they are committed.
 
-**Tests.** The trials `syncfs-unheard`, `umount-without-loop`, `syncfs-after-unmapping` and `unmapping-behind-a-drop`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
+Making it dirty is the hard part. With the node paused, `syncfs` still returned after each of `O_TMPFILE`, a write, a store, `link`, `unlink`, `utimes`, `setxattr` and `fallocate`.
+The write-back cache would do it, but then the kernel ignores other nodes' sizes. What works is a direct write that finds the file shorter at its end, which the node can bring about step by step.
+That was tried on Linux 7.3 alone, and is no promise of the kernel's. If a step fails, the mount logs a warning and goes on as before.
+The bell is kept open, since the kernel would complain of a dirty inode that nobody holds.
+
+**What is left.** From reading the kernel: since Linux 7, the machine-wide `sync` only wakes FUSE's flusher, and waits for nothing of such a mount. No daemon can hold it. The stores are saved a moment later.
+The bell is opened through a directory of the mount. After `umount -l` no process may have one, and the mount then only warns: the trial `syncfs-after-lazy-unmount`, which is expected to fail.
+If a directory's lock in the kernel keeps the node from the bell for three leases, pages are given out meanwhile without it.
+
+**Tests.** The trials `syncfs-unheard`, `umount-without-loop`, `syncfs-after-unmapping`, `unmapping-behind-a-drop`, `syncfs-of-a-mapping` and `syncfs-of-many-mappings`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
 `without_a_loop_device_syncfs_saves` no longer accepts a warning in place of the data.
 
 `shoal bench faults` took any successful sync as proof that its mount was alive. An unheard `syncfs` succeeds on a dead mount, which no daemon can change, and truthfully, since all that was answered is saved.
 On such a mount the judge now still holds it to every earlier change, but takes only the other forms as proof of life.
 
 **Cost.** On those mounts each change takes as long as an `fsync`, and `shoal run` gains nothing.
+The first fault of a writable mapping takes some milliseconds more, and its pages are dropped at each `syncfs` and each periodic write-back.
+Those wait for a paused node, and before Linux 7 so does `sync`, which can hold up a suspend. A user's mount stays busy for a moment after the last `munmap`.
 
 An independent check ran `shoal bench faults` with no loop devices, 4 nodes for 50 s, once each way. As built it was clean. With every mount forced to `--only-fsync-saves`, so that `syncfs` lies, the new judge reported 26 losses.
 So it hides no loss. It also read every request for a change that is answered before its commit, and found only the write-backs above.

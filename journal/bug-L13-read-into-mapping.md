@@ -9,10 +9,27 @@ Another node's access did the same, and so did any `open` of the file.
 
 Never dropping pages that may be pinned was ruled out by reasoning. No daemon can tell which are, so that would be all pages of all writable mappings, and the bounds would have to refuse faults instead. Holding drops back for reads can't work either: a page is pinned before we hear of the read.
 
-**What is left.** A direct read from *another* file system or mount, or one whose call the node can't see, is still lost if another node, an `mmap` or a bound drops the pages meanwhile. Only the kernel knows of those pins. The trial `read-into-mapping-from-elsewhere` shows it.
+**Reads from elsewhere.** We hear nothing of a read from *another* file system or mount. But pinning makes a page dirty, so it is written back before it can go, and is frozen until we answer.
+At each write-back the node looks in `/proc` for threads that are in a direct read into those pages, reads the same bytes through their descriptor, and writes those (`fuse/fillers.rs`).
+The peeker does that reading, since the source may be a user's own FUSE server. If it takes more than a lease, the write-back fails, and so does a sync of that file.
 
-**Test.** The trial `read-into-own-mapping`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
+Waiting for the read instead would deadlock, since it may be faulting in its next page. Keeping the old pages by `NOTIFY_RETRIEVE` would take `splice` for all requests, and nothing says when a pin has ended. Neither was built.
+
+| Pages lost, in one run each on a busy machine | From ext4: before | After | From another mount: before | After |
+|---|---|---|---|---|
+| A lone program, reads of 1 MiB, of 12,288 | 256 | 0 | 123 | 0 |
+| Another node reads every 2 ms, reads of 1 MiB, of 8,192 | 3,866 | 6 | 3,248 | 0 |
+| The same, reads of 4 KiB, of 2,048 | 56 | 11 | 4 | 0 |
+
+**What is left.** A read from a block device doesn't wait for the frozen page. If its bytes land after the kernel has copied the write-back, and its call ends before our look, they are lost: the trial `direct-read-beside-a-recall`, which is expected to fail.
+So are those of a read that the node can't see: by AIO or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
+A process with very many threads isn't searched at every write-back, a look gives up if it waits for the caller's own `mmap`, and as a lease closes it comes after the answer.
+Another FUSE file system counts as a source only with `O_DIRECT`.
+
+**Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere` and `direct-read-into-own-mapping`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
 
 **Cost.** While any file on a mount has pages of a writable mapping, as with SQLite in WAL mode, every `read` there takes three looks into `/proc`, on another thread. On a very busy machine, in three alternate runs, the median cached read of 4 KiB went from 12 to 22 µs to 63 to 173 µs.
+
+Each write-back takes a look into `/proc`, and a page that is being filled is read twice. The second case above went from 2 s to 28.
 
 An independent check ran unaligned `readv` and `preadv` of 3 MiB into a mapping, from another file and from the same one, while another node read it, on root's and on a user's mount. None of 108 was lost, against 56 of 87 before the fix.

@@ -57,6 +57,8 @@ What waits longer:
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
+- While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. A user's mount stays busy for a moment after the last `munmap`.
+- Each write-back of a mapping looks into `/proc`, and waits up to a lease for the source of a direct read into its pages.
 - When most nodes die at once, the others wait one more lease for their locks. After a failover, a dead node's locks come a little later.
 - Deleted files that a dead node may have had open keep their space for `absence_timeout`, and after a failover that is most files (L28). `give-up` reads every inode.
 

@@ -22,10 +22,16 @@ const PAGE: u64 = 4096;
 
 /// The call's number, six arguments, and the stack and instruction pointers. `None` if it can't be seen.
 fn call_of(thread: u32) -> Option<String> {
+    call_while(thread, || true)
+}
+
+fn call_while(thread: u32, mut is_awaited: impl FnMut() -> bool) -> Option<String> {
     for _ in 0..NAPS {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         if !call.starts_with("running") {
             return Some(call);
+        } else if !is_awaited() {
+            break;
         }
         std::thread::sleep(NAP);
     }
@@ -39,7 +45,20 @@ pub fn may_trace(thread: u32) -> bool {
 
 /// The number and arguments of the call that a thread is in.
 pub fn own_call_of(thread: u32) -> Option<(i64, [u64; 6])> {
-    let call = call_of(thread)?;
+    parse(&call_of(thread)?)
+}
+
+/// The same, for a thread that may not be about to sleep at all. It gets so long to have a millisecond on a processor.
+pub fn own_call_within(thread: u32, patience: Duration) -> Option<(i64, [u64; 6])> {
+    let (until, mut first) = (RealHost::now() + patience, None);
+    let is_awaited = || {
+        RealHost::now() < until
+            && time_run(thread).is_some_and(|run| run < *first.get_or_insert(run) + ENOUGH)
+    };
+    parse(&call_while(thread, is_awaited)?)
+}
+
+fn parse(call: &str) -> Option<(i64, [u64; 6])> {
     let (number, rest) = call.split_once(' ')?;
     let words = rest.split_whitespace().map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
     let [arguments @ .., stack, _] = <[u64; 8]>::try_from(words.collect::<Option<Vec<_>>>()?).ok()?;
@@ -238,6 +257,10 @@ pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool
 
 fn time_run(thread: u32) -> Option<Duration> {
     Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
+}
+
+pub fn process_of(thread: u32) -> Option<u32> {
+    read(thread, "status").ok()?.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
 }
 
 pub fn is_runnable(thread: u32) -> bool {

@@ -21,6 +21,8 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 
+use crate::direct_reads::Place;
+use crate::fillers::Fillers;
 use crate::losses::Losses;
 use crate::warden::Lease;
 
@@ -33,6 +35,7 @@ pub struct Held {
     /// The kernel hasn't heard of these. Each stays until it forgets the file.
     failures: Mutex<BTreeMap<Ino, Error>>,
     pub losses: Losses,
+    pub fillers: Fillers,
 }
 
 impl Held {
@@ -44,12 +47,17 @@ impl Held {
     }
 
     /// [`Node::write_back`], except that it returns as soon as the lease closes.
-    pub async fn write_back(self: &Arc<Self>, node: &Node, ino: Ino, offset: u64, data: Bytes) -> Result<()> {
+    pub async fn write_back(self: &Arc<Self>, node: &Node, place: Place, data: Bytes) -> Result<()> {
+        let Place { ino, offset, .. } = place;
         let accepted = node.accept_write_back(ino).inspect_err(|why| self.losses.note(why))?;
         let (earlier, writer, held) = (self.last(), node.clone(), self.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))
+            let completed = held.fillers.complete(&writer, place, data.clone()).await;
+            let writing = writer.write_back(accepted, offset, completed.as_ref().map_or(data, Bytes::clone));
+            writing.await.inspect_err(|why| held.losses.note(why))?;
+            // Any user can bring this about, so it isn't told to everybody.
+            completed.map(drop).map_err(|_| Error::ReadUnfinished)
         };
         let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {
             Either::Left((written, _)) => return written,

@@ -34,6 +34,9 @@ static IDLE: Mutex<Vec<UnixStream>> = Mutex::new(Vec::new());
 /// Starts threads for those that are in an [`outside::call`], and so have none of these descriptors.
 static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new();
 
+/// In place of whether an access writes: the connection is for a `borrowed` file, whose descriptor is in place of the address.
+const BORROWS: u64 = 2;
+
 /// It is sent as four words, and then the bytes if it writes. The answer is an error's number or 0, and then the bytes if it has read.
 #[derive(Clone, Copy)]
 struct Access {
@@ -61,6 +64,11 @@ pub fn read(thread: u32, address: u64, len: usize) -> Result<Vec<u8>, Errno> {
 /// As a store would, and so only where the thread could.
 pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
     Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
+}
+
+pub fn borrow(thread: u32, descriptor: i32) -> io::Result<UnixStream> {
+    let (mut stream, words) = (connect()?, [thread.into(), descriptor as u64, 0, BORROWS]);
+    stream.write_all(words.map(u64::to_ne_bytes).as_flattened()).map(|()| stream)
 }
 
 impl Access {
@@ -166,6 +174,9 @@ fn serve(mut stream: UnixStream) -> io::Result<()> {
         let mut words = [[0; 8]; 4];
         stream.read_exact(words.as_flattened_mut())?;
         let [thread, address, len, writes] = words.map(u64::from_ne_bytes);
+        if writes == BORROWS {
+            return crate::borrowed::serve(stream, thread as u32, address as i32);
+        }
         let access = Access { thread: thread as u32, address, len: len as usize, writes: writes != 0 };
         let mut bytes = vec![0; access.len];
         if access.writes {

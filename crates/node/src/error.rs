@@ -84,6 +84,8 @@ pub enum Error {
     PagesStuck,
     #[error("a store to a mapped file couldn't be written back, and is lost: {0}")]
     StoreLost(Box<Error>),
+    #[error("a direct read into its page took longer than a lease")]
+    ReadUnfinished,
     #[error("a page of the caller's buffer can't be had")]
     BadBuffer,
     #[error("an operator has evicted this node, and what wasn't synced is lost")]
@@ -141,6 +143,7 @@ impl Error {
             | Error::LocksLost
             | Error::PagesStuck
             | Error::StoreLost(_)
+            | Error::ReadUnfinished
             | Error::Left
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,

@@ -1,17 +1,20 @@
 //! A file's contents. Only mappings go through the kernel's cache of pages.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, FileHandle, WriteFlags};
-use futures::future::{Either, OptionFuture, select};
+use fuser::{FallocateFlags, FileHandle, INodeNo, WriteFlags};
+use futures::future::{Either, OptionFuture, join_all, select};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
 use super::Mounted;
 use crate::copiers::Copying;
+use crate::direct_reads::Place;
 use crate::owners::Asker;
 use crate::pinned;
 use crate::requests::largest_read;
@@ -20,6 +23,8 @@ use crate::warden::Lease;
 
 /// How soon a read that may be in a drop's way finds that out.
 const GIVING_WAY: Duration = Duration::from_millis(2);
+/// For how many leases in a row, outages apart, a read of pages waits for the bell.
+const BELL_LEASES: u32 = 3;
 
 impl Mounted {
     pub async fn read(
@@ -41,10 +46,16 @@ impl Mounted {
             return Ok(parts);
         }
         self.revoker.page_readers.note(ino, asker.thread);
+        if self.node.is_writable(ino) {
+            self.held.fillers.note(ino, asker.thread);
+        }
         let bytes = offset..offset + len as u64;
         let read = || async {
             if let Some(held) = self.held.last() {
                 self.node.before_reading_pages(ino, bytes.clone(), held).await;
+            }
+            if self.terms.commits_each_change() {
+                Box::pin(self.wait_for_bell(ino, bytes.clone())).await;
             }
             self.read_pages(asker, ino, offset, len).await
         };
@@ -53,6 +64,27 @@ impl Mounted {
             return reading.await;
         }
         select(reading, Box::pin(self.give_way(ino))).await.factor_first().0
+    }
+
+    /// Finding the bell takes a directory's lock in the kernel, whose holder could be waiting for these very pages.
+    async fn wait_for_bell(&self, ino: Ino, bytes: Range<u64>) {
+        let guarding = self.bell.guard(&self.revoker.entrance, ino, || self.node.is_writable(ino));
+        let Some(wound) = guarding.filter(|it| it.peek().is_none()) else { return };
+        let waiting = async {
+            let mut leases = 0;
+            while leases < BELL_LEASES
+                && self.node.env().timeout(self.node.lease().1, wound.clone()).await.is_err()
+            {
+                leases = if Lease::is_closed(&self.node) { 0 } else { leases + 1 };
+            }
+        };
+        self.node.before_reading_pages(ino, bytes, waiting).await;
+    }
+
+    /// A page's stores reach us only as it is dropped. If they can't be saved, its write-back fails the `syncfs`.
+    pub async fn ring(&self, bell: INodeNo) {
+        let save = |files: BTreeSet<Ino>| join_all(files.into_iter().map(|ino| self.node.drop_tail(ino, 0)));
+        self.bell.ring(bell, save).await;
     }
 
     /// For a read of pages that fills a whole request. It is the kernel's reading ahead, which may have locked further
@@ -79,7 +111,8 @@ impl Mounted {
     ) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let end = offset + data.len() as u64;
-            self.held.write_back(&self.node, ino, offset, data).await?;
+            let place = Place { device: self.device().unwrap_or_default(), ino, offset };
+            self.held.write_back(&self.node, place, data).await?;
             return Box::pin(self.commit_pages_if_due(ino, end)).await;
         }
         let _request = self.under_lock(ino);
@@ -116,7 +149,7 @@ impl Mounted {
             OptionFuture::from(self.held.last()).await;
             self.node.commit_now().await
         };
-        if !self.node.are_pages_revoked(ino)
+        if !(self.node.are_pages_revoked(ino) || self.bell.is_ringing())
             && let Either::Left((committed, _)) =
                 select(Box::pin(commit()), Box::pin(Lease::closing(&self.node))).await
         {
@@ -132,7 +165,7 @@ impl Mounted {
             let node = self.node.clone();
             self.node.env().detach(Lane::Prompt, async move { node.drop_tail(ino, behind).await });
         }
-        self.anchors.hold(ino, commit).await
+        self.anchors.hold(ino, commit).await.and(self.held.check(ino))
     }
 
     pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {

@@ -21,6 +21,7 @@ use shoal_node::{Actor, Node};
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::anchors::Anchors;
+use crate::bell::Bell;
 use crate::budget::Budgets;
 use crate::control::Seats;
 use crate::copiers::Copiers;
@@ -52,6 +53,7 @@ pub struct Mounted {
     warden: Arc<Warden>,
     pub held: Arc<Held>,
     anchors: Anchors,
+    pub bell: Arc<Bell>,
     pub linger: Arc<Linger>,
     pub rings: Arc<Rings>,
     pub terms: Terms,
@@ -86,6 +88,7 @@ impl Mounted {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
         let locks = Locks::attach(&node, revoker.entrance.clone());
         Self {
+            bell: Arc::new(Bell::new(node.env())),
             node,
             kept_sizes: revoker.kept_sizes.clone(),
             kept_modes: KeptModes::default(),

@@ -144,6 +144,7 @@ impl Mounted {
         }
         if reads && writes {
             self.node.remove_writable(ino);
+            self.bell.release_unless(ino, || self.node.is_writable(ino));
         }
         if writes {
             self.kept_sizes.remove_writer(ino);
@@ -153,6 +154,7 @@ impl Mounted {
             self.revoker.open_files.remove_reader(ino);
             if !self.revoker.open_files.has_readers(ino) {
                 self.revoker.page_readers.forget(ino);
+                self.held.fillers.forget(ino);
             }
         }
         self.shares.remove(handle.0 & !KEEPS_PAGES);

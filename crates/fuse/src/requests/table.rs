@@ -27,7 +27,7 @@ use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
 use crate::setters::{Proof, Setter};
-use crate::{control, locks, reach};
+use crate::{bell, control, locks, outside, reach};
 
 /// Verifying more than this would hold up recalls.
 const SMALL_IO: usize = 32 << 10;
@@ -40,6 +40,22 @@ fn own(name: &OsStr) -> Name {
 }
 
 impl Requests {
+    /// Closing the bell sends the same request.
+    fn ring(&self, request: &Request, file: INodeNo, reply: ReplyAttr) {
+        if outside::is_calling(request.pid()) {
+            return bell::send_attr(reply, file);
+        }
+        answer!(
+            self,
+            reply,
+            |fs| {
+                fs.ring(file).await;
+                Ok(())
+            },
+            |()| bell::send_attr(reply, file)
+        );
+    }
+
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
@@ -75,6 +91,9 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if let Some(bell) = bell::named(request.pid(), name.as_bytes()) {
+            return bell::send_entry(reply, bell);
+        }
         if blank::is_name(name) && !is_ticket(ino(dir)) {
             return blank::send_entry(reply, dir);
         }
@@ -95,6 +114,9 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
+        if bell::is(file) {
+            return bell::show_attr(reply, request.pid(), file);
+        }
         let asker = Asker::of(request);
         if blank::is(file) {
             let may_pass = self.mounted.rings.is_reopening(asker);
@@ -115,6 +137,9 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
+        if bell::is(file) {
+            return self.ring(request, file, reply);
+        }
         if blank::is(file) {
             return reply.error(Errno::EPERM);
         }
@@ -207,6 +232,9 @@ impl Filesystem for Requests {
     }
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
+        if bell::is(file) {
+            return reply.opened(FileHandle(0), FopenFlags::empty());
+        }
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |handle| send_open(reply, handle));
     }
@@ -215,6 +243,9 @@ impl Filesystem for Requests {
         &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        if bell::is(file) {
+            return reply.ok();
+        }
         // The answer doesn't wait for the leader, or later closes would queue behind this one, unseen.
         if let Some(unlocking) = self.mounted.locks.release(&self.mounted.node, ino(file), handle) {
             self.run(unlocking);
@@ -224,6 +255,9 @@ impl Filesystem for Requests {
     }
 
     fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+        if bell::is(file) {
+            return reply.ok();
+        }
         if self.mounted.rings.is_own_close(Asker::of(request)) {
             return reply.ok();
         }
@@ -276,6 +310,10 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
+        if bell::is(file) {
+            let ahead = self.clone().ahead_if(true);
+            return answer!(ahead, reply, |fs| fs.bell.read(file, offset).await, |()| reply.data(&[]));
+        }
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
         let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt }).ahead_if(for_pages);
@@ -287,6 +325,10 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, by: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        if bell::is(file) {
+            let (ahead, len) = (self.clone().ahead_if(true), data.len() as u32);
+            return answer!(ahead, reply, |fs| fs.bell.write(file).await, |()| reply.written(len));
+        }
         self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
         let is_write_back = how.contains(WriteFlags::FUSE_WRITE_CACHE);
@@ -388,6 +430,9 @@ impl Filesystem for Requests {
     }
 
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if bell::is(file) {
+            return reply.error(Errno::ENODATA);
+        }
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)).await,
             |value| send_xattr(reply, &value, room));

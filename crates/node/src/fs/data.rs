@@ -259,9 +259,7 @@ impl Node {
                 file.write(txn, start, &data.slice((start - offset) as usize..(end - offset) as usize))?;
                 Ok(end)
             });
-            let note_loss =
-                |why: &Error| self.core.with(|state| _ = state.promises.pages.lost.insert(ino, why.clone()));
-            from = writing.await.inspect_err(note_loss)?;
+            from = writing.await.inspect_err(|why| self.note_lost_store(ino, why))?;
         }
         Ok(())
     }

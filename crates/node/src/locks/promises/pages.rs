@@ -253,6 +253,10 @@ impl Node {
         lost.map_or(Ok(()), |why| Err(Error::StoreLost(why.into())))
     }
 
+    pub fn note_lost_store(&self, ino: Ino, why: &Error) {
+        self.core.with(|state| state.promises.pages.lost.insert(ino, why.clone()));
+    }
+
     /// A sync of this file has failed, because one of its write-backs did.
     pub fn note_loss_reported(&self, ino: Ino) {
         self.core.with(|state| state.promises.pages.lost.remove(&ino));
