@@ -10,4 +10,6 @@ Other things that had to fit one piece: a merge's record, which one scattered ru
 
 **Tests.** The trial `long-backlog-checkpoint`; and `checkpoints::an_index_that_outgrows_its_block_has_another_above_it` and `backlog::the_size_of_the_state_stops_writers` in the simulation.
 
+By hand, the volume on which format 7's leaders had crashed was opened with its state of 276 MiB kept unmerged. Standbys took that state in, answered searches and granted locks, through two failovers, and it checked clean.
+
 **The cost.** Format 8: one more byte in an index of an index. An index of one level is as in format 7.

@@ -210,7 +210,15 @@ def stores_that_were_held_on_a_full_volume_are_kept():
 def on_a_full_volume_a_mapped_hole_is_refused_and_other_stores_are_kept():
     pages = Pages(5000)
     fallocate(pages.theirs, PUNCH_HOLE | KEEP_SIZE, 0, mmap.PAGESIZE), os.fsync(pages.theirs)
+    with open(f"{M[0]}/holes", "w+b") as file:
+        file.truncate(8 * MiB), os.fsync(file.fileno())
+        holes = mmap.mmap(file.fileno(), 0)
+    holes.madvise(mmap.MADV_RANDOM)
     fill_for_good([M[1], M[0]])
+    # The filler may have lacked space for its commits while its node still had sectors for data. These holes take those.
+    if (child := os.fork()) == 0:
+        holes[:: mmap.PAGESIZE], os._exit(0)
+    same(os.WTERMSIG(os.waitpid(child, 0)[1]), signal.SIGBUS)
     if (child := os.fork()) == 0:
         pages.store([0]), os._exit(0)
     same(os.WTERMSIG(os.waitpid(child, 0)[1]), signal.SIGBUS)
