@@ -7,12 +7,22 @@
 **Fix.** Nothing is acknowledged until something else on the disk says that its batch was whole. With several disks the spare always did. On one disk the leader now flushes a *receipt* after each batch: the second flush that [110](110-rot-or-a-torn-write.md) declined.
 A journal that ends before its receipt is refused. The two copies lie on either side of a superblock, so that one stretch of damage can't take them and the journal and leave a volume that opens.
 
-We considered having each node say, as it resumes, how far it has heard. That helps only if a node survives, and only if it is heard before the new leader gives the same space to another. The receipt needs neither.
+**If the receipts are wiped too,** whoever has heard of the batch says so. The store gathers what they say, since every new leader must come to it first.
 
-**Test.** The trials `wiped-last-batch` and `wiped-last-grant`, and `a_batch_that_was_acknowledged_is_missed_though_no_trace_of_it_is_left` in `hostile/last_batch.rs`.
+- The leader tells the store where each batch ends, and notes that in its `--state-dir`, before it acknowledges anything. The store notes it in its own. Nodes hear it with each commit and heartbeat, and standbys from the store.
+- Each of them tells a store that has restarted, in its first words.
+- A new leader that finds less writes nothing, and exits. So does the checker report it.
+- The store remembers where its last 32 leaders began. If a witness comes late, and one of them began too early, the disk counts as rolled back and the volume stops.
 
-**Cost.** On a volume with one disk each batch takes two flushes in a row, so a sync takes three where it took two. Volumes with several disks pay nothing. Two more sectors are in use (format 8).
+Having nodes tell the leader instead was rejected. They come after it has begun to give the same space out, and nothing would keep the next leader from serving.
+
+**Test.** The trials `wiped-last-batch`, `wiped-last-grant`, `wiped-batch-and-receipts` and `wiped-batch-and-one-witness`, which tries five witnesses, each alone. And `a_batch_that_was_acknowledged_is_missed_though_no_trace_of_it_is_left` in `hostile/last_batch.rs`.
+
+**Cost.** On a volume with one disk each batch takes two flushes in a row, so a sync takes three where it took two. With several disks it takes one more round trip. Two more sectors are in use (format 8), and the stores' protocol has version 3.
 
 An independent check cut the power of a whole cluster under syncs, seven times each with one disk and with two. No start was refused, and the last synced file was always there. It read that a new leader writes a note before it acts on the last batch.
 
-**Still open.** If both receipts are wiped too, the sync is lost and nodes disagree (`wiped-batch-and-receipts`, expected to fail). A node that says how far it has heard would catch that whenever one survives, and has yet to be tried.
+**Still open, and no fix is possible:** every process has died, and every note is lost (`wiped-batch-and-no-witness`, expected to fail). Take a second history, in which the power fails just before the batch is written, and the notes are lost likewise.
+Every byte that is left is the same in both, so whatever starts does the same in both. In the second nothing was acknowledged, and the volume must be served. A further copy only adds one more place to wipe.
+
+**Still open, and not tried:** Ceph has no store to gather the witnesses. Its own replicas and checksums must all fail first.

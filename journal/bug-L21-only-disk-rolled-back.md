@@ -4,14 +4,21 @@
 
 **Cause.** An old disk was given away by a running client or by another disk. Here there is neither, and servers kept nothing.
 
-**Fix.** Each server keeps the progress that it last saw of the first disk in a small file (`cluster/seen.rs`), and doesn't start on less. The leader writes it before it acknowledges a batch, so a kill just after a sync is covered. It is made durable each second.
-The file is named by the disk's id, which `--accept-rollback` changes, and by the store's address, so that a copy can be tried out beside its original. `shoal check --dir` reads it too.
+**Fix.** Each server keeps the progress that it last saw of the first disk in a small file (`cluster/seen/servers.rs`), and doesn't start on less. The leader writes it before it acknowledges a batch, so a kill just after a sync is covered. It is made durable each second.
+The file is named by the disk's id, which `--accept-rollback` changes. `shoal check --dir` reads it too.
 
-**Test.** The trial `only-disk-rolled-back`: after a stop and after a crash, with the true disk back, and with the rollback accepted.
+A note holds at every address, and so in a copy of `shoal up`'s directory. The one exception is a copy that is first served while its original's store still answers, with all that was noted. Nothing is lost then, and the two go their own ways.
+
+The store's machine keeps a note as well, for servers that have none (`cluster/seen/stores.rs`). At first it noted every start. But being a second behind, it passed an old disk that the servers refused, and then held that against the true one. Now it changes only once a leader has written.
+
+**Test.** The trial `only-disk-rolled-back`: after a stop and after a crash, with the true disk back, and with the rollback accepted. Also `only-disk-at-a-new-address` and `only-disk-and-new-servers`.
 
 **Cost.** A server needs a directory that it can write: `--state-dir`, by default `/var/lib/shoal-server`. Restoring a backup now takes `--accept-rollback`, as the runbook always said. Each batch waits for one write to the local cache, for 100 ms at most.
-A server on a new machine knows nothing, and a machine that loses power may forget its last second.
+A store writes to `/var/lib/shoal-store`, and only warns if it can't. Its note, or one on a machine that loses power, may lack the last second.
+A copy that the same machines serve while the original is stopped is taken for the volume itself, so one of the two needs `--accept-rollback`.
 
 An independent check restarted the old store 60 times, which didn't get it past the note, and cut the power under syncs, which led to no false refusal. It broke the fix in two ways, both mended: [the disk from before a restore](bug-L30-disk-of-an-abandoned-past.md), and [a new address under `shoal up`](bug-L32-up-at-a-new-address.md).
 
-**Still open.** Servers that have no note serve the old disk (`only-disk-and-new-servers`, expected to fail). In that trial nothing that is left knows of the later state. A store at a new address is not noticed either, though a note is there.
+**Still open, and no fix is possible:** the store and all servers are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
+The disk and the machines are the same in both, byte for byte, and in the second the volume must be served. To ask the operator in both would be a warning, and no more.
+Mounts that are running are witnesses already. A note on their machines too was not tried: it would be read only after the volume is being served, and the same argument holds once those machines are new.

@@ -30,7 +30,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - Each look at a caller's memory is a round trip to one more process beside the mount (S21).
 - A file opened through a ring takes two requests, and each change a system call (W22). Many rings share one allowance (S12), and each keeps 4.4 MiB resident (S11).
 - A search's first hits lose real-time priority and pass through more threads (S10). It has its node commit when in doubt (W1), and looks up each directory if other mounts cover part of this one (S8).
-- A volume of one disk flushes once more for each batch of the journal (L19). A restarted store has a cold cache (L1).
+- A volume of one disk flushes once more for each batch of the journal, and one of several takes one more round trip (L19). A restarted store has a cold cache (L1).
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
 - An append to a file that another node has open for reading takes a commit (W24). So does one to a file that is open only for appending on a user's mount, or outside a node's process namespace (W20). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
@@ -42,6 +42,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - **Protocol 9 to 10.** It has new notices (`Shorter`, `Moved`, `Wanted`), the room that is left (`News.room`, `Call::Room`), a bound on a merge's leaves, and new fields for joining and giving up. Upgrade all machines together.
 - **Format 8 to 9, protocol 10 to 11.** The records `Away` and `StillAway` and the message `Returned` replace the lists of open files (L28).
   An inode's mode has one more bit, for a file that was executable (W19).
+- **The stores' protocol, 2 to 3,** and their state have the journal's end, which also goes with each `News` (L19). A store has a `--state-dir`, and `D/stores-seen` is new (L21).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
@@ -65,7 +66,7 @@ What waits longer:
 What is now refused:
 
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
-- **Disks.** Restoring a backup needs `--accept-rollback`. After the first store moves, added disks must be named once.
+- **Disks.** Restoring a backup needs `--accept-rollback`, and so does an original whose copy was served by the same machines while it was stopped. After the first store moves, added disks must be named once.
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.

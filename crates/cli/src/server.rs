@@ -6,13 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{Either, select};
 use nix::sys::signal::{SigSet, Signal};
-use shoal_cluster::{Seen, default_state_dir, refuse_rollback};
+use shoal_cluster::seen::{self, Seen, default_state_dir};
 use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Lane, Threads};
@@ -122,9 +122,10 @@ async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) ->
     let volume = Volume::open(devices, Access::Observer, 0).await?;
     // First, so that nothing is remembered of a disk that the others give away.
     refuse_old_disks(&volume).await?;
-    let dir = dir.or_else(default_state_dir).context("this user has no home directory; give --state-dir")?;
-    refuse_rollback(&dir, &**volume.arbiter(), volume.arbiter().name()).await?;
-    Seen::open(env, &dir, &volume).map_err(|error| anyhow!("{error:#}; give another --state-dir"))
+    let dir = dir
+        .or_else(|| default_state_dir("server"))
+        .context("this user has no home directory; give --state-dir")?;
+    seen::servers::recall(env, &dir, &*devices[0], &volume).await
 }
 
 /// Puts a real address in place of a wildcard, if a route to a store shows one.

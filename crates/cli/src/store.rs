@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
-use shoal_env::{Env, RealHost, Threads};
+use shoal_cluster::seen::{self, default_state_dir};
+use shoal_env::{Env, Lane, RealHost, Threads};
 use shoal_store::{BlockDevice, Files, Forgetful, Medium};
 
 use crate::daemon::{self, Daemon, listen};
@@ -34,6 +35,10 @@ pub struct Store {
     /// Don't serve, but declare that the disk was put back to an earlier state on purpose. It may be rbd:POOL/IMAGE
     #[arg(long)]
     accept_rollback: bool,
+    /// Where it notes how far the disk has come, to tell servers if it is rolled back. Keep it apart from the disk
+    /// [default: /var/lib/shoal-store, or ~/.local/state/shoal-store for a user]
+    #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
+    state_dir: Option<PathBuf>,
     #[command(flatten)]
     daemon: daemon::Flags,
     #[command(flatten)]
@@ -63,12 +68,26 @@ impl Store {
             let listener = listen(&env, &self.listen).await?;
             let store = shoal_store::Store::new(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
+            let recalling = async {
+                let dir = self.state_dir.clone().or_else(|| default_state_dir("store"));
+                seen::stores::recall(&env, &dir.context("this user has no home directory")?, &store).await
+            };
+            let seen = recalling.await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "can't keep a note of the disk, so a rollback may go unnoticed; give --state-dir");
+                None
+            });
+            let _keeping =
+                seen.clone().map(|seen| env.start(Lane::Bulk, seen::stores::keep_up(seen, store.clone())));
             let (metered, dir) = (store.clone(), self.disk.clone());
             let _metrics =
                 self.daemon.serve_metrics(&env, "store", move |page| metrics::store(page, &metered, &dir));
             tracing::info!("serving {} at {}", self.disk.display(), listener.address());
             daemon.set_ready();
-            daemon.unless_stopped(store.serve(listener)).await.map_or(Ok(()), |failure| Err(failure.into()))
+            let failure = daemon.unless_stopped(store.serve(listener)).await;
+            if let Some(seen) = seen.filter(|_| failure.is_none()) {
+                seen::stores::finish(seen, &store).await;
+            }
+            failure.map_or(Ok(()), |failure| Err(failure.into()))
         })
     }
 

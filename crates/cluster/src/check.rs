@@ -9,7 +9,7 @@ use shoal_check::{Damage, Limits, Problem, Progress, Report};
 use shoal_disk::Access;
 use shoal_env::{Keys, RealHost, Threads};
 
-use crate::{Bar, Cluster, Config, Role, refuse_rollback};
+use crate::{Bar, Cluster, Config, Role, seen};
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
 /// Disks that were added are read through their stores, which must be running.
@@ -35,9 +35,14 @@ pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
         for index in 0..cluster.manifest.stores {
             devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
         }
-        let mut report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
         let first = devices[0].open(Access::Observer).await?;
-        if let Err(why) = refuse_rollback(&cluster.dir.join("seen"), &*first, &cluster.access.stores[0]).await
+        // Before the check, which holds the journal to what the notes say.
+        let by_servers =
+            seen::servers::refuse_rollback(&cluster.dir.join("seen"), &*first, &cluster.access.stores[0])
+                .await;
+        let by_store = seen::stores::refuse_rollback(&cluster.dir.join("stores-seen"), &*first).await;
+        let mut report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
+        if let Err(why) = by_servers.and(by_store)
             && report.problems.iter().all(|problem| problem.kind != Damage::Unrecoverable)
         {
             report.problems.insert(0, Problem { kind: Damage::Unrecoverable, what: why.to_string() });

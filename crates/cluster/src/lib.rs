@@ -9,6 +9,7 @@
 //! keys/          for TLS                      log/NAME.log   what a process printed
 //! prometheus/    how to watch it              run/NAME.pid   whether it lives, is ready, and leads
 //! lock           one command at a time        seen/          how far the servers have seen the first disk
+//!                                             stores-seen/   how far the stores have seen theirs
 //! ```
 //!
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
@@ -24,7 +25,7 @@ mod mounts;
 mod pid_file;
 mod preload;
 mod prometheus;
-mod seen;
+pub mod seen;
 mod start;
 mod trust;
 mod up;
@@ -53,7 +54,6 @@ pub use memory::data_cache_bytes;
 pub use mounts::{ensure_fuse, is_mounted};
 pub use pid_file::PidFile;
 use pid_file::{Life, Sighting};
-pub use seen::{Seen, default_state_dir, refuse_rollback};
 pub use trust::own_file;
 pub use up::Plan;
 

@@ -124,10 +124,6 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn is_of_same_directory(&self, other: &Site) -> bool {
-        self.inode == other.inode
-    }
-
     /// Keeps `old` if it can, since nodes that we didn't start may be waiting there.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
         let inode = dir.metadata()?.ino();

@@ -122,6 +122,7 @@ impl Cluster {
         match name.role {
             Role::Store => {
                 command.args(["store", "--disk"]).arg(self.disk(name.index));
+                command.arg("--state-dir").arg(self.dir.join("stores-seen"));
                 command.args(size.map(|size| format!("--size={size}")));
                 command.args(self.manifest.options.power_loss.then_some("--power-loss"))
             }

@@ -15,7 +15,7 @@ use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
-use crate::{Bar, Cluster, Life, in_parallel, open_lock, seen, trust, wait_until};
+use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
 
 #[derive(Debug, Clone)]
 pub struct Plan {
@@ -177,14 +177,7 @@ impl Cluster {
             return Ok((manifest(true, (stores, outside), site), true));
         }
         old.manifest.names().try_for_each(|name| old.await_death(name))?;
-        let new = manifest(true, (stores, outside), Site::choose(dir, Some(site))?);
-        let first = Name { role: Role::Store, index: 0 };
-        if let (Some(from), Some(to)) = (old.manifest.address(first), new.address(first))
-            && site.is_of_same_directory(&new.site)
-        {
-            seen::follow_store(&dir.join("seen"), &from, &to).context("can't keep the servers' notes")?;
-        }
-        Ok((new, false))
+        Ok((manifest(true, (stores, outside), Site::choose(dir, Some(site))?), false))
     }
 
     fn launch(&mut self, plan: &Plan) -> Result<()> {

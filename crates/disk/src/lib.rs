@@ -31,7 +31,7 @@ pub use nbd::device_over;
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
 pub use rbd::accept_rollback as accept_rbd_rollback;
-pub use shoal_format::reservation::{Access, Lead, Progress, Traffic};
+pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};
 
@@ -109,6 +109,30 @@ pub trait Disk: Send + Sync {
 
     /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
     async fn has_reached(&self, progress: Progress) -> Result<bool>;
+
+    /// Whether the machine that serves the disk has seen it further on. Only for a volume's first disk must that matter.
+    async fn is_outdated(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// The furthest that this process has heard the journal to reach. Only a store keeps track of that.
+    fn written(&self) -> Option<Written> {
+        None
+    }
+
+    /// Remembers that, for a store that has restarted and forgotten.
+    fn hear(&self, _: Written) {}
+
+    /// The same, and the disk hears of it at once. If a later leader has begun before that place, the disk counts as rolled back.
+    async fn tell(&self, written: Written) -> Result<()> {
+        self.hear(written);
+        Ok(())
+    }
+
+    /// For a new leader, before it writes: false if anybody has heard of more of the journal than it has found.
+    async fn take_journal(&self, _: Written) -> Result<bool> {
+        Ok(true)
+    }
 
     /// `None` if the disk keeps no count.
     async fn traffic(&self) -> Result<Option<Traffic>> {

@@ -4,8 +4,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Incarnation, Term};
+use crate::journal::JournalPos;
+use crate::{Incarnation, Term, VolumeId};
 
 /// Whose I/O an open disk carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,39 @@ impl Progress {
     }
 }
 
+/// A place in the journal, all before which was flushed when the leader of `term` told of it. Damage can wipe out every
+/// trace of a batch on the disk, so stores, servers and nodes remember the furthest that they have heard of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub volume: VolumeId,
+    pub term: Term,
+    pub end: JournalPos,
+    /// One that was garbled on its way could have a sound volume refused.
+    checksum: u64,
+}
+
+impl Written {
+    pub fn new(volume: VolumeId, term: Term, end: JournalPos) -> Self {
+        let checksum = xxh3_64_with_seed(&[term.0, end.0].map(u64::to_le_bytes).concat(), volume.0);
+        Self { volume, term, end, checksum }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        *self == Self::new(self.volume, self.term, self.end)
+    }
+
+    pub fn is_beyond(&self, volume: VolumeId, end: JournalPos) -> bool {
+        self.volume == volume && self.end > end
+    }
+
+    /// Takes the place of `known`, unless that is further on.
+    pub fn add_to(self, known: &mut Option<Self>) {
+        if self.is_sound() && !known.is_some_and(|known| known.is_beyond(self.volume, self.end)) {
+            *known = Some(self);
+        }
+    }
+}
+
 /// A client's first words, in [`crate::nbd::option::HELLO`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -64,6 +99,7 @@ pub struct Hello {
     pub attempt: u64,
     /// The furthest that the client has known the disk to be.
     pub seen: Option<Progress>,
+    pub written: Option<Written>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +142,12 @@ pub enum Control {
     HasReached(Progress),
     /// Like `Lead`, but the answer waits for a later term than this, for so long at most.
     LeadAfter(Term, Duration),
+    /// From anybody who has heard so.
+    Wrote(Written),
+    /// A new leader has found the journal to end here. The answer is no if anybody has heard of more.
+    TakeJournal(Written),
+    /// Asks whether the store's own machine has seen this disk further on.
+    IsOutdated,
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -113,9 +155,10 @@ pub enum Control {
 pub struct Answer {
     pub progress: Progress,
     pub lead: Lead,
-    /// Whether [`Control::TakeLead`] did, or the answer to [`Control::HasReached`].
+    /// Whether [`Control::TakeLead`] did, or the answer to a question.
     pub yes: bool,
     pub traffic: Traffic,
+    pub written: Option<Written>,
 }
 
 /// What all clients together have asked of a store since it started.

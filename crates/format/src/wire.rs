@@ -18,7 +18,7 @@ use crate::key::range;
 use crate::limits::MAX_QUERY_TAGS;
 use crate::lock::{Granted, LeafRef, Mode, Need, Recall, Release, RunRef, Trail};
 use crate::record::{Commit, Refusal};
-use crate::reservation::Progress;
+use crate::reservation::{Progress, Written};
 use crate::shard::{self, Shard, TreeUpdate};
 use crate::spread::LockMap;
 use crate::status::{DamageStatus, Status};
@@ -661,6 +661,7 @@ pub struct News {
     /// The index of the last disk on which space is given out.
     pub last_disk: usize,
     pub room: Room,
+    pub written: Option<Written>,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -234,6 +234,9 @@ impl State {
 
     pub fn hear(&mut self, news: News) {
         self.adopt(&news.main);
+        if let Some((life, written)) = self.life.as_ref().zip(news.written) {
+            life.volume.arbiter().hear(written);
+        }
         self.news = news;
         self.signals.progress.raise();
     }

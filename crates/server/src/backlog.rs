@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use shoal_disk::Disk;
 use shoal_env::{Env, Instant};
 use shoal_format::catalog::Catalog;
 use shoal_format::shard::TreeUpdate;
@@ -41,6 +42,7 @@ pub struct Backlog {
     env: Env,
     settings: Settings,
     holds: Holds,
+    first_disk: Arc<dyn Disk>,
     published: view::Reader,
     allocator: Arc<Allocator>,
     drain: Mutex<Drain>,
@@ -89,6 +91,7 @@ impl Backlog {
         env: &Env,
         settings: &Settings,
         holds: &Holds,
+        first_disk: Arc<dyn Disk>,
         published: view::Reader,
         allocator: Arc<Allocator>,
     ) -> Self {
@@ -96,6 +99,7 @@ impl Backlog {
             env: env.clone(),
             settings: settings.clone(),
             holds: holds.clone(),
+            first_disk,
             published,
             allocator,
             drain: Mutex::default(),
@@ -135,6 +139,7 @@ impl Backlog {
             inodes: catalog.ledgers.inodes.max(0) as u64,
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
+            written: self.first_disk.written(),
         }
     }
     /// From 0 to [`News::STOP`].

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{select, select_all, try_join_all};
-use shoal_disk::recover::{HeadStart, Recovered, recover_from};
-use shoal_disk::{Access, Result, Volume};
+use shoal_disk::recover::{HeadStart, Recovered, cut_short, recover_from};
+use shoal_disk::{Access, Result, Volume, Written};
 use shoal_env::{Env, Lane, Listener, Mark, Task};
 use shoal_format::record::Record;
 use shoal_format::superblock::Superblock;
@@ -92,6 +92,9 @@ impl Leader {
             notes,
             had_head_start,
         } = recovered;
+        if !volume.arbiter().take_journal(Written::new(volume.id(), term, journal_end)).await? {
+            return Err(cut_short(journal_end));
+        }
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");
         }
@@ -124,7 +127,14 @@ impl Leader {
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings, holds));
         let publisher = Publisher::new(state, journal_end, env.now());
         let published = publisher.reader();
-        let backlog = Arc::new(Backlog::new(env, settings, holds, published.clone(), allocator.clone()));
+        let backlog = Arc::new(Backlog::new(
+            env,
+            settings,
+            holds,
+            volume.arbiter().clone(),
+            published.clone(),
+            allocator.clone(),
+        ));
         let locks = Locks::new(
             env,
             settings,

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use shoal_env::{Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
-use shoal_format::reservation::{Access, Answer, Control, Hello, Unwelcome};
+use shoal_format::reservation::{Access, Answer, Control, Hello, Unwelcome, Written};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::rounds::Rounds;
@@ -32,6 +32,8 @@ pub struct Gate {
     inner: Mutex<Inner>,
     saves: Rounds,
     lead_taken: Signal,
+    pub is_outdated: AtomicBool,
+    pub has_new_batch: AtomicBool,
 }
 
 struct Inner {
@@ -107,7 +109,14 @@ impl Session {
 impl Gate {
     pub fn new(shared: &Arc<Shared>, state: State) -> Self {
         let inner = Mutex::new(Inner { state, links: BTreeMap::new(), live_links: 0 });
-        Self { shared: shared.clone(), inner, saves: Rounds::default(), lead_taken: Signal::default() }
+        Self {
+            shared: shared.clone(),
+            inner,
+            saves: Rounds::default(),
+            lead_taken: Signal::default(),
+            is_outdated: false.into(),
+            has_new_batch: false.into(),
+        }
     }
 
     pub async fn open(self: &Arc<Self>, hello: &Hello) -> Result<Session, Unwelcome> {
@@ -127,7 +136,7 @@ impl Gate {
     pub fn answer(&self, yes: bool) -> Answer {
         let traffic = *self.shared.traffic.lock();
         let state = &self.inner.lock().state;
-        Answer { progress: state.progress, lead: state.lead.clone(), yes, traffic }
+        Answer { progress: state.progress, lead: state.lead.clone(), yes, traffic, written: state.written }
     }
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
@@ -136,6 +145,10 @@ impl Gate {
             let replaced = self.lead_taken.when(|| self.inner.lock().state.lead.term > term);
             let _ = self.shared.env.timeout(patience.min(LONGEST_WAIT), replaced).await;
         }
+        if let Control::Wrote(written) = control {
+            self.has_new_batch.fetch_or(matches!(session.access(), Access::Leader(_)), SeqCst);
+            return self.hear(written).await;
+        }
         let must_save = !matches!(control, Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead);
         {
             // Under the lock, so that a leader can't be deposed between the check and the change.
@@ -143,11 +156,15 @@ impl Gate {
             session.check()?;
             let state = &mut inner.state;
             match control {
-                Control::Lead | Control::LeadAfter(..) => {}
+                Control::Lead | Control::LeadAfter(..) | Control::Wrote(_) => {}
                 Control::HasReached(progress) => {
                     let has_reached = state.has_reached(progress);
                     drop(inner);
                     return Ok(self.answer(has_reached));
+                }
+                Control::IsOutdated => {
+                    drop(inner);
+                    return Ok(self.answer(self.is_outdated.load(SeqCst)));
                 }
                 Control::TakeLead { address, .. } if address.len() > MAX_ADDRESS => {
                     return Err(Refusal::Error(error::INVALID));
@@ -162,6 +179,11 @@ impl Gate {
                 }
                 _ if !matches!(session.access(), Access::Leader(_)) => {
                     return Err(Refusal::Error(error::NOT_PERMITTED));
+                }
+                Control::TakeJournal(found) => {
+                    let is_whole = state.take_journal(found);
+                    drop(inner);
+                    return Ok(self.answer(is_whole));
                 }
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::Resign => state.lead.address = None,
@@ -186,6 +208,14 @@ impl Gate {
         Ok(self.answer(took_lead))
     }
 
+    async fn hear(self: &Arc<Self>, written: Written) -> Result<Answer, Refusal> {
+        if self.inner.lock().state.hear(written).is_ok() {
+            return Ok(self.answer(false));
+        }
+        self.inner.lock().shut();
+        self.save().await.and(Err(Refusal::HangUp))
+    }
+
     fn save(self: &Arc<Self>) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let gate = self.clone();
         self.saves.join(&self.shared.env, move || {
@@ -201,10 +231,9 @@ impl Gate {
 impl Inner {
     fn open(&mut self, hello: &Hello) -> Result<Session, Unwelcome> {
         let vouched = hello.seen.map_or(Ok(()), |seen| self.state.vouch_for(seen));
-        if vouched == Err(Unwelcome::RolledBack) && !self.state.rolled_back {
-            tracing::error!("a client has seen this disk further on: {}", Unwelcome::RolledBack);
-            self.state.rolled_back = true;
-            self.links.values().filter_map(Weak::upgrade).for_each(|link| link.replace_connection(u64::MAX));
+        let vouched = vouched.and_then(|()| hello.written.map_or(Ok(()), |written| self.state.hear(written)));
+        if vouched == Err(Unwelcome::RolledBack) {
+            self.shut();
         }
         vouched?;
         if self.state.rolled_back {
@@ -225,6 +254,14 @@ impl Inner {
         // A hello that was delayed in the network replaces nothing, and its session is born dead.
         link.replace_connection(hello.attempt);
         Ok(Session { link, attempt: hello.attempt })
+    }
+
+    /// The disk has been shown to be rolled back.
+    fn shut(&mut self) {
+        if !std::mem::replace(&mut self.state.rolled_back, true) {
+            tracing::error!("a client has seen this disk further on: {}", Unwelcome::RolledBack);
+            self.links.values().filter_map(Weak::upgrade).for_each(|link| link.replace_connection(u64::MAX));
+        }
     }
 
     /// Fails the checks of all links that the state no longer allows, and returns them.

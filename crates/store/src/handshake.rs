@@ -35,7 +35,8 @@ pub async fn negotiate(
     }
     let size = shared.medium.size();
     let export = [&size.to_be_bytes()[..], &nbd::EXPORT_FLAGS.to_be_bytes()].concat();
-    let anonymous = Hello { access: Access::Observer, link: shared.env.random(), attempt: 0, seen: None };
+    let anonymous =
+        Hello { access: Access::Observer, link: shared.env.random(), attempt: 0, seen: None, written: None };
     let (mut needs_tls, mut dialect) = (shared.env.has_keys(), Dialect::Simple);
 
     for _ in 0..MAX_OPTIONS {

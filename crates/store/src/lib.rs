@@ -17,6 +17,7 @@ mod rounds;
 mod state;
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -105,6 +106,16 @@ impl Store {
     /// again, as a new disk: no client that knew the old one is let in.
     pub fn accept_rollback(env: &Env, medium: &dyn Medium) -> io::Result<()> {
         State::accept_rollback(medium, env.random())
+    }
+
+    /// Has it tell whoever asks that this machine has seen the disk further on. It serves all the same.
+    pub fn set_outdated(&self) {
+        self.gate.is_outdated.store(true, SeqCst);
+    }
+
+    /// Whether a leader has added to a journal on this disk since the store started.
+    pub fn has_new_batch(&self) -> bool {
+        self.gate.has_new_batch.load(SeqCst)
     }
 
     /// Serves until it is dropped, which ends its connections, or until the medium fails.

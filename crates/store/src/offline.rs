@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result};
+use parking_lot::Mutex;
+use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result, Written};
 use shoal_env::Env;
 use shoal_format::reservation::Unwelcome;
 use shoal_format::{Incarnation, Term};
@@ -26,7 +27,8 @@ pub async fn read_only(env: &Env, dir: &Path) -> io::Result<Arc<dyn Device>> {
         Ok::<_, io::Error>((Arc::new(state), Arc::new(files)))
     });
     let (state, files) = opening.await?;
-    Ok(Arc::new(Offline { env: env.clone(), name, files, state }))
+    let written = Arc::new(Mutex::new(state.written));
+    Ok(Arc::new(Offline { env: env.clone(), name, files, state, written }))
 }
 
 #[derive(Clone)]
@@ -35,6 +37,7 @@ struct Offline {
     name: String,
     files: Arc<Files>,
     state: Arc<State>,
+    written: Arc<Mutex<Option<Written>>>,
 }
 
 impl Offline {
@@ -80,6 +83,14 @@ impl Disk for Offline {
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
         Ok(self.state.has_reached(progress))
+    }
+
+    fn written(&self) -> Option<Written> {
+        *self.written.lock()
+    }
+
+    fn hear(&self, written: Written) {
+        written.add_to(&mut self.written.lock());
     }
 
     fn size(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::io;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use shoal_format::limits::SECTOR;
-use shoal_format::reservation::{Access, Lead, Progress, Unwelcome};
+use shoal_format::reservation::{Access, Lead, Progress, Unwelcome, Written};
 use shoal_format::{Incarnation, Term, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +17,8 @@ use crate::Medium;
 
 /// The boots that are remembered. Progress from before them is judged by its count of flushes alone.
 const HISTORY: usize = 256;
+/// The leaders that are.
+const TAKEOVERS: usize = 32;
 /// The beat counts confirmations in its low bits, and boots above them. So it needn't be saved, and
 /// yet never repeats. At a thousand a second these bits last 34 years.
 const BEAT_BITS: u32 = 40;
@@ -35,6 +37,10 @@ pub struct State {
     history: VecDeque<Progress>,
     /// A client has shown that the disk was once further on.
     pub rolled_back: bool,
+    /// The furthest that anybody has heard the journal to reach. It is saved only along with other changes.
+    pub written: Option<Written>,
+    /// Where each leader found the journal to end, oldest first.
+    takeovers: VecDeque<Written>,
 }
 
 impl State {
@@ -68,6 +74,7 @@ impl State {
     pub fn accept_rollback(medium: &dyn Medium, disk: u64) -> io::Result<()> {
         let mut state = Self::load(medium)?.ok_or_else(|| damaged("missing"))?;
         (state.progress.disk, state.rolled_back) = (disk, false);
+        (state.written, state.takeovers) = Default::default();
         medium.save_state(&state.encode())
     }
 
@@ -87,7 +94,8 @@ impl State {
         <[_; 2]>::from(bytes.split_at(bytes.len() / 2)).into_iter().find_map(|copy| {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
-            Some(codec::decode_front(rest, "store state").ok()?.0)
+            // One from before format 9 ends two fields sooner.
+            Some(codec::decode_front(&[rest, &[0, 0]].concat(), "store state").ok()?.0)
         })
     }
 
@@ -134,6 +142,25 @@ impl State {
             (self.lead, self.token) = (Lead { term, beat, address: Some(address) }, token);
         }
         takes
+    }
+
+    /// Fails if a later leader has carried on from an earlier place.
+    pub fn hear(&mut self, written: Written) -> Result<(), Unwelcome> {
+        let lacks = |found: &Written| found.term > written.term && written.is_beyond(found.volume, found.end);
+        if written.is_sound() && self.takeovers.iter().any(lacks) {
+            return Err(Unwelcome::RolledBack);
+        }
+        written.add_to(&mut self.written);
+        Ok(())
+    }
+
+    pub fn take_journal(&mut self, found: Written) -> bool {
+        let is_whole = !self.written.is_some_and(|written| written.is_beyond(found.volume, found.end));
+        if is_whole {
+            self.takeovers.drain(..self.takeovers.len().saturating_sub(TAKEOVERS - 1));
+            self.takeovers.push_back(found);
+        }
+        is_whole
     }
 
     pub fn admit(&mut self, nodes: &[Incarnation]) {

@@ -30,7 +30,7 @@ impl Dialler {
     pub fn new(store: &Arc<Store>, access: Access) -> Self {
         Self {
             store: store.clone(),
-            hello: Hello { access, link: store.env.random(), attempt: 0, seen: None },
+            hello: Hello { access, link: store.env.random(), attempt: 0, seen: None, written: None },
         }
     }
 
@@ -66,6 +66,7 @@ impl Dialler {
     async fn attempt(&mut self) -> io::Result<Result<(Stream, Welcome)>> {
         self.hello.attempt += 1;
         self.hello.seen = *self.store.seen.lock();
+        self.hello.written = *self.store.written.lock();
         let env = &self.store.env;
         let stream = env.timeout(CONNECT_TIME, (self.store.connect)()).await??;
         let (stream, verdict) = env.timeout(HANDSHAKE_TIME, self.handshake(stream)).await??;

@@ -175,7 +175,9 @@ impl Driver {
             (command::READ, chunk::DATA) if body.len() == request.len as usize + 8 => Ok(body.slice(8..)),
             (command::WRITE | command::DISCARD, chunk::NONE) => Ok(body),
             (command::FLUSH | command::CONTROL, chunk::ANSWER) => {
-                store.saw(codec::decode::<Answer>(&body, "answer from the store")?.progress);
+                let answer: Answer = codec::decode(&body, "answer from the store")?;
+                store.saw(answer.progress);
+                answer.written.inspect(|written| store.hear(*written));
                 Ok(body)
             }
             (_, chunk::ERROR) => Err(match body.try_get_u32().map_err(|_| Malformed("NBD error"))? {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use shoal_env::{Env, Stream};
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{MAX_REQUEST, command};
-use shoal_format::reservation::{Answer, Control, Progress, Welcome};
+use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
 use shoal_format::{Incarnation, Term, codec};
 
 use self::calls::Call;
@@ -47,8 +47,13 @@ pub fn device_over(
     name: &str,
     connect: impl Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync + 'static,
 ) -> Arc<dyn Device> {
-    let store =
-        Store { env: env.clone(), name: name.into(), connect: Box::new(connect), seen: Mutex::default() };
+    let store = Store {
+        env: env.clone(),
+        name: name.into(),
+        connect: Box::new(connect),
+        seen: Mutex::default(),
+        written: Mutex::default(),
+    };
     Arc::new(NbdDevice { store: Arc::new(store), neighbours: Neighbours::default() })
 }
 
@@ -59,12 +64,17 @@ struct Store {
     connect: Box<dyn Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync>,
     /// Kept here so that a node that opens the disk anew doesn't forget what it has seen.
     seen: Mutex<Option<Progress>>,
+    written: Mutex<Option<Written>>,
 }
 
 impl Store {
     fn saw(&self, progress: Progress) {
         let mut seen = self.seen.lock();
         *seen = Some(seen.map_or(progress, |seen| seen.merge(progress)));
+    }
+
+    fn hear(&self, written: Written) {
+        written.add_to(&mut self.written.lock());
     }
 
     fn failed(&self, why: impl ToString) -> Error {
@@ -188,6 +198,27 @@ impl Disk for NbdDisk {
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
         Ok(self.ask(Control::HasReached(progress)).await?.yes)
+    }
+
+    async fn is_outdated(&self) -> Result<bool> {
+        Ok(self.ask(Control::IsOutdated).await?.yes)
+    }
+
+    fn written(&self) -> Option<Written> {
+        *self.store.written.lock()
+    }
+
+    fn hear(&self, written: Written) {
+        self.store.hear(written);
+    }
+
+    async fn tell(&self, written: Written) -> Result<()> {
+        self.hear(written);
+        self.ask(Control::Wrote(written)).await.map(drop)
+    }
+
+    async fn take_journal(&self, found: Written) -> Result<bool> {
+        Ok(self.ask(Control::TakeJournal(found)).await?.yes)
     }
 
     async fn traffic(&self) -> Result<Option<Traffic>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
-use shoal_disk::{Result, Volume, Writes};
+use shoal_disk::{Result, Volume, Writes, Written};
 use shoal_env::{Env, Mark};
 use shoal_format::ExtentSet;
 use shoal_format::journal::{self, HORIZON_OFFSETS, Horizon, JournalPos};
@@ -62,11 +62,18 @@ pub async fn write_batches(
         writes.flush().await?;
         // Until something later says that the batch was whole, damage to it would pass for a write that was cut short.
         let receipt = needs_receipt.then(|| write_receipt(volume, &notes, end));
+        // And damage may take that too, so the store and this server's machine remember.
+        let written = Written::new(volume.id(), term, end);
+        volume.arbiter().hear(written);
         let witnessing = witness.as_ref().map(|witness| witness());
         let anchoring = try_join_all(volume.disks().map(|disk| disk.anchor()));
-        let (receipt, _, anchored) =
-            futures::join!(OptionFuture::from(receipt), OptionFuture::from(witnessing), anchoring);
-        receipt.transpose().and(anchored)?;
+        let (receipt, told, _, anchored) = futures::join!(
+            OptionFuture::from(receipt),
+            volume.arbiter().tell(written),
+            OptionFuture::from(witnessing),
+            anchoring
+        );
+        receipt.transpose().and(told).and(anchored)?;
 
         let runs =
             publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");

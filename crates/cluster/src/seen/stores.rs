@@ -1,0 +1,61 @@
+//! What a store's machine remembers of its disk, in `store-DISK`. That is for servers which have no note of their own.
+//!
+//! A store serves an old disk all the same, since a further disk may lack nothing that its volume needs. It only tells the
+//! servers, and leaves the note as it is. A copy that is served while its original has the note keeps none.
+//!
+//! The note can be a second behind, and so pass a disk that the servers then refuse. It must not turn against the true one
+//! for that, so it changes only once a leader has written.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use shoal_disk::{Access, Disk};
+use shoal_env::Env;
+use shoal_store::Store;
+
+use super::{INTERVAL, Seen, claim, hold_to, read_note};
+
+fn name(disk: &dyn Disk) -> String {
+    format!("store-{:016x}", disk.progress().disk)
+}
+
+/// For a volume's first disk, whose store isn't running.
+pub async fn refuse_rollback(dir: &Path, first: &dyn Disk) -> Result<()> {
+    let note = read_note(&dir.join(name(first)));
+    ensure!(hold_to(first, note.as_slice()).await?, super::rolled_back(first, "its store's machine"));
+    Ok(())
+}
+
+/// For a store that has yet to serve anybody.
+pub async fn recall(env: &Env, dir: &Path, store: &Store) -> Result<Option<Arc<Seen>>> {
+    let disk = store.device().open(Access::Observer).await?;
+    let Some(file) = claim(dir, &name(&*disk))? else { return Ok(None) };
+    if !hold_to(&*disk, read_note(&dir.join(name(&*disk))).as_slice()).await? {
+        store.set_outdated();
+        return Ok(None);
+    }
+    Ok(Some(Seen::new(env, dir, &disk, file)))
+}
+
+/// Nothing else uses its handle, which hears of progress only when it asks.
+pub async fn keep_up(seen: Arc<Seen>, store: Store) {
+    while !store.has_new_batch() {
+        seen.env.sleep(INTERVAL / 4).await;
+    }
+    let _ = seen.disk.lead().await;
+    let asking = async {
+        while seen.disk.lead().await.is_ok() {
+            seen.env.sleep(INTERVAL / 4).await;
+        }
+    };
+    futures::join!(asking, seen.clone().keep_up());
+}
+
+/// For a store that is stopping.
+pub async fn finish(seen: Arc<Seen>, store: &Store) {
+    let saving = async {
+        store.has_new_batch() && seen.disk.lead().await.is_ok() && seen.clone().save().await.is_ok()
+    };
+    let _ = seen.env.timeout(INTERVAL, saving).await;
+}
