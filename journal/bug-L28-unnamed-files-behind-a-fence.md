@@ -20,4 +20,5 @@ It missed a file opened in the last heartbeat, a leader that died at the same mo
 **Test.** `sim/absences.rs`; `a_node_that_is_fenced_and_comes_back_still_has_its_open_files` in `sim/fencing.rs`; the trials `unnamed-files-behind-a-fence`, `-a-failover` and `-a-sudden-failover`.
 
 **Cost.** For up to `absence_timeout` after a node dies, deleting a file that it had lately used gives no space back. If the leader changes or the locks move meanwhile, that goes for most files.
-A full volume stays full for so long, and each such deletion waits in its node's memory. Writers of those files get one lock for each. Format 9 has two more records and a list in the checkpoint; protocol 11 has `Returned` in place of the lists.
+A full volume stays full for so long. Once 4,096 of a node's deletions are waiting its others wait too, or they would take kilobytes each. Writers of those files get one lock for each.
+Emptying a volume of 64,000 files just after its whole cluster had lost power took 190 s on a busy machine, where it took 28. Format 9 has two more records and a list in the checkpoint; protocol 11 has `Returned` in place of the lists.

@@ -662,6 +662,8 @@ pub struct News {
     pub last_disk: usize,
     pub room: Room,
     pub written: Option<Written>,
+    /// Some fenced node may come back, so deletions may have to wait.
+    pub is_any_away: bool,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -30,6 +30,9 @@ use crate::{Error, Node, Result};
 
 /// Orphan items that one transaction takes over.
 const SWEEP_STEP: usize = 128;
+/// Each file that is being freed takes kilobytes, here and at the leader, and all may have to wait for a node that is away.
+/// So only so many more are begun in a heartbeat, and none while one is.
+const REAPS_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub struct Orphans {
@@ -65,6 +68,12 @@ impl Orphans {
         let (kept, jobs) = (BTreeMap::new(), [Job::Reopen].into());
         let was = self.was.iter().copied().chain(fenced).collect();
         *self = Self { kept, jobs, unconfirmed: open, fences: self.fences + 1, was, ..Self::default() };
+    }
+
+    fn next_job(&mut self, may_reap: bool) -> Option<Job> {
+        let may_begin = |job: &&Job| may_reap || !matches!(job, Job::Reap(_));
+        let job = *self.jobs.first().into_iter().chain(self.jobs.last()).find(may_begin)?;
+        self.jobs.take(&job)
     }
 
     pub fn closed(&mut self, ino: Ino) {
@@ -122,12 +131,20 @@ impl Txn<'_> {
 
 pub async fn run(core: Arc<Core>) {
     let mut running: FuturesUnordered<BoxFuture<()>> = FuturesUnordered::new();
+    let mut most = REAPS_AT_ONCE;
     loop {
-        let next = core.signals.orphans_wanted.until(|| core.with(|state| state.orphans.jobs.pop_first()));
+        most = most.min(running.len() + REAPS_AT_ONCE);
+        let may_reap = running.len() < most;
+        let next = core.signals.orphans_wanted.until(|| core.with(|state| state.orphans.next_job(may_reap)));
         tokio::select! {
             biased;
             Some(()) = running.next() => {}
             job = next => running.push(work(&core, job).boxed()),
+            () = async { core.env.sleep(core.settings.heartbeat).await }, if !may_reap => {
+                if !core.with(|state| state.news.is_any_away) {
+                    most += REAPS_AT_ONCE;
+                }
+            }
         }
     }
 }

@@ -140,6 +140,7 @@ impl Backlog {
             last_disk: accounts.extent.iter().last().map_or(0, |space| space.start.disk()),
             room: budget.room(),
             written: self.first_disk.written(),
+            is_any_away: !published.state.away.is_empty(),
         }
     }
     /// From 0 to [`News::STOP`].

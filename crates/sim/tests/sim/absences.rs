@@ -118,3 +118,26 @@ fn space_comes_back_however_often_the_leader_changes() {
         assert_eq!(inodes(cluster).await, 1);
     });
 }
+
+#[test]
+fn however_many_deletions_wait_for_a_node_few_are_under_way() {
+    const FILES: u64 = 6000;
+    let mut shape = shape();
+    (shape.settings.absence_timeout, shape.settings.lock_idle_time) = (100 * SECOND, LONG);
+    (shape.settings.page_bytes, shape.settings.node_cache_bytes) = (16 << 10, 16 * MIB);
+    play(0..1, shape, async |cluster, [dead, other]| {
+        for number in 0..FILES {
+            dead.create(Ino::ROOT, &number.to_string(), FileType::Regular).await.unwrap();
+        }
+        dead.sync().await.unwrap();
+        dead.process.strike(Blow::PowerLoss);
+        for number in 0..FILES {
+            unlink(&other, &number.to_string()).await;
+        }
+        cluster.world.sleep(5 * SECOND).await;
+        let status = cluster.status().await.unwrap();
+        assert_eq!((status.inodes, status.lock_waiters), (1 + FILES, 4096));
+        cluster.world.sleep(110 * SECOND).await;
+        assert_eq!(inodes(cluster).await, 1);
+    });
+}
