@@ -38,26 +38,25 @@ async fn counted(node: &Client) -> ([usize; 2], Vec<(Vec<u8>, u64)>) {
     (found, keys)
 }
 
+/// The trial `failed-unlink-keeps-the-reserve` unlinks one.
 #[test]
-fn a_file_with_megabytes_of_tags_is_deleted_or_replaced() {
-    for is_replaced in [false, true] {
-        play(0..1, usual(), async |cluster, [first]| {
-            let (file, mut random) = (tagged_file(&first, "tagged").await, cluster.world.random());
-            first.create(Ino::ROOT, "plain", FileType::Regular).await.unwrap();
-            for key in 0..4000 {
-                first.tag(file, &key.to_string(), &letters(&mut random, 1024)).await.unwrap();
-            }
-            first.sync().await.unwrap();
-            drained(cluster).await;
-            fill_up(cluster, &first).await;
-            let (before, other) = (drained(cluster).await, cluster.join(1).await.unwrap());
-            let replace = Op::Rename { from: in_root("plain"), to: in_root("tagged"), how: Rename::Replace };
-            other.call(if is_replaced { replace } else { Op::Unlink(in_root("tagged")) }).await.unwrap();
-            other.sync().await.unwrap();
-            assert_eq!(counted(&first).await, ([0; 2], Vec::new()));
-            cluster.until("it is gone", |status| status.inodes < before.inodes).await;
-        });
-    }
+fn a_file_with_megabytes_of_tags_is_replaced() {
+    play(0..1, usual(), async |cluster, [first]| {
+        let (file, mut random) = (tagged_file(&first, "tagged").await, cluster.world.random());
+        first.create(Ino::ROOT, "plain", FileType::Regular).await.unwrap();
+        for key in 0..4000 {
+            first.tag(file, &key.to_string(), &letters(&mut random, 1024)).await.unwrap();
+        }
+        first.sync().await.unwrap();
+        drained(cluster).await;
+        fill_up(cluster, &first).await;
+        let (before, other) = (drained(cluster).await, cluster.join(1).await.unwrap());
+        let replace = Op::Rename { from: in_root("plain"), to: in_root("tagged"), how: Rename::Replace };
+        other.call(replace).await.unwrap();
+        other.sync().await.unwrap();
+        assert_eq!(counted(&first).await, ([0; 2], Vec::new()));
+        cluster.until("it is gone", |status| status.inodes < before.inodes).await;
+    });
 }
 
 /// It is open on another node, so it stays as it is for as long as we like.
