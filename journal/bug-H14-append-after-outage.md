@@ -6,6 +6,7 @@
 
 **Fix.** The append no longer begins while the size is wrong (`fuse/appenders.rs`). The kernel reads the size only once it has the inode's lock. So as the lease closes, the warden takes that lock by a call of its own, and the node answers it with the true size under the next lease.
 At first the node made that call, which a paused node can't, and [only for 256 files](bug-H30-many-logs-in-an-outage.md).
+An `open` that would make a file both read and appended to waits while the lease is closing. The check of the promises (`ends`, seed 392392) had still shown `EINTR`, and a trial showed that way to it.
 A write, sync or `open` that has waited through the outage puts the size back itself, since an append may follow it at once.
 
 Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` would give 2⁶², a wrong answer in place of an error. Moving the position afterwards, through `pidfd_getfd`, races with the program's next call whenever its descriptor is shared.
@@ -13,7 +14,9 @@ Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` wou
 **What is left.** A paused node answers no lookup, so the warden reaches a file only through a program's descriptor in `/proc`. It sees none outside its process namespace, and without root none of a program that isn't dumpable.
 Such an append still gets `EINTR`: the trial `hidden-append-on-a-paused-node`. A descriptor that the warden kept in advance would make `umount` find the mount busy after the program's last `close`, which doesn't wait for the node to hear of it.
 
-**Test.** `posix::ends::an_append_during_an_outage_waits_and_is_made`, and the trials `append-on-a-paused-node` and `append-to-one-of-many-logs`.
+An independent check also saw one `EINTR` on root's mount, with a lease of 1.5 s and a load of about 100 (`leases`, seed 734408). It isn't traced. The warden then gave up on files that it hadn't reached by the lease's end, and now goes on.
+
+**Test.** `posix::ends::an_append_during_an_outage_waits_and_is_made`, and the trials `append-on-a-paused-node`, `append-to-one-of-many-logs` and `append-to-a-log-opened-late`.
 
 **Cost.** Without a lease, one sleeping thread of the warden's for each file that is open both for appending and for reading. From a mount's first outage on, such an `open` takes a look.
 

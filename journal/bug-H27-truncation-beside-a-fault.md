@@ -21,7 +21,7 @@ It makes the copy by itself. The `fallocate` gives `EINTR`.
 
 **Ruled out,** from the kernel's source. Failing the read frees the page, but its thread locks it again before the truncation has woken, and the third failure is `SIGBUS`. Giving the page anyway lets `sendfile` send its zeros.
 
-**What is left,** by reading. The lock stays for a lease at most, and the warden can make the file endless. So the circle can still close if the caller starves for a lease, or if the lease ends while it waits for a page.
+**What is left.** That `EINTR`: the trial `zeroing-beside-a-fault`. And by reading, the lock stays for a lease at most, and the warden can make the file endless. So the circle can still close if the caller starves for a lease, or if the lease ends while it waits for a page.
 
 **Test.** The trials `truncate-beside-a-fault`, `sendfile-beside-truncation` and `copy-beside-a-fault`.
 

@@ -40,10 +40,11 @@ impl Appenders {
         Some(Self(entrance.into()))
     }
 
-    /// Returns at once. From `until` on the files are endless, and it is too late.
+    /// Returns at once. From `until` on the files are endless. A hold that comes after that still saves later appends,
+    /// but isn't worth a search of all processes.
     pub fn hold_back(&self, open_files: &OpenFiles, until: Instant) {
         let (entrance, files) = (self.0.clone(), open_files.appenders());
-        if !files.is_empty() && RealHost::now() < until {
+        if !files.is_empty() {
             outside::start(move || hold_back(&entrance, files, until));
         }
     }
@@ -59,7 +60,6 @@ fn hold_back(entrance: &Arc<Entrance>, files: Vec<(Ino, u32)>, until: Instant) {
     let hold_those_of = |thread, left: &mut BTreeSet<Ino>| {
         let mut ways = entrance.ways_of(thread);
         while !left.is_empty()
-            && RealHost::now() < until
             && let Some(way) = ways.next()
         {
             if let Some((ino, _)) = entrance.identify(CWD, &way).filter(|(ino, _)| left.remove(ino)) {

@@ -155,6 +155,10 @@ impl OpenFiles {
         self.entries().into_iter().filter_map(appended).collect()
     }
 
+    pub fn has_appenders(&self, ino: Ino) -> bool {
+        self.handles.lock().appended.contains_key(&ino)
+    }
+
     pub fn has_readers(&self, ino: Ino) -> bool {
         self.handles.lock().of_files.contains_key(&ino)
     }

@@ -211,6 +211,17 @@ impl Mounted {
         Ok(())
     }
 
+    /// Comes just before a handle is made. Once the lease is closing, the warden would make its file endless without
+    /// having held its appends back (`appenders`).
+    pub(super) async fn before_opening(&self, ino: Ino, flags: i32) {
+        let open_files = &self.revoker.open_files;
+        let reads = || flags & libc::O_ACCMODE != libc::O_WRONLY || open_files.has_readers(ino);
+        let appends = || flags & libc::O_APPEND != 0 || open_files.has_appenders(ino);
+        while appends() && reads() && self.is_lease_closing() && self.node.check_running().is_ok() {
+            self.node.env().sleep(self.node.settings().heartbeat / 4).await;
+        }
+    }
+
     /// For a call that an append may follow at once, before the file's size has been put back (`appenders`).
     /// `lapses` are the warden's, from when it can't have been endless.
     pub(super) async fn outlast_lapse(&self, asker: Asker, ino: Ino, lapses: Option<u64>) {

@@ -104,6 +104,7 @@ impl Mounted {
         self.check_room(account, Some(ino), flags)?;
         let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
+        self.before_opening(ino, flags).await;
         let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
         let (FileHandle(handle), needs_recount) = self.new_handle(account, asker.thread, ino, flags);
         let handle = FileHandle(handle | keeps);

@@ -83,6 +83,7 @@ impl Mounted {
     }
 
     pub async fn created(&self, reply: ReplyCreate, setter: Setter, uid: u32, attr: Attr, flags: i32) {
+        self.before_opening(attr.ino, flags).await;
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, setter.thread, attr.ino, flags));
         self.revoker.open_files.note_appender(ino, setter.thread);
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
