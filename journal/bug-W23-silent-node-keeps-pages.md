@@ -42,11 +42,37 @@ An append waits up to a heartbeat longer for a paused follower. Each mount has o
 | `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other. We built that too: the trial was then right, but a write to a file that a machine without power had mapped took 60.0 s, against 3.9 now and 4.1 before. The documents promise a lease, and the page still goes stale after those 60 s |
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
 | `mapping-with-no-warden` | Only a holder of the mount's connection can drop its pages, and none is left. They stay for as long as the program likes, so no wait would do |
+| `stopped-with-no-warden` | The stopped node still holds the connection, but the leader takes the warden's end for a sign that all is dropped. It could wait while the node's own machine answers. That is not built |
 | `unseen-setter-through-a-lapse` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. We had the warden withhold its word while such a setter was listed: after a `chmod` that was long done, an append then waited 60.2 s for a paused node, against 4.0. A node that struck setters off as it saw their marks would make that rarer. That is not built |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
 | `notice-outlasts-writer-and-leader` | The follower may need one of the dead writer's locks to take the size in, so those must pass on in the end. The stand-in is only in the leader's own table, so a failover or spread locks leave the file without it. To journal it would mend that, and is not built |
 
-An `lseek` that sleeps at a page has no trial, and is known only from reading. A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
+An `lseek` that sleeps at a page is known only from reading. The trial `seeker-at-a-page` aims at it, and passes: the kernel drops pages only for an answer with another size than its own, and the trial couldn't bring that about.
+A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
 
 **Tests.** The trials `suspended-mapping`, `suspended-through-a-failover` and `multiplied-mapping`, and `e2e/posix/wardens.py`. All failed before, except the one that shows that a machine which answers nothing isn't waited for.
+
+## An independent check
+
+**Held.** How long another node's write waited, in seconds, with the default lease on a loaded machine. Each was run once, beside the build from before.
+
+| The node | Before | Now | With a failover, before | Now |
+|---|---|---|---|---|
+| Is killed | 3.8 | 4.0 | 5.0 | 5.2 |
+| Is killed with its warden | | 4.0 | 5.3 | 5.1 |
+| Is stopped | 3.9 | 3.9 | 5.1 | 5.3 |
+| Is cut off with its warden | 4.0 | 4.1 | 3.3 | 3.6 |
+| Is stopped and cut off with it, as by a loss of power | 3.7 | 4.1 | 5.1 | 5.3, and once 9.6 beside 240 mounts |
+
+A follower with a setter that it can't see did not hold a failover up (5.3). Two minutes of `shoal bench faults` at 240 mounts had no wrong answer and no loss, and the longest stall was 7.1 s, against 11.2 before.
+
+**A cost that wasn't recorded.** If a node is stopped with its warden and the leader dies, the new one doesn't know that node's locks. A write to an unrelated file waited 61 s.
+
+**Broken, and mended.** Each has a test in `e2e/posix/wardens.py`, which failed before.
+
+- Any user could map the last page of an endless file. On a paused node that page stayed locked, and the warden's next call waited for it, so it never answered the leader. That call is now left behind on a thread (`fuse/endless.rs`).
+- Any user could listen on the port of a killed node's warden, and pass for a stopped one: 59.8 s. The leader no longer dials a warden that has closed its connection. One that it didn't see go, as in a failover, can still be posed as.
+- Strangers' handshakes ran at the node's real-time priority, above that of the sweep. They now have an ordinary one.
+
+**Only read:** the systemd units, which keep nobody from the port, and the sweep's test of what a drop waits for.

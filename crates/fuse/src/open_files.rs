@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 use rustix::fs::MemfdFlags;
 use shoal_format::Ino;
 
-use crate::raising::raise_size;
 use crate::setters::Setter;
 
 pub const ENDLESS: u64 = 1 << 62;
@@ -184,11 +183,6 @@ impl OpenFiles {
             .into_iter()
             .map(|[_, thread, request, _]| Setter { thread: thread as u32, request });
         setters.filter(|setter| setter.request != 0).collect()
-    }
-
-    /// Their pages must have been dropped, or the zeros that fill up a last page would become data.
-    pub fn make_endless(&self, connection: &File) {
-        self.inodes().into_iter().for_each(|ino| _ = raise_size(connection, ino, ENDLESS));
     }
 
     /// The warden's word.

@@ -15,7 +15,7 @@ use shoal_env::Env;
 use shoal_format::Ino;
 
 /// How often a call that hasn't returned is looked at.
-const CHECK: Duration = Duration::from_millis(1);
+pub const CHECK: Duration = Duration::from_millis(1);
 /// Where the kernel doesn't say what a thread waits for, it must be found asleep this often in a row.
 const BLIND_CHECKS: u32 = 250;
 
@@ -43,16 +43,18 @@ pub async fn raise(env: &Env, device: Arc<File>, ino: Ino, size: u64) -> bool {
         if let Ok(has_file) = env.timeout(pause, &mut finished).await {
             return has_file == Ok(true);
         }
-        let thread = thread.load(Ordering::Acquire);
-        let read = |file| std::fs::read_to_string(format!("/proc/self/task/{thread}/{file}")).ok();
-        let is_asleep = thread != 0 && read("status").is_none_or(|status| status.contains("\nState:\tD"));
-        times_asleep = if is_asleep { times_asleep + 1 } else { 0 };
-        if times_asleep >= BLIND_CHECKS
-            || read("wchan").is_some_and(|place| place.starts_with("folio_wait_bit"))
-        {
+        if is_at_page(thread.load(Ordering::Acquire), &mut times_asleep) {
             return true;
         }
     }
+}
+
+/// For a thread that is in [`raise_size`], or 0. It is to be asked every [`CHECK`].
+pub fn is_at_page(thread: i32, times_asleep: &mut u32) -> bool {
+    let read = |file| std::fs::read_to_string(format!("/proc/self/task/{thread}/{file}")).ok();
+    let is_asleep = thread != 0 && read("status").is_none_or(|status| status.contains("\nState:\tD"));
+    *times_asleep = if is_asleep { *times_asleep + 1 } else { 0 };
+    *times_asleep >= BLIND_CHECKS || read("wchan").is_some_and(|place| place.starts_with("folio_wait_bit"))
 }
 
 /// Raises the kernel's size for a file, and says whether it has the file. It needs no privilege.

@@ -20,6 +20,7 @@ use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
 use shoal_node::{Cached, OuterCache, Revocation};
 
+use crate::endless::Endless;
 use crate::entrance::Entrance;
 use crate::former_ends::FormerEnds;
 use crate::kept_sizes::KeptSizes;
@@ -241,7 +242,7 @@ impl OuterCache for Revoker {
         let setters = self.setters.clone();
         let forget = move || {
             files.inodes().into_iter().for_each(|ino| setters.wait_for(ino));
-            connection.into_iter().for_each(|it| files.make_endless(&it));
+            connection.into_iter().for_each(|it| Endless::default().make(&it, files.inodes()));
         };
         async move { env.blocking(forget).await }.boxed()
     }

@@ -18,6 +18,7 @@ use futures::future::{select, try_join};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_env::{Env, Keys, Lane, Outbox, RealHost, Side, Stream, Task, Threads};
+use shoal_format::codec;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Invitation};
 use shoal_node::Node;
@@ -27,6 +28,8 @@ use crate::open_files::OpenFiles;
 /// Between attempts to connect. It doubles while they fail.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Any stranger can keep them busy with handshakes, so they must not outrank the node or the sweep.
+const THREADS: Threads = Threads { priorities: [0, 0], ..Threads::NODE };
 
 /// What the node tells its warden of each leader that has welcomed it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,22 +82,30 @@ impl Job {
 pub struct Voucher {
     desk: Arc<Desk>,
     calling: Option<Job>,
+    /// Which leader, and for which of the node's incarnations.
+    called: (String, Vec<u8>),
 }
 
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>) -> io::Result<Self> {
-        let env = RealHost::start(Threads::NODE, keys.map(Keys::load).transpose()?)?;
+        let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
         let (hello, question, port, listening, welcomed) = Default::default();
         Ok(Self {
             desk: Arc::new(Desk { env, open_files, hello, question, port, listening, welcomed }),
             calling: None,
+            called: Default::default(),
         })
     }
 
     /// Stays connected to this leader, in place of the last.
     pub fn call(&mut self, Introduction { leader, hello, .. }: Introduction) {
-        self.calling.take().into_iter().for_each(Job::stop);
+        let called = (leader.clone(), codec::encode(&hello.purpose));
         *self.desk.hello.lock() = Some(hello);
+        // To close a connection says that we have gone.
+        if std::mem::replace(&mut self.called, called) == self.called {
+            return;
+        }
+        self.calling.take().into_iter().for_each(Job::stop);
         let desk = self.desk.clone();
         let calling = async move {
             let mut pause = PAUSES[0];

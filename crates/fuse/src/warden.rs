@@ -42,6 +42,7 @@ use tracing::warn;
 
 use crate::appenders::Appenders;
 use crate::attach::open_abort;
+use crate::endless::Endless;
 use crate::hurry::{hurry, make_all_run};
 use crate::last_requests::LastRequests;
 use crate::open_files::{ENDLESS, OpenFiles};
@@ -420,7 +421,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let mut lapse = None::<Duration>;
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
     let mut starved = None::<Vec<u32>>;
-    let mut is_swept = false;
+    let (mut is_swept, mut endless) = (false, Endless::default());
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
         let (now, question) = (since_boot(RealHost::now()), voucher.question());
@@ -448,9 +449,14 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
+                    let before = starved.as_ref().map(Vec::len);
                     let left =
                         starved.map_or_else(|| hurry_setters(PATIENCE), |it| make_all_run(it, PATIENCE));
-                    open_files.make_endless(&connection);
+                    if before == Some(left.len()) {
+                        endless.renew(&connection, open_files.inodes());
+                    } else {
+                        endless.make(&connection, open_files.inodes());
+                    }
                     if let Some(question) = question.filter(|_| sweep.is_none() && left.is_empty()) {
                         voucher.answer(question);
                     }
@@ -492,7 +498,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     while !starved.is_empty() && may_wait() && RealHost::now() - began < absence_timeout {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
-    open_files.make_endless(&connection);
+    endless.make(&connection, open_files.inodes());
     if is_swept {
         voucher.hang_up();
     } else {

@@ -3,7 +3,7 @@
 Each case starves a thread, and exits with 1 if a read then stops short of an end that had been shown. It runs beside the cluster `D`.
 """
 
-import mmap, os, signal, sys
+import mmap, os, signal, sys, threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
@@ -60,6 +60,32 @@ def unseen_seeker():
             wait([pool.submit(os.write, appender, b"second")], 2)
             let_run(), eventually(lambda: shown[0])
             wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
+    return last_byte.result() == b""
+
+
+def seeker_at_a_page():
+    """Its kernel has just had a larger size. By the time that it runs, a read of the file's page is waiting for the writer."""
+
+    def prepare():
+        own = opened(M[1])
+        os.truncate(log, 5)
+        return lambda: shown.__setitem__(0, os.lseek(own, 0, os.SEEK_END))
+
+    def send_page():
+        senders.append(threading.get_native_id()), os.sendfile(os.pipe()[1], plain, 0, 1)
+
+    write(log, b"first" * 2000)
+    behind, shown, appender = opened(M[2]), mmap.mmap(-1, 1), os.open(log, os.O_WRONLY | os.O_APPEND)
+    plain, senders, more = os.open(f"{M[1]}/log", os.O_RDONLY), [], ThreadPoolExecutor(1)
+    with starved(pid_of("node-1"), prepare, b"fuse_file_llseek") as let_run, paused(pid_of("node-2")):
+        wait([pool.submit(os.write, appender, b"second")], 1)
+        sending = more.submit(send_page)
+        eventually(lambda: sending.done() or senders and b"fuse" in read(f"/proc/{senders[0]}/stack"))
+        let_run(), time.sleep(1)
+        print("the seek gave", shown[0])
+        if not shown[0]:
+            return False
+        wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
     return last_byte.result() == b""
 
 

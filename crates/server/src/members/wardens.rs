@@ -9,10 +9,11 @@
 //! A warden that exits closes its connection and its port once its last drop has ended.
 //!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
-//! A stopped warden's kernel accepts the connection, which is evidence of the same kind.
+//! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
+//! so we don't dial a warden that has closed its connection.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -38,6 +39,8 @@ pub struct Wardens {
     lines: Mutex<BTreeMap<Incarnation, Arc<Line>>>,
     /// Those of silent nodes, with whether each may be there even when it has no connection.
     sought: Mutex<BTreeMap<Incarnation, bool>>,
+    /// They have closed their latest connection.
+    gone: Mutex<BTreeSet<Incarnation>>,
 }
 
 #[derive(Default)]
@@ -71,7 +74,18 @@ impl<'a> Listed<'a> {
     fn new(wardens: &'a Wardens, who: Incarnation) -> Self {
         let line = Arc::<Line>::default();
         wardens.lines.lock().insert(who, line.clone());
+        wardens.gone.lock().remove(&who);
         Self(wardens, who, line)
+    }
+
+    fn note_end(&self, why: &io::Error) {
+        let Self(Wardens { lines, gone, .. }, who, ours) = self;
+        let lines = lines.lock();
+        if why.kind() == io::ErrorKind::UnexpectedEof
+            && lines.get(who).is_some_and(|it| Arc::ptr_eq(it, ours))
+        {
+            gone.lock().insert(*who);
+        }
     }
 }
 
@@ -95,7 +109,7 @@ impl Members {
         let line = &listed.2;
         let listening = async {
             loop {
-                match reader.read().await? {
+                match reader.read().await.inspect_err(|why| listed.note_end(why))? {
                     FromWarden::Listens(port) => {
                         if let Some(at) = port.filter(|port| self.port_of(who) != Some(*port)) {
                             // Refused only if the node has been closed.
@@ -130,6 +144,8 @@ impl Members {
         while self.with_roster(|roster| self.is_missed(roster, who)) {
             if self.wardens.lines.lock().contains_key(&who) {
                 note(true);
+            } else if self.wardens.gone.lock().contains(&who) {
+                note(false);
             } else {
                 if let Ok(Ok(stream)) = env.timeout(patience / 2, env.connect(&port.to_string())).await {
                     note(true);
@@ -225,6 +241,7 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
         env.sleep(settings.heartbeat.min(settings.lease / 8)).await;
         while let Some(Some(())) = searches.next().now_or_never() {}
         let mut ports = members.published.read().state.wardens.clone();
+        wardens.gone.lock().retain(|who| ports.contains_key(who));
         members.with_roster(|roster| ports.retain(|who, _| members.is_missed(roster, *who)));
         for (who, port) in ports {
             if let Entry::Vacant(sought) = wardens.sought.lock().entry(who) {

@@ -1,10 +1,12 @@
 """Wardens that can't finish in time, and the leader's wait for them. Each scenario has a network of its own."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -57,6 +59,65 @@ def a_reset_does_not_end_the_wait():
         firewall.communicate(rule)
         assert not wait([writing := pool.submit(pages.overwrite, [0])], LONG).done
     writing.result(), same((firewall.returncode, pages.read(0)), (0, b"n"))
+
+
+def listeners_of(warden):
+    listed = subprocess.check_output("ss -Hltnp".split(), text=True)
+    return [(host, int(port)) for host, port in re.findall(rf"(\S+):(\d+) +\S+ +users:.*pid={warden},", listed)]
+
+
+def a_stranger_on_the_port_of_a_warden_that_has_gone_is_not_waited_for():
+    def take_port():
+        with contextlib.suppress(OSError):
+            return socket.create_server(port)
+
+    def overwrite():
+        with ThreadPoolExecutor(1) as pool, eventually(take_port):
+            assert wait([pool.submit(os.pwrite, theirs, b"n", 0)], 60).done
+
+    write(f"{B}/file", b"o"), read(f"{A}/file")
+    theirs, (node, warden) = os.open(f"{B}/file", os.O_RDWR), with_warden("node-0")
+    [port] = listeners_of(warden)
+    os.kill(node, signal.SIGKILL), overwrite()
+
+
+def a_stranger_at_a_wardens_port_gets_no_word_and_no_priority():
+    pages, (node, warden) = Pages(1), with_warden("node-0")
+    [port] = listeners_of(warden)
+    idlers = [socket.create_connection(port) for _ in range(500)]
+    idlers[0].sendall(bytes(1000))
+    # At most TLS's alert.
+    with contextlib.suppress(ConnectionResetError):
+        assert idlers[0].recv(1000)[:1] in (b"", b"\x15")
+    threads = {int(thread): read(f"/proc/{warden}/task/{thread}/comm") for thread in os.listdir(f"/proc/{warden}/task")}
+    same({os.sched_getparam(thread).sched_priority for thread, name in threads.items() if name == b"prompt\n"}, {0})
+    same(pages.read(0), b"o")
+    with paused(node):
+        pages.overwrite([0])
+    same(pages.read(0), b"n")
+
+
+def a_read_at_the_end_of_an_endless_file_holds_up_nobody():
+    def read_last_page():
+        libc.mmap.restype = ctypes.c_void_p
+        file, (_, into) = os.open(f"{A}/mapped", os.O_RDONLY), os.pipe()
+        page = libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_PRIVATE, file, ctypes.c_long((1 << 62) - mmap.PAGESIZE))
+        flags[0] = 1
+        # Beyond the end this is only an error.
+        while not flags[1]:
+            libc.write(into, ctypes.c_void_p(page), 1), time.sleep(0.001)
+
+    pages, node, flags = Pages(1), pid_of("node-0"), mmap.mmap(-1, 2)
+    same(pages.read(0), b"o")
+    reader = Child(read_last_page)
+    eventually(lambda: flags[0])
+    with ThreadPoolExecutor(1) as pool, paused(node):
+        eventually(lambda: b"fuse" in read(f"/proc/{reader.pid}/stack"))
+        time.sleep(0.5)
+        is_done = wait([pool.submit(pages.overwrite, [0])], 60).done
+        flags[1] = 1
+    assert is_done
+    reader.result(), same(pages.read(0), b"n")
 
 
 def an_eviction_ends_the_wait():
