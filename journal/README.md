@@ -207,6 +207,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S20](bug-S20-searches-pile-up.md): one user's abandoned searches piled up threads in the node
 - [S21](bug-S21-slow-memory.md): a user left root's node unable to end
 - [S22](bug-S22-socket-that-lingers.md): a user stopped all rings with a socket that lingers
+- [S23](bug-S23-file-that-never-closes.md): a user sent the node a file that never closes (open before Linux 6.16)
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`
@@ -266,6 +267,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H31](bug-H31-mknod-by-an-unseen-caller.md): `tar --xattrs` fails outside the mount's PID namespace (open)
 - [H32](bug-H32-unreadable-after-a-failed-write.md): after a failed write, the mended disk of a store still gave `EIO`
 - [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open)
+- [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

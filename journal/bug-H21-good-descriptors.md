@@ -22,3 +22,5 @@ A second descriptor for such a directory would have done too, at two more reques
 
 **What remains.** Swapping takes a free number. In a process that has used up a limit of over 16,384 descriptors and can't raise it, another thread can take the one that we free. The call then fails, until some descriptor is closed (`run-with-no-number-left`, expected to fail).
 No call puts a file at a number that is taken, unless it already has another. Standing aside in every threaded program whose limit is at its maximum would mend that case, and end `shoal run` for most in containers. That wasn't tried.
+
+An independent check used placeholders as directories in a dozen calls of the C library, and swapped them after their directories were moved, removed, replaced or closed, from either node. Every answer was the mount's.

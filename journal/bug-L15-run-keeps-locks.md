@@ -13,3 +13,5 @@ The kernel keeps no `fcntl` locks of its own for a mount. Signals are blocked me
 **The tests.** Those three trials, and `run-ends-locks-when-due`, which also demands that the program's own close ends the lock, from another PID namespace too. Each was seen to fail before.
 
 **Cost.** The node reads `/proc` twice for each swap, and looks at one word of each ring for each close. A lock or an `open` no longer takes a `statx`. The ring's version is 4.
+
+An independent check raced 1,200 swaps against locks and closes on eight threads, as root and as a user. No lock was lost or kept. Killing a program in a swap showed [H34](bug-H34-killed-in-a-swap.md).

@@ -28,3 +28,5 @@ The trial is `collapse-before-the-node`, seen to fail. It shows that the node to
 **What remains,** by reading alone. On a machine with several NUMA nodes, a `move_pages` that began before the node mapped the ring could unmap a page likewise. We had no such machine. Mapping every page first would stop it, but would bring S19 back.
 
 The fix also [made the node pay for every ring](bug-S19-rings-at-the-nodes-expense.md).
+
+An independent check only read the guards, and ran their trials again. It found that the new layout had moved the first calls out of the reach of the test that scribbles on a ring, and widened that.

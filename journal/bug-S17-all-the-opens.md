@@ -20,3 +20,5 @@ That alone wouldn't do, since a set-user-ID program brings an id out of the name
 **Handles had no bound** if they couldn't read, or were a directory's (`handles-without-end`, seen to fail). Each account but root's may now have 262,144 of all kinds.
 
 Those two cost a look at `/proc` and at `/etc/subuid` for each `open` and lock by a user other than root. All the users of a rootless container share one set of budgets, as do those of Docker's `userns-remap`.
+
+An independent check opened and closed 288,000 handles of four kinds as one user, and none stayed on its account. It only read the rules for accounts.

@@ -15,3 +15,10 @@ The node went on serving, but `shoal down` hung, and a killed node kept its desc
 Meanwhile another node changed, moved and truncated those files, the leader was killed, and the node was fenced. `userfaultfd` is weaker than that, since a fault there can be killed.
 A program that was frozen in its control group for 5 s at a time, amid truncations, appends, mapped stores and calls by ring, held nobody up.
 A process that hangs in `execve`, closing a file, held up no look at `/proc` on Linux 7.3.
+
+**An independent check** brought the bug back in two ways. A node that was started with `SIGCHLD` ignored took the failure of its `wait` for a failure to start a peeker.
+And each stuck access kept a descriptor of the node's, so a user with enough threads took them all. Now each user has a bound, and waits for a turn. `many-callers-with-slow-memory` was seen to fail in both ways.
+Each stuck call still keeps a thread of the node's. The files that the peeker borrows for L13 aren't counted.
+
+The peeker ended with its node after `kill -9`, `umount` and `shoal down`, also when the node was a namespace's first process. It had no inherited descriptor or directory, held no pipe open, and was started again after the binary had been replaced.
+The systemd unit and the Python package were only read.

@@ -10,3 +10,5 @@ A ring's own thread can still be held up so, which takes one of that user's ring
 **The test.** `socket-that-lingers`, seen to fail in both ways.
 
 **Cost.** A thread is started for each connection.
+
+An independent check sent another kind of descriptor, for which an exiting thread does wait: [S23](bug-S23-file-that-never-closes.md).

@@ -27,7 +27,7 @@ The earlier build made fewer files here than [on other machines](../docs/perform
 Nothing was profiled, so we don't know each fix's share. Fixes later than `050a63a` weren't timed, nor were users' mounts or separate machines. These add work:
 
 - The kernel keeps no names or attributes, so each step of a path takes two requests (W6, W7). Each change reads `/proc` to judge its caller (S1). Every close is a request (H18).
-- Each look at a caller's memory is a round trip to one more process beside the mount (S21).
+- Each look at a caller's memory is a round trip to one more process beside the mount (S21). A user with over 512 under way waits for a turn.
 - A file opened through a ring takes two requests, and each change a system call (W22). Many rings share one allowance (S12), and each keeps 4.4 MiB resident (S11).
 - A search's first hits lose real-time priority and pass through more threads (S10). It has its node commit when in doubt (W1), and looks up each directory if other mounts cover part of this one (S8).
 - A volume of one disk flushes once more for each batch of the journal, and one of several takes one more round trip (L19). A restarted store has a cold cache (L1).

@@ -6,6 +6,7 @@
 //! It is nobody's child, and has no address. The node passes it a connection for each access that is under way, so one that is
 //! held up holds up no other. It exits once no more can come. All of this blocks.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
@@ -17,22 +18,29 @@ use std::process::{Command, Stdio};
 use std::sync::{OnceLock, mpsc};
 
 use nix::errno::Errno;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
 };
 
-use crate::{apart, outside};
+use crate::credentials::Thread;
+use crate::{accounts, apart, outside};
 
 /// Each has a thread in the peeker.
 const MOST_IDLE: usize = 4;
+/// Each takes a descriptor of ours too. So many are anybody's, and beyond those each user but root has as many.
+const MOST_UNDER_WAY: usize = 256;
 
 /// Over which connections are passed.
 static LINE: Mutex<Option<UnixStream>> = Mutex::new(None);
 static IDLE: Mutex<Vec<UnixStream>> = Mutex::new(Vec::new());
 /// Starts threads for those that are in an [`outside::call`], and so have none of these descriptors.
 static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new();
+
+/// How many accesses count against each account, or against none.
+static UNDER_WAY: Mutex<BTreeMap<Option<u32>, usize>> = Mutex::new(BTreeMap::new());
+static ONE_HAS_ENDED: Condvar = Condvar::new();
 
 /// In place of whether an access writes: the connection is for a `borrowed` file, whose descriptor is in place of the address.
 const BORROWS: u64 = 2;
@@ -78,6 +86,7 @@ impl Access {
             DEPUTY.get().map(|deputy| deputy.send(Box::new(move || _ = tell.send(self.have_made(bytes)))));
             return told.recv().unwrap_or(Err(Errno::EAGAIN));
         }
+        let _turn = Turn::wait_for(self.thread);
         // If the peeker has been killed, all that are idle lead nowhere.
         for _ in 0..MOST_IDLE + 2 {
             let idle = IDLE.lock().pop();
@@ -121,6 +130,35 @@ impl Access {
     }
 }
 
+/// A user whose accesses never end makes only its own wait.
+struct Turn(Option<u32>);
+
+impl Turn {
+    fn wait_for(thread: u32) -> Self {
+        let is_full = |counts: &BTreeMap<_, _>, account| counts.get(&account) >= Some(&MOST_UNDER_WAY);
+        let (mut counts, mut account) = (UNDER_WAY.lock(), None);
+        if is_full(&counts, None) {
+            let look = || accounts::of(Thread(thread).file_user().unwrap_or(u32::MAX), thread);
+            account = Some(MutexGuard::unlocked(&mut counts, look));
+            ONE_HAS_ENDED.wait_while(&mut counts, |counts| account != Some(0) && is_full(counts, account));
+        }
+        *counts.entry(account).or_default() += 1;
+        Self(account)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut counts = UNDER_WAY.lock();
+        let count = counts.remove(&self.0).expect("it was counted");
+        counts.extend((count > 1).then_some((self.0, count - 1)));
+        // Waking them for every other user's access would let them take our processors.
+        if count == MOST_UNDER_WAY && self.0.is_some() {
+            ONE_HAS_ENDED.notify_all();
+        }
+    }
+}
+
 fn connect() -> io::Result<UnixStream> {
     let (ours, theirs) = UnixStream::pair()?;
     let pass = |line: &UnixStream| {
@@ -140,7 +178,9 @@ fn connect() -> io::Result<UnixStream> {
 fn spawn() -> io::Result<UnixStream> {
     let ((ours, theirs), mut peeker) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
     peeker.arg0("shoal").arg("peeker").current_dir("/");
-    peeker.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).status()?;
+    peeker.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+    // There is nothing to wait for if whoever started us had `SIGCHLD` ignored.
+    let _ = peeker.spawn()?.wait();
     Ok(ours)
 }
 

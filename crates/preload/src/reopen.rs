@@ -20,6 +20,7 @@ use crate::place::{borrow, identify};
 /// A descriptor that the program never had. Closing any other of its file would end the process's locks on that.
 pub struct Reopened {
     fd: Option<Fd>,
+    ino: u64,
     shared: &'static Shared,
 }
 
@@ -31,7 +32,7 @@ impl AsFd for Reopened {
 
 impl Drop for Reopened {
     fn drop(&mut self) {
-        announcing(self.shared, Swap::Closing, || self.fd = None)
+        announcing(self.shared, Swap::Closing(self.ino), || self.fd = None)
     }
 }
 
@@ -52,7 +53,7 @@ pub fn reopen(link: &Link, descriptor: &Descriptor) -> Result<Reopened, Errno> {
     let flags = descriptor.flags & (OFlags::RWMODE | OFlags::NOFOLLOW) | OFlags::CLOEXEC | OFlags::NOCTTY;
     let open = |from: BorrowedFd, path: &Path, how: OFlags| {
         let fd = openat(from, path.get(), flags | how, Mode::RUSR | Mode::WUSR).map(Fd::new)?;
-        let real = Reopened { fd: Some(fd), shared: link.shared };
+        let real = Reopened { fd: Some(fd), ino: *ino, shared: link.shared };
         fcntl_setfl(&real, descriptor.flags & OFlags::NONBLOCK)?;
         is_it(real.as_fd(), c"").then_some(real).ok_or(Errno::STALE)
     };

@@ -71,7 +71,7 @@ pub struct Shared {
     /// The number of the node's thread. The kernel clears that if it dies.
     pub keeper: AtomicU32,
     /// The program's: a [`Swap`], or 0.
-    pub swap: AtomicU32,
+    pub swap: AtomicU64,
     places: [LeaseSlot; PLACES],
     pub words: [AtomicU64; RING_WORDS],
     /// The program's: the slots whose files it has open only for reading. Those may be run.
@@ -103,14 +103,18 @@ impl Shared {
 #[derive(Debug, Clone, Copy)]
 pub enum Swap {
     Opening,
-    /// The descriptor that it opened, of which the program now has a copy.
-    Closing,
+    /// The descriptor that it opened for this inode, of which the program now has a copy.
+    Closing(u64),
 }
 
 impl Swap {
     /// `thread` is the number that it has in its own PID namespace.
-    pub fn by(self, thread: u32) -> u32 {
-        thread << 1 | self as u32
+    pub fn by(self, thread: u32) -> u64 {
+        const THREAD_BITS: u32 = 22;
+        match self {
+            Self::Opening => thread.into(),
+            Self::Closing(ino) => (xxh3_64(&ino.to_le_bytes()) | 1) << THREAD_BITS | u64::from(thread),
+        }
     }
 }
 

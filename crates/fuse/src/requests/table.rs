@@ -258,7 +258,7 @@ impl Filesystem for Requests {
         if bell::is(file) {
             return reply.ok();
         }
-        if self.mounted.rings.is_own_close(Asker::of(request)) {
+        if self.mounted.rings.is_own_close(Asker::of(request), ino(file)) {
             return reply.ok();
         }
         let process = locks::fcntl_owner(file, process);

@@ -12,13 +12,13 @@ mod swaps;
 mod tickets;
 
 use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use rustix::net::{Shutdown, shutdown, sockopt};
+use rustix::net::{AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType, shutdown, sockopt};
 use rustix::process::Pid;
 use shoal_format::Ino;
 use shoal_node::{Applicant, FileType, New, Node, Owner};
@@ -66,7 +66,7 @@ impl Rings {
     fn listen(self: &Arc<Self>) -> io::Result<(Arc<UnixListener>, String)> {
         // Nobody can take it first.
         let name = format!("shoal-{:016x}", self.node.env().random());
-        let listener = Arc::new(UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?);
+        let listener = Arc::new(listen_at(&name)?);
         let (rings, accepting) = (self.clone(), listener.clone());
         std::thread::Builder::new().name("rings".into()).spawn(move || {
             for stream in accepting.incoming() {
@@ -159,6 +159,20 @@ impl Rings {
             program.ring.confirm(offer);
         }
     }
+}
+
+/// Since Linux 6.16 nobody can send a descriptor there. We might be the last to close it, which can wait for its sender's own FUSE server.
+fn listen_at(name: &str) -> io::Result<UnixListener> {
+    const SO_PASSRIGHTS: i32 = 83;
+    let socket =
+        rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    // SAFETY: the value is as long as we say.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, SO_PASSRIGHTS, [0i32].as_ptr().cast(), 4)
+    };
+    rustix::net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+    rustix::net::listen(&socket, libc::SOMAXCONN)?;
+    Ok(socket.into())
 }
 
 /// Whether our user namespace has a number for every user and group.

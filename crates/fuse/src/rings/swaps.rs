@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use shoal_format::Ino;
 use shoal_ring::Swap;
 
 use super::Rings;
@@ -21,9 +22,10 @@ impl Rings {
 
     /// Whether a `FLUSH` is for the library's own descriptor, and so must end no lock.
     ///
-    /// It holds for one only. A thread that is killed just then goes on to close all of the program's.
-    pub fn is_own_close(&self, asker: Asker) -> bool {
-        self.swapping(asker, Swap::Closing).is_some_and(|program| program.shared().swap.swap(0, SeqCst) != 0)
+    /// It holds for one only, and of that file. A thread that is killed just then goes on to close all of the program's.
+    pub fn is_own_close(&self, asker: Asker, Ino(ino): Ino) -> bool {
+        let program = self.swapping(asker, Swap::Closing(ino));
+        program.is_some_and(|program| program.shared().swap.swap(0, SeqCst) != 0)
     }
 
     fn swapping(&self, asker: Asker, step: Swap) -> Option<Arc<Program>> {

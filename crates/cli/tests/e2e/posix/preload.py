@@ -568,8 +568,9 @@ def a_hostile_ring_harms_only_its_own_files():
         fd, _ = fast(shared)
         start, end = next(it for it in read("/proc/self/maps").decode().splitlines() if "shoal-ring" in it).split()[0].split("-")
         words = (ctypes.c_uint64 * ((int(end, 16) - int(start, 16)) // 8)).from_address(int(start, 16))
-        for _ in range(2000):
-            at = dice.choice([512 + dice.randrange(48), dice.randrange(len(words)), len(words) - 33_000 + dice.randrange(600)])
+        # The calls take 32,768 words, and after them comes up to a page that isn't used.
+        for _ in range(4000):
+            at = dice.choice([512 + dice.randrange(48), dice.randrange(len(words)), len(words) - 33_280 + dice.randrange(1200)])
             words[at] = dice.choice([dice.getrandbits(64), words[at] + dice.randrange(9), words[at] ^ 1 << dice.randrange(64)])
             plain.access(b"%s/%d" % (shared.encode(), at), 0)
         # A ticket leads only to a file that the ring has made.
