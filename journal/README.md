@@ -184,6 +184,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L30](bug-L30-disk-of-an-abandoned-past.md): the disk from before a restore was served again
 - [L31](bug-L31-renamed-over-a-mount.md): the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
 - [L32](bug-L32-up-at-a-new-address.md): when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
+- [L33](bug-L33-bytes-that-were-never-read.md): the fix of L13 wrote bytes that a program had never read
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process

@@ -36,3 +36,6 @@ Those wait for a paused node, and before Linux 7 so does `sync`, which can hold 
 
 An independent check ran `shoal bench faults` with no loop devices, 4 nodes for 50 s, once each way. As built it was clean. With every mount forced to `--only-fsync-saves`, so that `syncfs` lies, the new judge reported 26 losses.
 So it hides no loss. It also read every request for a change that is answered before its commit, and found only the write-backs above.
+
+**An independent check** of the bell ended 130 nodes, a user's and root's without loop devices, while three programs mapped, stored, called `syncfs`, unmapped and renamed.
+Each was killed, paused and then killed, killed with its warden, or asked to stop. Each ended within 2 s and could be restarted, and the kernel gave no warning. The machine-wide `sync` and older kernels weren't tried.

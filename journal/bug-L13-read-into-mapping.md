@@ -33,3 +33,10 @@ Another FUSE file system counts as a source only with `O_DIRECT`.
 Each write-back takes a look into `/proc`, and a page that is being filled is read twice. The second case above went from 2 s to 28.
 
 An independent check ran unaligned `readv` and `preadv` of 3 MiB into a mapping, from another file and from the same one, while another node read it, on root's and on a user's mount. None of 108 was lost, against 56 of 87 before the fix.
+
+**An independent check** of the reads from elsewhere found [L33](bug-L33-bytes-that-were-never-read.md). It also found that a thread which had once filled a mapping, and then computed, was waited for at every page:
+a recall of 32 MiB took 9.6 s, against 0.08 before the fix. Such a thread is now forgotten after 64 looks, and that recall took 0.16 s. It has no test, which would have to go by the clock.
+
+A read from the mapped file itself, through a second mount on the same machine, waits for a lease and is lost. Its sync then fails, where before the loss was silent.
+By reading, the second read can bring other bytes than the program's own: if the source grows past a short read, if a block device is overwritten just after the call, or if the descriptor of a file is replaced during it.
+All that needs a race within a program that reads directly into a mapping, and such a program lost far more without the fix. So it stays.

@@ -1,14 +1,14 @@
 //! A caller's open file, read for us by the `peeker`. It may be on the caller's own FUSE server, which need never answer.
 //!
-//! Each has a connection of its own. The peeker first sends the inode's number. For each offset and length it then sends
-//! whether the file has changed since, a count, and the bytes. All of this blocks.
+//! Each has a connection of its own. The peeker first sends the numbers of the inode and its mount, and the file's flags.
+//! For each offset and length it then sends whether the file has changed since, a count, and the bytes. All of this blocks.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, FileType, Statx, StatxFlags, fcntl_getfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::{callers, peeker};
@@ -19,12 +19,20 @@ const ALIGNMENT: usize = 64 << 10;
 pub struct Borrowed {
     stream: UnixStream,
     pub ino: u64,
+    pub mount: u64,
+    pub flags: u64,
+}
+
+/// Reading any other kind a second time could take its bytes away.
+pub fn is_storage(file: &Statx) -> bool {
+    matches!(FileType::from_raw_mode(file.stx_mode.into()), FileType::RegularFile | FileType::BlockDevice)
 }
 
 impl Borrowed {
     pub fn from(thread: u32, descriptor: i32) -> io::Result<Self> {
         let mut stream = peeker::borrow(thread, descriptor)?;
-        Ok(Self { ino: read_word(&mut stream)?, stream })
+        let mut word = || read_word(&mut stream);
+        Ok(Self { ino: word()?, mount: word()?, flags: word()?, stream })
     }
 
     /// What there is of these bytes, and whether the file has changed since it was borrowed.
@@ -37,22 +45,19 @@ impl Borrowed {
     }
 }
 
-/// The peeker's end. The descriptor gives it no right that the caller lacks.
+/// The peeker's end. Some files, such as those of `/proc`, go by the rights of their reader: the node must ask for none of those.
 pub fn serve(mut stream: UnixStream, thread: u32, descriptor: i32) -> io::Result<()> {
     let process = callers::process_of(thread).and_then(|it| Pid::from_raw(it as i32));
     let process = pidfd_open(process.ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     let file = File::from(pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?);
-    let status = |how| {
-        let it = statx(
-            &file,
-            "",
-            AtFlags::EMPTY_PATH | how,
-            StatxFlags::INO | StatxFlags::MTIME | StatxFlags::CTIME,
-        )?;
-        io::Result::Ok((it.stx_ino, [it.stx_mtime, it.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec))))
-    };
-    let before = status(AtFlags::STATX_DONT_SYNC)?;
-    stream.write_all(&before.0.to_ne_bytes())?;
+    let wanted =
+        StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID | StatxFlags::MTIME | StatxFlags::CTIME;
+    let status = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, wanted);
+    let times = |it: Statx| [it.stx_mtime, it.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec));
+    let before =
+        Some(status(AtFlags::STATX_DONT_SYNC)?).filter(is_storage).ok_or(io::ErrorKind::InvalidInput)?;
+    let about = [before.stx_ino, before.stx_mnt_id, fcntl_getfl(&file)?.bits().into()];
+    stream.write_all(about.map(u64::to_ne_bytes).as_flattened())?;
     loop {
         let (offset, len) = (read_word(&mut stream)?, read_word(&mut stream)? as usize);
         let skip = offset as usize % ALIGNMENT;
@@ -62,8 +67,8 @@ pub fn serve(mut stream: UnixStream, thread: u32, descriptor: i32) -> io::Result
         let buffer = &mut room[aligned..][..whole];
         let count = file.read_at(buffer, offset - skip as u64)?;
         let bytes = &buffer[skip..count.clamp(skip, skip + len)];
-        let words =
-            [u64::from(status(AtFlags::empty())? != before), bytes.len() as u64].map(u64::to_ne_bytes);
+        let words = [u64::from(times(status(AtFlags::empty())?) != times(before)), bytes.len() as u64]
+            .map(u64::to_ne_bytes);
         stream.write_all(&[words.as_flattened(), bytes].concat())?;
     }
 }

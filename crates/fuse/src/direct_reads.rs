@@ -5,10 +5,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use shoal_format::Ino;
 
-use crate::borrowed::Borrowed;
+use crate::borrowed::{Borrowed, is_storage};
 use crate::{callers, mount_table};
 
 /// The most that one call reads.
@@ -46,18 +46,17 @@ impl DirectRead {
         let read = Self::any_of(thread, patience)?;
         let path = format!("/proc/{thread}/fd/{}", read.descriptor());
         let source = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
-        let kind = FileType::from_raw_mode(source.stx_mode.into());
         let is_apart = (source.stx_dev_major, source.stx_dev_minor) != device;
-        // Reading any other kind a second time could take its bytes away.
-        let is_storage = matches!(kind, FileType::RegularFile | FileType::BlockDevice);
-        (is_storage && is_apart && read.is_direct()?).then_some(read)
+        let is_direct = || read.is_direct(read.field("mnt_id:", 10)?, read.field("flags:", 8)?);
+        (is_storage(&source) && is_apart && is_direct()?).then_some(read)
     }
 
     fn any_of(thread: u32, patience: Duration) -> Option<Self> {
         let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
         let call @ (_, [fd, ..]) =
             callers::own_call_within(thread, patience).filter(|it| reads.contains(&it.0))?;
-        Some(Self { thread, call, about: callers::read(thread, &format!("fdinfo/{}", fd as u32)).ok()? })
+        let about = callers::read(thread, &format!("fdinfo/{}", fd as u32)).ok()?;
+        (!is_elsewhere(thread)?).then_some(Self { thread, call, about })
     }
 
     fn descriptor(&self) -> i32 {
@@ -68,9 +67,8 @@ impl DirectRead {
         u64::from_str_radix(self.about.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
     }
 
-    fn is_direct(&self) -> Option<bool> {
-        let mount = self.field("mnt_id:", 10)?;
-        let has_flag = self.field("flags:", 8)? & libc::O_DIRECT as u64 != 0;
+    fn is_direct(&self, mount: u64, flags: u64) -> Option<bool> {
+        let has_flag = flags & libc::O_DIRECT as u64 != 0;
         Some(has_flag || mount_table::read(self.thread).ok()?.iter().any(|it| it.id == mount && it.is_shoal))
     }
 
@@ -102,7 +100,10 @@ impl DirectRead {
         let source = Borrowed::from(self.thread, self.descriptor()).ok()?;
         // Again, since the mapping shows that no other program had been started by then.
         let parts = self.parts(place, len)?;
-        let is_same = self.field("ino:", 10).is_none_or(|ino| ino == source.ino);
+        // The peeker may have more rights than the caller, and the descriptor may stand for another file by now.
+        let is_same = self.field("ino:", 10).is_none_or(|ino| ino == source.ino)
+            && self.field("mnt_id:", 10)? == source.mount
+            && self.is_direct(source.mount, source.flags)?;
         (is_same && self.goes_on()).then_some(Fill { read: self, source, parts })
     }
 }
@@ -122,6 +123,37 @@ impl Fill<'_> {
             }
         }
     }
+}
+
+/// Whether a thread that shows a read is seen not to be reading storage.
+///
+/// A call still shows while its thread is held on the way out, when the position has moved on. And one that waits for a pipe
+/// or a socket shows a descriptor that may since have been closed and used again.
+fn is_elsewhere(thread: u32) -> Option<bool> {
+    let read = |file| callers::read(thread, file).ok();
+    let field = |status: &str, name| Some(status.split_once(name)?.1.lines().next()?.trim().to_owned());
+    let sleeps = |status: &str| field(status, "\nvoluntary_ctxt_switches:");
+    let sleeps_in =
+        |places: &[&str]| read("wchan").is_some_and(|at| places.iter().any(|it| at.starts_with(it)));
+    let status = read("status")?;
+    Some(match field(&status, "\nState:")?.chars().next()? {
+        'R' => false,
+        // It is frozen or throttled, or waits for another's read that has the same position.
+        'D' => sleeps_in(&[
+            "__refrig",
+            "__mem_cgroup_handle",
+            "mem_cgroup_handle",
+            "blkcg_maybe",
+            "fdget_pos",
+            "__fdget_pos",
+        ]),
+        // Of all storage only FUSE lets a signal wake it. The place must be that of this very sleep.
+        'S' => {
+            !sleeps_in(&["0", "request_wait_answer", "fuse", "__fuse"])
+                && sleeps(&status) == sleeps(&read("status")?)
+        }
+        _ => true,
+    })
 }
 
 /// Where a line of `maps` lets its thread store to a write-back's bytes, and which of those is first.

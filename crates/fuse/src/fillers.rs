@@ -31,6 +31,8 @@ const QUICK: Duration = Duration::from_micros(500);
 const REST: u32 = 4;
 const MOST_THREADS: usize = 4096;
 const MOST_REMEMBERED: usize = 8;
+/// Fillers are forgotten once so many looks in a row have found none reading. Each look may wait for them to have a millisecond on a processor.
+const MOST_MISSES: u32 = 64;
 
 #[derive(Default)]
 pub struct Fillers(Mutex<BTreeMap<Ino, Arc<File>>>);
@@ -50,7 +52,17 @@ struct Known {
     /// The threads that last did so, and those that were last seen to fill some. They are looked at every time.
     readers: VecDeque<u32>,
     fillers: VecDeque<u32>,
+    misses: u32,
     next_census: Instant,
+}
+
+impl Known {
+    fn note_look(&mut self, has_found_a_filler: bool) {
+        self.misses = if has_found_a_filler || self.fillers.is_empty() { 0 } else { self.misses + 1 };
+        if self.misses >= MOST_MISSES {
+            self.fillers.clear();
+        }
+    }
 }
 
 #[derive(Default)]
@@ -144,6 +156,7 @@ impl File {
         let known = self.known.lock().clone();
         let look = |thread, patience| DirectRead::of(thread, device, patience);
         let mut reads = Vec::from_iter(known.fillers.iter().filter_map(|thread| look(*thread, PATIENCE)));
+        self.known.lock().note_look(!reads.is_empty());
         let began = RealHost::now();
         let is_thorough = began >= known.next_census;
         let patience = if is_thorough { PATIENCE } else { Duration::ZERO };
