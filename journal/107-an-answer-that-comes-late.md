@@ -30,7 +30,7 @@ No errno makes the kernel repeat a call on a descriptor. A thread of ours could 
 | **Mark the answer** | It has an unusual `st_blksize`, which is stored with the size and which `statx` gives without asking. That waits for nobody |
 
 Other answers about the file wait until the mark has been seen, so that they can't wipe it out. Three marks take turns. Only root can open a file by number without waiting for a lock, so on other mounts such a caller gets `EPERM`.
-So does its `mknod` of a regular file: if the kernel let that inode go before we had looked, nothing would ever tell us.
+So did its `mknod` of a regular file, [until the mount kept that inode itself](bug-H31-mknod-by-an-unseen-caller.md): if the kernel let it go before we had looked, nothing would ever tell us.
 
 ## The end of a lease
 

@@ -209,6 +209,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S21](bug-S21-slow-memory.md): a user left root's node unable to end
 - [S22](bug-S22-socket-that-lingers.md): a user stopped all rings with a socket that lingers
 - [S23](bug-S23-file-that-never-closes.md): a user sent the node a file that never closes (open before Linux 6.16)
+- [S24](bug-S24-root-without-capabilities.md): user 0 with no capabilities made a file set-user-ID for another user
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`
@@ -234,6 +235,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W23](bug-W23-silent-node-keeps-pages.md): a silent node's kernel keeps stale pages and ends
 - [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counted an append that its node had lost
 - [W25](bug-W25-getcwd-out-of-step.md): `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (open)
+- [W26](bug-W26-change-that-passed-for-made.md): `futimens` on a directory returned 0, and changed nothing
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -265,9 +267,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H28](bug-H28-busy-after-a-killed-search.md): a killed search kept its mount busy
 - [H29](bug-H29-outage-older-than-the-leader.md): a leader that took over near the end of an outage fenced healthy nodes
 - [H30](bug-H30-many-logs-in-an-outage.md): an outage stalled a node that had many logs open
-- [H31](bug-H31-mknod-by-an-unseen-caller.md): `tar --xattrs` fails outside the mount's PID namespace (open)
+- [H31](bug-H31-mknod-by-an-unseen-caller.md): `tar --xattrs` failed outside the mount's PID namespace
 - [H32](bug-H32-unreadable-after-a-failed-write.md): after a failed write, the mended disk of a store still gave `EIO`
-- [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open)
+- [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open where it crosses the change)
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then

@@ -21,8 +21,7 @@ A call on a descriptor has no second try. So when such a caller is first told na
 
 The sticky bit had the same fault, by reading: the kernel's word was taken for whichever file that user's *last* lookup had found. It now counts only if all lookups of the name, since the lock was seen, gave one answer (`fuse/unseen.rs`).
 
-**What is left.** `fsetxattr` or `futimens`, on a descriptor from before the narrowing, gets one `ESTALE` if only a hidden group allows it ([H33](bug-H33-stale-for-an-unseen-member.md)).
-An unseen user 0 is taken to have all capabilities, as in a container it does.
+**What is left.** A call on a descriptor gets `ESTALE` if it crosses the narrowing, and only a hidden group allows it ([H33](bug-H33-stale-for-an-unseen-member.md)).
 
 **Tests.** The trials `chown-leaves-set-user-id`, `chown-among-chmods` and `set-group-id-of-another-group`. `posix::races` races every pair of 48 changes on two nodes, bulk tags among them,, and demands
 the outcome of one order or the other on tmpfs. Before the fix, when it had 34, 13 of its 817 races ended otherwise. `posix::ring_races` does the same with each call that a ring takes, and found nothing.
@@ -35,3 +34,5 @@ An independent check ran overlayfs on a mount, a user namespace, and groups and 
 
 `chown-leaves-set-user-id` has 100 s for 1,500 files, a limit that was set when it always stopped early. Each file takes about twenty flushes of the disk, as the lock goes to and fro, and took nearly as long before the fix.
 At its pace over 150 files, beside other work on the disk, it needs 80 s; on crowded cores it ran out of time. So it runs by itself. Its limit and work are unchanged.
+
+An independent check of the part for unseen callers found that [user 0 without capabilities](bug-S24-root-without-capabilities.md) still won the first race, and that [a refusal could pass for success](bug-W26-change-that-passed-for-made.md). Both are mended.

@@ -70,7 +70,7 @@ What is now refused:
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
-- **Callers outside the PID namespace.** A change to a file that another node has just renamed waits 20 to 120 ms (W3). A call on a descriptor can get `ESTALE` once, after another node has taken a permission away (S1).
+- **Callers outside the PID namespace.** A change to a file that another node has just renamed waits 20 to 120 ms (W3). A call on a descriptor can get `ESTALE` if it crosses another node's `chmod` or `chown`, user 0's too (S1, S24). A recall of a file that they have open takes a request more, or 10 ms (H33). Their `mknod` takes a few threads, and keeps the mount busy for a moment after (H31).
 - **Calls.** An append through `io_uring` can get `EAGAIN` after another node's, if its ring has gone round meanwhile. Zeroing a range of a mapped file can get `EINTR` beside another node's truncation (H27). `readdir` gives `ENOMEM` beyond 512 MiB of listings for a user. Open files and locked ranges have a budget for each user, which all its subordinate ids share.
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.

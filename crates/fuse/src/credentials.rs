@@ -43,6 +43,7 @@ impl Thread {
             fowner: effective.contains(CapabilitySet::FOWNER),
             fsetid: effective.contains(CapabilitySet::FSETID),
             within: is_confined.then(|| ["uid_map", "gid_map"].map(|map| self.ids(map).collect())),
+            are_presumed: false,
         })
     }
 

@@ -38,18 +38,20 @@ struct File {
 /// What has been sent since the file's lock was last seen.
 #[derive(Default)]
 struct Recent {
-    has_mode: bool,
+    /// Somebody whose groups or capabilities we may be unable to see has asked for the attributes, and so may be checking.
+    is_checked: bool,
     acl: Option<u64>,
     is_narrowed: bool,
+    was_roots: bool,
     /// We have set out to see that lock again.
     is_being_cleared: bool,
 }
 
-/// Whether somebody who could write to a file, or search it, may no longer.
+/// Whether somebody who could write to a file, or search it, or remove from it, may no longer.
 fn narrows((old, old_uid, old_gid): Permissions, (new, uid, gid): Permissions) -> bool {
     // An ACL counts only while the group has some bit, and can refuse what everybody else may do.
     let wakes_acl = old & 0o070 == 0 && new & 0o070 != 0 && old & 0o002 != 0;
-    old & !new & 0o333 != 0 || (old_uid, old_gid) != (uid, gid) || wakes_acl
+    old & !new & 0o333 != 0 || new & !old & 0o1000 != 0 || (old_uid, old_gid) != (uid, gid) || wakes_acl
 }
 
 #[derive(Default)]
@@ -79,10 +81,10 @@ impl KeptModes {
             // No check of the kernel's can span a `SETATTR`, since both hold the file's lock.
             file.is_steady &= !is_offer;
             file.has_one_group &= !is_offer || file.mode.2 == attr.gid;
-            file.recent.is_narrowed |= file.recent.has_mode && narrows(file.mode, mode);
+            file.recent.is_narrowed |= file.recent.is_checked && narrows(file.mode, mode);
+            file.recent.was_roots |= file.mode.1 == 0 && (attr.uid, attr.gid) != (0, file.mode.2);
             (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
         }
-        file.recent.has_mode = true;
         then(file)
     }
 
@@ -95,29 +97,56 @@ impl KeptModes {
     pub fn offer_access_acl(&self, ino: Ino, acl: Option<&[u8]>) {
         let digest = Told::digest(acl);
         self.files.lock().entry(ino).and_modify(|File { recent, .. }| {
-            recent.is_narrowed |= recent.acl.replace(digest).is_some_and(|old| old != digest);
+            recent.is_narrowed |=
+                recent.acl.replace(digest).is_some_and(|old| old != digest) && recent.is_checked;
         });
+    }
+
+    /// Comes after [`Self::doubt`]. Every check begins with a request for the attributes, and may go by any later answer.
+    pub fn note_check(&self, ino: Ino) {
+        self.files.lock().entry(ino).and_modify(|file| file.recent.is_checked = true);
+    }
+
+    /// Whether a narrowing would now put changes in doubt.
+    pub fn is_checked(&self, ino: Ino) -> bool {
+        self.files.lock().get(&ino).is_some_and(|file| file.recent.is_checked)
+    }
+
+    /// As in [`Told`].
+    pub fn was_roots(&self, ino: Ino) -> bool {
+        self.files.lock().get(&ino).is_some_and(|file| file.recent.was_roots)
     }
 
     /// Whoever has the file's lock at this moment will ask for no further change under it.
     pub fn see_lock(&self, ino: Ino) {
-        self.files.lock().entry(ino).and_modify(|file| file.recent = Recent::default());
+        self.files.lock().entry(ino).and_modify(|file| {
+            // The kernel checks an owner without asking, so it goes by a former one until it has taken the last in.
+            let was_roots = file.recent.was_roots && file.stage == Stage::Offered;
+            file.recent = Recent { was_roots, ..Recent::default() }
+        });
     }
 
     /// Whether a change would be doubted until the file's lock is seen. Only the first to ask is told so.
     pub fn needs_clearing(&self, ino: Ino) -> bool {
         let files = &mut self.files.lock();
         let recent = files.get_mut(&ino).map(|file| &mut file.recent);
-        recent.is_some_and(|it| it.is_narrowed && !std::mem::replace(&mut it.is_being_cleared, true))
+        recent.is_some_and(|it| {
+            (it.is_narrowed || it.was_roots) && !std::mem::replace(&mut it.is_being_cleared, true)
+        })
     }
 
     /// What it has been sent for those of these files that it has.
     pub fn told(&self, inos: impl IntoIterator<Item = Ino>) -> Vec<Told> {
         let files = self.files.lock();
         let told = |ino| {
-            let &File { mode, is_steady, has_one_group, recent: Recent { is_narrowed, acl, .. }, .. } =
-                files.get(&ino)?;
-            Some(Told { ino, last: mode, is_steady, has_one_group, is_narrowed, acl })
+            let &File {
+                mode,
+                is_steady,
+                has_one_group,
+                recent: Recent { is_narrowed, was_roots, acl, .. },
+                ..
+            } = files.get(&ino)?;
+            Some(Told { ino, last: mode, is_steady, has_one_group, is_narrowed, was_roots, acl })
         };
         inos.into_iter().filter_map(told).collect()
     }

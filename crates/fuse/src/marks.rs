@@ -6,9 +6,10 @@
 //! Waiting for the inode's lock would be simpler. But its next holder may be a write that waits for another node, whose
 //! append waits for us.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use shoal_format::Ino;
 use shoal_ring::BEST_IO_SIZE;
 use tracing::warn;
@@ -56,5 +57,27 @@ impl Mark {
             }
             std::thread::sleep(NAP * 2u32.pow(naps.min(DOUBLINGS)));
         }
+    }
+}
+
+/// Keeps the kernel from letting an inode go, and its mark with it, until this is dropped. The caller of `mknod` holds nothing.
+pub struct KeptInode {
+    _release: mpsc::Sender<()>,
+}
+
+impl KeptInode {
+    /// `None` if there is no way to the file. One that has been deleted needs no keeping.
+    pub async fn new(entrance: Arc<Entrance>, ino: Ino) -> Option<Self> {
+        let ((tell, told), (_release, released)) = (oneshot::channel(), mpsc::channel());
+        outside::start(move || {
+            let mut tell = Some(tell);
+            let mut say = |is_kept| _ = tell.take().map(|tell| tell.send(is_kept));
+            let is_found = entrance.open_each(&[ino], |_| {
+                say(true);
+                let _ = released.recv();
+            });
+            say(is_found);
+        });
+        (told.await == Ok(true)).then_some(Self { _release })
     }
 }

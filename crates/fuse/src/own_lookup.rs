@@ -2,17 +2,21 @@
 //!
 //! The kernel first asks us about a name that it has, and drops it if it is wrong. Only then does it take the lock, shared.
 
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{Mode, OFlags, openat, removexattr};
 use rustix::io::Errno;
 use shoal_env::{Env, Instant, Signal};
 
 use crate::entrance::ONLY_PATH;
 use crate::outside;
 use crate::reach::{Target, Trail};
+
+/// No file has it.
+pub const NO_ATTRIBUTE: &[u8] = b"system.shoal";
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 /// If we can't see our own thread, it is taken to be at the lock after this long.
@@ -37,6 +41,22 @@ pub struct OwnLookup {
 
 impl OwnLookup {
     pub fn start(env: &Env, dir: Target, trail: Trail, name: Vec<u8>) -> Arc<Self> {
+        Self::of(env, move || {
+            let dir = dir.by_any_way(Some(&trail))?;
+            Some(openat(dir, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty()).map(drop))
+        })
+    }
+
+    /// Takes the lock of any type of file, by removing [`NO_ATTRIBUTE`]. The kernel checks no permission for that, so it asks
+    /// nothing else about the file. Only root can.
+    pub fn for_lock_alone(env: &Env, file: Target) -> Arc<Self> {
+        Self::of(env, move || {
+            let file = file.by_any_way(None)?;
+            Some(removexattr(format!("/proc/thread-self/fd/{}", file.as_raw_fd()), NO_ATTRIBUTE))
+        })
+    }
+
+    fn of(env: &Env, call: impl FnOnce() -> Option<Result<(), Errno>> + Send + 'static) -> Arc<Self> {
         let (thread, end, ended) = Default::default();
         let lookup = Arc::new(Self { began: env.now(), thread, end, ended });
         let own = lookup.clone();
@@ -45,12 +65,10 @@ impl OwnLookup {
                 own.thread.get_or_init(|| {
                     Path::new("/proc").join(std::fs::read_link("/proc/thread-self").unwrap_or_default())
                 });
-                Some(
-                    openat(dir.by_any_way(Some(&trail))?, name, ONLY_PATH | OFlags::NOFOLLOW, Mode::empty())
-                        .map(drop),
-                )
+                call()
             });
-            let has_ended = matches!(found.flatten(), Some(Ok(()) | Err(Errno::NOENT | Errno::STALE)));
+            let has_ended =
+                matches!(found.flatten(), Some(Ok(()) | Err(Errno::NOENT | Errno::STALE | Errno::NODATA)));
             own.end.get_or_init(|| if has_ended { Progress::Ended } else { Progress::Failed });
             own.ended.raise();
         }));

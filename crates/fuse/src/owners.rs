@@ -81,7 +81,11 @@ impl Asker {
         let (thread, uid, gid) = (Thread(self.thread), self.uid, self.gid.unwrap_or(u32::MAX));
         let groups = thread.groups_as(uid, gid);
         // If the thread's own credentials are unknown, or aren't the request's, we have only the user to go by.
-        let powers = if groups.is_none() && uid == 0 { Some(Powers::ALL) } else { thread.powers() };
+        let powers = if groups.is_none() && uid == 0 {
+            Some(Powers { are_presumed: self.thread == 0, ..Powers::ALL })
+        } else {
+            thread.powers()
+        };
         Actor { uid, gid, groups, powers: powers.unwrap_or_default(), told }
     }
 

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use shoal_env::Env;
+use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
 use shoal_node::{Cached, OuterCache, Revocation};
@@ -140,8 +140,16 @@ impl Revoker {
     fn carry_out(&self, notifier: &Notifier, revocation: Revocation) {
         match revocation.what() {
             Cached::Acls(ino) => {
-                if notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0).is_ok() {
-                    revocation.done();
+                if notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0).is_err() {
+                    return;
+                }
+                let mounted = self.mounted.get().and_then(Weak::upgrade);
+                match mounted.filter(|mounted| mounted.has_checks_to_end(ino)) {
+                    None => revocation.done(),
+                    Some(mounted) => self.env.detach(Lane::Prompt, async move {
+                        mounted.end_checks(ino).await;
+                        revocation.done();
+                    }),
                 }
             }
             Cached::Pages { ino, except } => {
@@ -188,11 +196,14 @@ impl OuterCache for Revoker {
         let (env, entrance) = (self.env.clone(), self.entrance.clone());
         let (looks, only) = (self.looks.clone(), inos.first().copied().filter(|_| inos.len() == 1));
         let look = move || outside::look_at(&entrance, &inos);
+        let mounted = self.mounted.clone();
         let looking = async move {
-            match only {
-                Some(ino) => looks.run(&env, ino, Box::new(look)).await == Ok(true),
-                None => env.blocking(look).await,
+            let Some(ino) = only else { return env.blocking(look).await };
+            let is_in = looks.run(&env, ino, Box::new(look)).await == Ok(true);
+            if is_in && let Some(mounted) = mounted.get().and_then(Weak::upgrade) {
+                mounted.end_checks_of_owner(ino).await;
             }
+            is_in
         };
         looking.boxed()
     }

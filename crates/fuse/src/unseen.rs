@@ -22,6 +22,8 @@ struct Tables {
     directories: BTreeMap<Ino, Directory>,
     /// The inverse of their names.
     places: BTreeMap<Ino, BTreeSet<Place>>,
+    /// Most mounts never have one.
+    has_had_caller: bool,
 }
 
 #[derive(Default)]
@@ -89,6 +91,14 @@ impl Unseen {
             is_in_doubt: files.len() + usize::from(may_lack && directory.missed & bit(name) != 0) > 1,
             files,
         }
+    }
+
+    pub fn note_caller(&self) {
+        self.0.lock().has_had_caller = true;
+    }
+
+    pub fn has_had_caller(&self) -> bool {
+        self.0.lock().has_had_caller
     }
 
     pub fn refusals(&self, dir: Ino) -> u32 {

@@ -10,6 +10,7 @@ use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
 
 use super::Mounted;
 use crate::outside;
+use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
 use crate::seekers::Seek;
@@ -81,8 +82,12 @@ impl Mounted {
         let outcome = if set.size.is_some() {
             self.node.while_truncating(ino, Box::pin(setting)).await
         } else {
-            setting.await
+            self.show_owner_if_stale(asker, ino, setting.await).await
         };
+        // A change that is in doubt is stale too, and must not pass for made.
+        if matches!(outcome, Err(Error::Stale)) && !matches!(self.node.glance(ino).await, Err(Error::Stale)) {
+            return outcome;
+        }
         self.or_remains(outcome, ino, set, Ok)
     }
 
@@ -151,12 +156,18 @@ impl Mounted {
         drop_sgid: bool,
     ) -> Result<()> {
         let _locked = self.locked(ino);
-        self.node.set_xattr_as(&self.actor(asker, [ino]), ino, (name, value), existing, drop_sgid).await
+        let actor = self.actor(asker, [ino]);
+        let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
+        self.show_owner_if_stale(asker, ino, outcome).await
     }
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
         let _locked = self.locked(ino);
-        self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await
+        if name == NO_ATTRIBUTE && outside::is_calling(asker.thread) {
+            return Err(Error::NoAttribute);
+        }
+        let outcome = self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await;
+        self.show_owner_if_stale(asker, ino, outcome).await
     }
 
     /// Answers from what is left of a file that is stale, if anything is.

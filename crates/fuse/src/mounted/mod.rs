@@ -11,7 +11,7 @@ mod replies;
 mod setting;
 mod unseen;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -58,6 +58,8 @@ pub struct Mounted {
     pub rings: Arc<Rings>,
     pub terms: Terms,
     dirs: Mutex<BTreeMap<u64, Arc<futures::lock::Mutex<OpenDir>>>>,
+    /// Each with its handle.
+    open_dirs: Mutex<BTreeSet<(Ino, u64)>>,
     listings: Budgets,
     shares: Shares,
     known: Known,
@@ -100,6 +102,7 @@ impl Mounted {
             rings,
             terms,
             dirs,
+            open_dirs: Mutex::default(),
             listings: Budgets::new(),
             shares: Shares::default(),
             known,

@@ -22,19 +22,34 @@ impl Mounted {
     /// The attributes for a request with no handle, after which the kernel may check a permission.
     pub async fn get_mode(&self, asker: Asker, ino: Ino) -> Result<Attr> {
         let attr = self.get_attr(asker, ino).await?;
-        if let Some(doubt) = self.kept_modes.doubt(&attr)
+        let doubt = self.kept_modes.doubt(&attr);
+        if asker.uid != 0 || asker.thread == 0 && attr.uid != 0 {
+            self.kept_modes.note_check(ino);
+        }
+        if let Some(doubt) = doubt
             && !outside::is_calling(asker.thread)
         {
-            Box::pin(self.end_doubt(asker, &attr, &doubt)).await?;
+            Box::pin(self.end_doubt(asker.thread, &attr, &doubt)).await?;
             self.kept_modes.settle(doubt);
         }
         if asker.thread == 0 {
             Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
+            Box::pin(self.watch_for_narrowing(ino)).await;
         }
         Ok(attr)
     }
 
-    async fn end_doubt(&self, asker: Asker, attr: &Attr, doubt: &Doubt) -> Result<()> {
+    /// Has the kernel take in a file's present mode and owner, if it can be made to.
+    pub(super) async fn show_mode(&self, ino: Ino) {
+        if let Ok(attr) = self.node.glance(ino).await
+            && let Some(doubt) = self.kept_modes.doubt(&attr)
+            && self.end_doubt(0, &attr, &doubt).await.is_ok()
+        {
+            self.kept_modes.settle(doubt);
+        }
+    }
+
+    async fn end_doubt(&self, thread: u32, attr: &Attr, doubt: &Doubt) -> Result<()> {
         let (env, ino, setters) = (self.node.env(), attr.ino, self.revoker.setters.clone());
         if setters.has(ino) {
             env.blocking(move || setters.wait_for(ino)).await;
@@ -43,7 +58,7 @@ impl Mounted {
         if doubt.was_set && !outside::can_look() {
             return Ok(());
         }
-        let target = Target { ino, entrance: self.revoker.entrance.clone(), thread: asker.thread };
+        let target = Target { ino, entrance: self.revoker.entrance.clone(), thread };
         let (mut naps, mut walks) = (0, 0);
         while naps < NAPS && walks < WALKS {
             match self.look_at_mode(&target, attr.file_type).await? {

@@ -234,19 +234,25 @@ impl Mounted {
         })
     }
 
-    pub fn open_dir(&self, uid: u32) -> Result<FileHandle> {
+    pub fn open_dir(&self, uid: u32, ino: Ino) -> Result<FileHandle> {
         let handle =
             self.shares.may_open(uid).then(|| FileHandle(self.next_handle())).ok_or(Error::TooManyOpen)?;
         self.shares.add(uid, None, handle.0);
         let (listing, conversation) = (Listing::new(self.listings.of(uid)), Conversation::default());
+        self.open_dirs.lock().insert((ino, handle.0));
         self.dirs.lock().insert(handle.0, Arc::new(OpenDir { listing, conversation }.into()));
         Ok(handle)
     }
 
-    pub fn close_dir(&self, handle: FileHandle) {
+    pub fn close_dir(&self, ino: Ino, handle: FileHandle) {
+        self.open_dirs.lock().remove(&(ino, handle.0));
         self.dirs.lock().remove(&handle.0);
         self.shares.remove(handle.0);
         self.held.losses.close(serial_of(handle));
+    }
+
+    pub(super) fn is_open_dir(&self, ino: Ino) -> bool {
+        self.open_dirs.lock().range((ino, 0)..=(ino, u64::MAX)).next().is_some()
     }
 
     pub fn dir(&self, handle: FileHandle) -> Result<Arc<futures::lock::Mutex<OpenDir>>> {

@@ -6,7 +6,7 @@ use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
 use super::replies::UNCACHED;
-use crate::marks::Mark;
+use crate::marks::{KeptInode, Mark};
 use crate::outbox::Shape;
 use crate::setters::{Proof, Setter, Turn};
 use crate::{convert, outside};
@@ -18,8 +18,8 @@ fn marked(attr: &Attr, mark: Option<Mark>) -> FileAttr {
 
 impl Mounted {
     /// Refuses one whose answer we could never know to be in. It comes before anything is changed.
-    pub fn check_setter(&self, setter: Setter, can_mark: bool) -> Result<()> {
-        let can_see_mark = || can_mark && outside::can_look() && self.revoker.entrance.is_in_place();
+    pub fn check_setter(&self, setter: Setter) -> Result<()> {
+        let can_see_mark = || outside::can_look() && self.revoker.entrance.is_in_place();
         if setter.thread != 0 || can_see_mark() { Ok(()) } else { Err(Error::NotPermitted) }
     }
 
@@ -54,6 +54,8 @@ impl Mounted {
         let send = |reply, attr: &Attr, shown| {
             self.kept_sizes.set(attr.ino, attr.size);
             self.kept_modes.set(attr);
+            // Its caller has the lock until it has taken this in.
+            self.kept_modes.see_lock(attr.ino);
             self.attr_as(reply, attr, &shown);
         };
         if let Err((reply, errno)) =
@@ -77,9 +79,20 @@ impl Mounted {
         if attr.file_type != FileType::Regular {
             return self.entry(reply, dir, name, &attr);
         }
-        let turn = self.take_turn(attr.ino, setter, Proof::None);
+        let (ino, mut kept) = (attr.ino, None);
+        if setter.thread == 0 {
+            kept = Box::pin(KeptInode::new(self.revoker.entrance.clone(), ino)).await;
+            if kept.is_none() {
+                self.withhold(ino);
+                return reply.error(Errno::EIO);
+            }
+        }
+        let turn = self.take_turn(ino, setter, Proof::None);
         let attr = self.read_again(&attr, false).await.unwrap_or(attr);
-        Box::pin(self.linked(reply, turn, (dir, name), attr)).await
+        Box::pin(self.linked(reply, turn, (dir, name), attr)).await;
+        if kept.is_some() {
+            Box::pin(self.wait_for_setter(ino)).await;
+        }
     }
 
     pub async fn created(&self, reply: ReplyCreate, setter: Setter, uid: u32, attr: Attr, flags: i32) {

@@ -6,11 +6,13 @@
 //! - **A rename whose two lookups find one file succeeds without a request.** So a file isn't given under a new name while some
 //!   call may have it under a former one. If that name's directory stays locked, the caller may be that call, and must start again.
 //! - **A change may have been checked by permissions that are gone.** The node refuses it as stale, and we try to see the lock first.
+//!   A call on a descriptor has no second try. So for a file that is open, we see it before another node can change them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_format::Ino;
+use shoal_format::inode::ACCESS_ACL;
 use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
@@ -26,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(20);
 const LONGEST: Duration = Duration::from_secs(3);
 /// For a lock that the caller itself may have, where waiting only spares it an error.
 const BRIEF: Duration = Duration::from_millis(250);
+/// For a look at a lock that holds up a recall. Its way into the mount may be waiting for that very recall.
+const BEFORE_RECALL: Duration = Duration::from_secs(1);
 /// A file's other names cost a transaction each, so no more are kept for long.
 const MANY_NAMES: usize = 16;
 
@@ -113,9 +117,60 @@ impl Mounted {
         Ok(None)
     }
 
+    /// Asking for the ACL promises it, so we will hear before another node can change the file ([`Self::end_checks`]).
+    pub(super) async fn watch_for_narrowing(&self, ino: Ino) {
+        self.unseen.note_caller();
+        if self.kept_modes.is_checked(ino) && outside::can_look() {
+            let _ = self.node.get_xattr(ino, ACCESS_ACL).await;
+        }
+    }
+
+    /// Whether [`Self::end_checks`] should come before a promise of this file's ACL ends.
+    pub fn has_checks_to_end(&self, ino: Ino) -> bool {
+        self.may_be_open_to_unseen(ino) && self.kept_modes.is_checked(ino)
+    }
+
+    fn may_be_open_to_unseen(&self, ino: Ino) -> bool {
+        self.unseen.has_had_caller()
+            && outside::can_look()
+            && (self.node.is_open(ino) || self.is_open_dir(ino))
+    }
+
+    /// Comes after the look for a notice of a new owner.
+    pub async fn end_checks_of_owner(&self, ino: Ino) {
+        if self.may_be_open_to_unseen(ino) && self.kept_modes.was_roots(ino) {
+            self.show_mode(ino).await;
+            self.end_checks(ino).await;
+        }
+    }
+
+    /// For a change that is made under the file's lock. The kernel asks for no attributes before its second try.
+    pub(super) async fn show_owner_if_stale<T>(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        outcome: Result<T>,
+    ) -> Result<T> {
+        if (asker.thread, asker.uid) == (0, 0) && matches!(outcome, Err(Error::Stale)) {
+            Box::pin(self.show_mode(ino)).await;
+        }
+        outcome
+    }
+
+    /// Sees the file's lock, unless some call has it. No check by its present permissions can be under way after that.
+    pub async fn end_checks(&self, ino: Ino) {
+        let (env, target) = (self.node.env(), self.way_to(ino));
+        let lookup = {
+            let tries = &mut *self.tries_of_locks.lock();
+            tries.retain(|_, lookup| !lookup.is_over());
+            tries.entry(ino).or_insert_with(|| OwnLookup::for_lock_alone(env, target)).clone()
+        };
+        let _ = env.timeout(BEFORE_RECALL, lookup.progress(env)).await;
+    }
+
     /// Comes before an answer with permissions. A call on a descriptor isn't tried again, so a doubt should be ended before one comes.
     pub(super) async fn clear_doubt_of_unseen(&self, asker: Asker, ino: Ino) {
-        if asker.thread != 0 || asker.uid == 0 || !self.kept_modes.needs_clearing(ino) {
+        if asker.thread != 0 || !self.kept_modes.needs_clearing(ino) {
             return;
         }
         let (env, target) = (self.node.env(), self.way_to(ino));

@@ -60,7 +60,7 @@ impl Requests {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request);
         let allowed = if new.file_type == shoal_node::FileType::Regular {
-            self.mounted.check_setter(setter, false)
+            self.mounted.check_setter(setter)
         } else {
             Ok(())
         };
@@ -148,7 +148,7 @@ impl Filesystem for Requests {
         }
         let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
-        change!(self, reply, asker, |fs| { fs.check_setter(setter, true)?; fs.set_attr(asker, ino(file), &set, by).await },
+        change!(self, reply, asker, |fs| { fs.check_setter(setter)?; fs.set_attr(asker, ino(file), &set, by).await },
             |attr| fs.changed_attr(reply, turn, attr, set.size.is_some()).await);
     }
 
@@ -188,7 +188,7 @@ impl Filesystem for Requests {
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
         let (asker, setter) = (Asker::of(request), Setter::of(request));
-        change!(self, reply, |fs| { fs.check_setter(setter, true)?; fs.create(asker, dir, &name, new, flags).await },
+        change!(self, reply, |fs| { fs.check_setter(setter)?; fs.create(asker, dir, &name, new, flags).await },
             |(attr, _using)| fs.created(reply, setter, asker.account(), attr, flags).await);
     }
 
@@ -207,7 +207,7 @@ impl Filesystem for Requests {
         let setter = Setter::of(request);
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| {
-            fs.check_setter(setter, true)?;
+            fs.check_setter(setter)?;
             fs.link(asker, ino(file), dir, &name).await
         }, |attr| fs.linked(reply, turn, (dir, &name), attr).await);
     }
@@ -383,16 +383,16 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| { fs.node.sync().await?; fs.held.check_all() }, |()| reply.ok());
     }
 
-    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        match self.mounted.open_dir(Asker::of(request).account()) {
+    fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        match self.mounted.open_dir(Asker::of(request).account(), ino(dir)) {
             Ok(handle) => reply.opened(handle, FopenFlags::empty()),
             Err(error) => reply.error(convert::errno(&error)),
         }
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+    fn releasedir(&self, _: &Request, dir: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         let _under_way = self.mounted.locks.background.begin();
-        self.mounted.close_dir(handle);
+        self.mounted.close_dir(ino(dir), handle);
         reply.ok();
     }
 

@@ -7,6 +7,7 @@
 //! Ours can't simply replace the kernel's, since a request doesn't carry its caller's groups or capabilities. We can't see
 //! those outside our process namespace, nor where the kernel acts with another's, as overlayfs and the NFS server do.
 //! What depends on them goes by the kernel's word if no permission has been taken away since its check, and is otherwise stale.
+//! Likewise an unseen user 0 is *presumed* to have the capabilities that it needs, unless the kernel may have passed it without them.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -43,6 +44,7 @@ pub struct Powers {
     pub fsetid: bool,
     /// In a user namespace they count only over the files of its users and groups.
     pub within: Option<[Vec<Range<u64>>; 2]>,
+    pub are_presumed: bool,
 }
 
 /// The mode, user and group.
@@ -58,6 +60,8 @@ pub struct Told {
     pub has_one_group: bool,
     /// Since the file's lock was last in another call's hands, the kernel has been told permissions that allow more than the last.
     pub is_narrowed: bool,
+    /// In that time it may have taken the file to be user 0's, and has then been told another owner or group.
+    pub was_roots: bool,
     /// The [digest](Told::digest) of the last ACL that it has been told in that time.
     pub acl: Option<u64>,
 }
@@ -76,17 +80,28 @@ impl Powers {
         fowner: true,
         fsetid: true,
         within: None,
+        are_presumed: false,
     };
-}
-
-fn permit(may: bool) -> Step<()> {
-    if may { Ok(()) } else { Err(Error::NotPermitted.into()) }
 }
 
 impl Actor {
     /// A program that links this library. It holds the keys to the disk anyway.
     pub const ROOT: &Actor =
         &Actor { uid: 0, gid: 0, groups: Some(Vec::new()), powers: Powers::ALL, told: Vec::new() };
+
+    /// The kernel has allowed it already. So if its powers are presumed, a refusal is only a doubt.
+    fn permit(&self, may: bool) -> Step<()> {
+        let refusal = if self.powers.are_presumed { Error::Stale } else { Error::NotPermitted };
+        if may { Ok(()) } else { Err(refusal.into()) }
+    }
+
+    /// Whether its powers are presumed, and the kernel may have passed it as the owner of `file`, as that once was.
+    fn may_have_passed_as_owner(&self, file: &File) -> bool {
+        let is_sure = |&Told { ino, last: (_, uid, gid), was_roots, .. }: &Told| {
+            ino == file.ino && !was_roots && (uid != 0 || (uid, gid) == (file.uid, file.gid))
+        };
+        self.powers.are_presumed && !self.told.iter().any(is_sure)
+    }
 
     /// What the kernel was last told of `file`, if that is still true.
     fn told_of(&self, file: &File) -> Option<&Told> {
@@ -104,11 +119,12 @@ impl Actor {
     }
 
     fn has(&self, power: bool, file: &File) -> bool {
-        power && self.maps(0, file.uid) && self.maps(1, file.gid)
+        power && self.maps(0, file.uid) && self.maps(1, file.gid) && !self.may_have_passed_as_owner(file)
     }
 
     fn acts_as_owner(&self, file: &File) -> bool {
-        self.uid == file.uid || self.powers.fowner && self.maps(0, file.uid)
+        self.uid == file.uid
+            || self.powers.fowner && self.maps(0, file.uid) && !self.may_have_passed_as_owner(file)
     }
 
     /// The kernel has found that it is, unless it went by a former group of `file`.
@@ -124,15 +140,21 @@ impl Actor {
 
     /// Whether a set-group-ID bit that it asks for stays, on a file that has the group of `file`.
     pub(super) fn keeps_set_gid(&self, txn: &Txn, file: &File) -> Step<bool> {
-        Ok(self.is_in(file.gid, file)
+        let keeps = self.is_in(file.gid, file)
             || self.has(self.powers.fsetid, file)
-            || self.is_vouched_for(txn, file)?)
+            || self.is_vouched_for(txn, file)?;
+        self.permit(keeps || !self.powers.are_presumed).map(|()| keeps)
     }
 
     /// By the file's mode and ACL. `None` if that depends on what we can't see.
     fn may(&self, txn: &Txn, file: &File, wanted: u16) -> Step<Option<bool>> {
         let only_reads = wanted == Caller::READ && self.powers.dac_read_search;
-        if self.has(self.powers.dac_override || only_reads, file) {
+        // An owner could give itself the permission.
+        let overrides = match self.powers.are_presumed {
+            true => file.uid == self.uid,
+            false => self.has(self.powers.dac_override || only_reads, file),
+        };
+        if overrides {
             return Ok(Some(true));
         }
         let acl = file.xattr(txn, ACCESS_ACL)?;
@@ -152,7 +174,9 @@ impl Actor {
         self.check_access_unlocked(txn, file, wanted)?;
         let Some(told) = self.told_of(file).filter(|_| self.groups.is_none()) else { return Ok(()) };
         let acl = Told::digest(file.xattr(txn, ACCESS_ACL)?.as_deref());
-        let is_current = !told.is_narrowed && told.acl.is_none_or(|told| told == acl);
+        let is_current = !told.is_narrowed
+            && !self.may_have_passed_as_owner(file)
+            && told.acl.is_none_or(|told| told == acl);
         if is_current || self.may(txn, file, wanted)?.is_some() { Ok(()) } else { Err(Error::Stale.into()) }
     }
 
@@ -180,8 +204,16 @@ impl Actor {
     /// For taking a name of `file` out of `dir`.
     pub(super) fn check_removal(&self, txn: &Txn, dir: &File, file: &File) -> Step<()> {
         self.check_adding(txn, dir)?;
-        let is_theirs = [dir.uid, file.uid].contains(&self.uid) || self.has(self.powers.fowner, file);
-        permit(
+        // The kernel checks this under the lock of `dir` alone.
+        let overrides = match self.powers.are_presumed {
+            true => {
+                self.told_of(file).is_some()
+                    && self.told_of(dir).is_some_and(|told| !told.is_narrowed && !told.was_roots)
+            }
+            false => self.has(self.powers.fowner, file),
+        };
+        let is_theirs = [dir.uid, file.uid].contains(&self.uid) || overrides;
+        self.permit(
             dir.mode & STICKY == 0
                 || is_theirs
                 || self.is_vouched_for(txn, dir)? && self.is_vouched_for(txn, file)?,
@@ -217,13 +249,13 @@ impl Actor {
         if self.is_vouched_for(txn, file)? {
             Ok(())
         } else if name.starts_with(b"system.") {
-            permit(self.acts_as_owner(file))
+            self.permit(self.acts_as_owner(file))
         } else if name.starts_with(b"user.") {
-            permit(!file.is_dir() || file.mode & STICKY == 0 || self.acts_as_owner(file))?;
+            self.permit(!file.is_dir() || file.mode & STICKY == 0 || self.acts_as_owner(file))?;
             self.check_access(txn, file, Caller::WRITE)
         } else {
             // The rest take a capability, which in a user namespace reaches only so far. Any writer's kernel may remove one.
-            permit(!is_set || self.has(true, file))
+            self.permit(!is_set || self.has(true, file))
         }
     }
 
@@ -240,13 +272,15 @@ impl Actor {
             set.drop_privileges |= set.mode.take().is_some();
         }
         let (is_owner, may_give) = (self.uid == file.uid, self.has(self.powers.chown, file));
-        permit(may_give || set.uid.is_none_or(|uid| is_owner && uid == file.uid))?;
-        permit(may_give || set.gid.is_none_or(|gid| is_owner && (gid == file.gid || self.is_in(gid, file))))?;
+        self.permit(may_give || set.uid.is_none_or(|uid| is_owner && uid == file.uid))?;
+        self.permit(
+            may_give || set.gid.is_none_or(|gid| is_owner && (gid == file.gid || self.is_in(gid, file))),
+        )?;
         if let Some(mode) = &mut set.mode {
             // The kernel clears those bits on a writer's behalf too, and that looks like a `chmod`.
             let cleared = SET_UID | if file.mode & GROUP_EXECUTE != 0 { SET_GID } else { 0 };
             let only_clears = *mode != file.mode && *mode == file.mode & !cleared;
-            permit(self.acts_as_owner(file) || only_clears && file.file_type == FileType::Regular)?;
+            self.permit(self.acts_as_owner(file) || only_clears && file.file_type == FileType::Regular)?;
             if !only_clears && !self.keeps_set_gid(txn, file)? {
                 *mode &= !SET_GID;
             }
@@ -256,7 +290,7 @@ impl Actor {
             [None, None] => {}
             [None, Some(SetTime::Now)] if set.size.is_some() => {}
             [Some(SetTime::Now), Some(SetTime::Now)] => self.check_access(txn, file, Caller::WRITE)?,
-            _ => permit(false)?,
+            _ => self.permit(false)?,
         }
         Ok(set)
     }

@@ -141,6 +141,10 @@ impl Node {
         self.core.with(|state| state.opens.contains_key(&ino).then(|| state.count_lookup(ino)).is_some())
     }
 
+    pub fn is_open(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.opens.contains_key(&ino))
+    }
+
     pub async fn parent(&self, dir: Ino) -> Result<Ino> {
         self.core.transact(Effect::Reads, |txn| Ok(File::load_dir(txn, dir, Intent::Pass)?.parent)).await
     }

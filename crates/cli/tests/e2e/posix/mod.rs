@@ -108,6 +108,9 @@ scenarios! {
         a_token_has_one_holder_at_a_time: "--nodes 2 --servers 1",
         what_another_node_has_renamed_or_linked_is_found_moved_and_removed: "--nodes 2 --servers 1",
         a_member_of_a_group_keeps_its_rights_when_others_lose_theirs: "--nodes 2 --servers 1",
+        a_member_of_a_group_keeps_its_rights_through_a_descriptor_from_before: "--nodes 2 --servers 1",
+        root_keeps_its_rights_over_what_another_node_has_given_away: "--nodes 2 --servers 1",
+        files_that_mknod_has_made_are_used_and_forgotten: "--nodes 2 --servers 1",
         no_name_is_added_once_another_node_has_closed_the_directory: "--nodes 2 --servers 1",
         no_file_of_anothers_is_removed_from_a_sticky_directory: "--nodes 2 --servers 1",
     }

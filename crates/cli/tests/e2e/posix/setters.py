@@ -131,8 +131,8 @@ def callers_that_the_mount_cannot_see_change_files_as_usual():
         with contextlib.closing(sqlite3.connect(f"{mount}/rows")) as rows:
             rows.executescript("pragma journal_mode=wal; create table t(n); insert into t values (1); vacuum")
         same(sqlite3.connect(f"{A}/rows").execute("select n from t").fetchall(), [(1,)])
-        with fails("EPERM"):
-            os.mknod(f"{mount}/unopened", stat.S_IFREG)
+        os.mknod(f"{mount}/unopened", stat.S_IFREG), append(f"{A}/unopened", b"x")
+        same(read(f"{mount}/unopened"), b"x")
 
 
 def an_append_waits_for_a_starved_link():

@@ -1,6 +1,8 @@
 """Callers outside their mount's process namespace, which its node can neither see nor tell apart."""
 
+import itertools
 import random
+import subprocess
 
 from cluster import *
 from races import NOT_FOR_OWNER, OWNER
@@ -59,6 +61,61 @@ def a_member_of_a_group_keeps_its_rights_when_others_lose_theirs():
                 os.chown(f"{A}/{name}", 0, 42), setfacl("--set", change, f"{A}/{name}")
                 with user(1001, [42]):
                     call(f"{mount}/{name}")
+
+
+def a_member_of_a_group_keeps_its_rights_through_a_descriptor_from_before():
+    calls = os.utime, lambda file: os.setxattr(file, "user.a", b"1"), lambda file: os.removexattr(file, "user.a")
+    with mount_that_sees_nobody() as (mount, _):
+        os.mkdir(f"{A}/top"), write(f"{A}/file")
+        for name in "top", "file":
+            os.chown(f"{A}/{name}", 0, 42)
+            for narrower in "u::rwx,g::rwx,o::rx", "u::rwx,g::rwx,o::rwx,u:7:r":
+                for call in calls:
+                    setfacl("--set", "u::rwx,g::rwx,o::rwx", f"{A}/{name}")
+                    with user(1001, [42]):
+                        os.fstat(file := os.open(f"{mount}/{name}", os.O_RDONLY))
+                    setfacl("--set", narrower, f"{A}/{name}")
+                    with user(1001, [42]):
+                        call(file), os.close(file)
+
+
+def root_keeps_its_rights_over_what_another_node_has_given_away():
+    calls = [
+        lambda file: os.chmod(file, 0o2750),
+        lambda file: os.chown(file, 7, 7),
+        lambda file: os.utime(file, (1, 1)),
+        os.utime,
+        lambda file: os.setxattr(file, "user.a", b"1"),
+        lambda file: os.setxattr(file, "trusted.a", b"1"),
+        lambda file: os.setxattr(file, "system.posix_acl_access", NOT_FOR_OWNER),
+    ]
+    ways = "by path", "opened before", "opened after", "given away here"
+    with mount_that_sees_nobody() as (mount, _):
+        for name, (make, call, way) in enumerate(itertools.product([write, os.mkdir], calls, ways)):
+            make(path := f"{mount}/{name}")
+            held = os.open(path, os.O_RDONLY if way in ("opened before", "given away here") else os.O_PATH)
+            os.chown(held if way == "given away here" else f"{A}/{name}", 1001, 1001), os.chmod(f"{A}/{name}", 0o700)
+            if way == "opened after":
+                os.close(held)
+                held = os.open(path, os.O_RDONLY)
+            call(path if way == "by path" else held), os.close(held)
+            same(os.stat(f"{A}/{name}").st_mode & 0o2000 != 0, call is calls[0])
+        os.mkdir(f"{mount}/sticky"), os.mkdir(f"{mount}/sticky/dir"), write(f"{mount}/sticky/file"), write(f"{mount}/sticky/old")
+        subprocess.run(f"chown -R 1001 {A}/sticky && chmod 1700 {A}/sticky", shell=True, check=True)
+        os.rename(f"{mount}/sticky/file", f"{mount}/sticky/old"), os.unlink(f"{mount}/sticky/old")
+        os.rename(f"{mount}/sticky/dir", f"{mount}/dir"), write(f"{mount}/sticky/new")
+
+
+def files_that_mknod_has_made_are_used_and_forgotten():
+    """The kernel lets their inodes go as fast as it can, which must hold up no look at them."""
+
+    def forget():
+        subprocess.run(["mount", "-i", "-o", "remount", mount], check=True)
+
+    with mount_that_sees_nobody() as (mount, _), meanwhile(forget):
+        for number in range(100):
+            os.mknod(f"{mount}/{number}"), time.sleep(random.random() * 0.01), write(f"{A}/{number}", b"x")
+            same(read(f"{mount}/{number}"), b"x"), os.unlink(f"{mount}/{number}")
 
 
 def no_file_of_anothers_is_removed_from_a_sticky_directory():
