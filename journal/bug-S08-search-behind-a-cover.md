@@ -25,3 +25,5 @@ A user's node doesn't, since only the user who has its keys can call on it. Pass
 
 The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](bug-S20-searches-pile-up.md) and [a busy mount](bug-H28-busy-after-a-killed-search.md).
 Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../docs/posix.md).
+
+An independent check of the descriptors, and of [H28](bug-H28-busy-after-a-killed-search.md), ran their trials and read the code. It found no way round either.

@@ -22,3 +22,5 @@ that is no longer where it was made, the call is only made to start again once, 
 
 An independent check passed a token among six programs, by renaming it to and fro. The answer was then always `ESTALE`, and 20 of 6,256 calls failed with it: hence the free name, and `posix::renames`.
 It also found the fault with unseen callers: beside one program that calls `stat`, 63 of 200 jobs went to two workers.
+
+An independent check of the part for unseen callers ran the profile `unseen`, and found no second winner. It only read the stand-ins.

@@ -26,3 +26,5 @@ used to give `ENOENT`: hence the notice of a removal.
 
 Nodes that exchange the same two directories showed one more fault. The kernel makes its own rename only when it has the answer, and our lookup for a notice could find the old name just before. So after a rename of our own, a directory
 counts as in place only by a lookup that comes after its parent's lock was free.
+
+An independent check of removals ran `rm -r` on 105 directories that three other nodes had seen, and stopped or killed one of those meanwhile. It waited for one lease, not one for each directory, and took about as long as before.
