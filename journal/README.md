@@ -272,6 +272,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open where it crosses the change)
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
+- [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -13,3 +13,4 @@ A user could also hang `up` and `restart` by locking the cluster's directory, so
 **Cost.** Other users can't read a pid file, also one named by `--pid-file`.
 
 An independent check read the fix, and found no way round it.
+A second had a user lock all that it could open in a cluster's directory. `up`, `restart` and `down` went on, and signalled nobody else. Giving a user a dead daemon's number showed [H37](bug-H37-reused-pid.md).

@@ -12,3 +12,4 @@ restrictions that were asked for. Otherwise `mount.shoal` exits with 32.
 **Cost.** Mounting again under another spelling of the same stores is refused, where it used to do nothing.
 
 An independent check read the fix, and found no way round it.
+A second mounted over a user's FUSE mount, live and dead, and over a `tmpfs`, and asked again with other options. It got success only along with the mount that it had asked for.

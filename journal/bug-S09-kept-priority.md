@@ -12,3 +12,4 @@ Two more ways to keep one were found by reading, and closed. A second mount's wa
 **Cost.** A thread that is real-time already and has that flag, as from `rtkit`, gets no loan.
 
 An independent check read the fix, and found no way round it.
+A second had lent threads call `exec` and `fork`, change their policy, and take a name that isn't UTF-8. None kept the priority. On the build before the fix, the last of those did.

@@ -10,3 +10,5 @@ Under the mutex a search copies at most 16,384 tags or 4,096 inodes; with more i
 **Test.** The trials `long-number`, `long-number-in-search` and `many-conditions`.
 
 **Cost.** First hits take two more changes of thread and one more `ioctl`, and no longer have real-time priority, so they are later on a crowded machine. It wasn't timed. One user's heavy searches still slow other searches on that mount.
+
+An independent check ran 42 searches and listings of tags at once, with long bounds, long prefixes, deep nesting and an exponent of 100,000 digits, while long tags were being set. No lease lapsed.

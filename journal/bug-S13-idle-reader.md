@@ -11,3 +11,4 @@
 **Cost.** Without the right to lend priority, or for a thread that has only touched pages which others had read, the other node's write waits until that thread gets a processor.
 
 An independent check found that nothing tested any longer that a fenced node does give up, and added `pages::a_fenced_node_whose_kernel_keeps_its_pages_ends`.
+A second had the idle thread read by `readahead`, by `sendfile` and from short-lived children. The mount lived, and no write took over 2 s.

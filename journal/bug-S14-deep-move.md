@@ -14,3 +14,4 @@ Fetching the ancestors first and keeping the one large transaction would still h
 **Cost.** A node's first move of a directory in a while takes one more lock. While a deep move climbs, other nodes' moves of directories to new parents wait.
 
 An independent check read the climb and its lock, and found no fault.
+A second, at a depth of 3,000, exchanged directories, tried loops, moved the top from another node, and moved in and out from two nodes at once. Every answer was right.

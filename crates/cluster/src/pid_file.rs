@@ -31,6 +31,9 @@ pub struct Record {
     /// Whether a node has all its changes saved. It says so once it is stopping, since `down` isn't its parent and may kill it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved: Option<bool>,
+    /// When it began, as `/proc` has it. That tells it from its number's next owner while it is dying, and has no lock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    began: Option<u64>,
 }
 
 /// The process's own end. It must not open the file a second time: closing that would unlock it.
@@ -46,7 +49,8 @@ impl PidFile {
             Err(Errno::EAGAIN | Errno::EACCES) => bail!("another process is running with {}", path.display()),
             locked => locked.with_context(|| format!("can't lock {}", path.display()))?,
         };
-        let record = Record { pid: std::process::id(), term: read(&file).term, ..Record::default() };
+        let (pid, began) = (std::process::id(), Stat::of("self").number(Stat::BEGAN));
+        let record = Record { pid, began, term: read(&file).term, ..Record::default() };
         let claimed = Self { file, record };
         claimed.write().with_context(|| format!("can't write {}", path.display()))?;
         Ok(claimed)
@@ -111,7 +115,7 @@ impl Sighting {
             // It has yet to replace its predecessor's record.
             record = Record { pid: holder, term: record.term, ..Record::default() };
         }
-        let life = match (life_of(record.pid), locked) {
+        let life = match (life_of(record.pid, record.began), locked) {
             (Life::Dying, _) => Life::Dying,
             (_, false) => Life::Gone,
             (Life::Paused, true) => Life::Paused,
@@ -135,20 +139,39 @@ impl Sighting {
 }
 
 /// `kill -9` returns before its victim is dead, and a `restart` that follows must not take it for alive.
-fn life_of(pid: u32) -> Life {
+fn life_of(pid: u32, began: Option<u64>) -> Life {
     const PF_EXITING: u64 = 4;
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
-    // Numbered as in proc_pid_stat(5).
-    let field = |number: usize| fields.get(number - 3).copied();
-    let number = |n| field(n).and_then(|text| text.parse::<u64>().ok()).unwrap_or(0);
-    let (flags, threads) = (number(9), number(20));
-    match field(3) {
+    let stat = Stat::of(pid);
+    let [flags, threads] = [Stat::FLAGS, Stat::THREADS].map(|field| stat.number(field).unwrap_or(0));
+    match stat.field(Stat::STATE) {
         None => Life::Gone,
+        _ if began.is_some() && began != stat.number(Stat::BEGAN) => Life::Gone,
         Some("Z" | "X") if threads <= 1 => Life::Gone,
         _ if flags & PF_EXITING != 0 || is_killed(pid) => Life::Dying,
         Some("T" | "t") => Life::Paused,
         _ => Life::Running,
+    }
+}
+
+/// Its fields are numbered as in proc_pid_stat(5).
+struct Stat(String);
+
+impl Stat {
+    const STATE: usize = 3;
+    const FLAGS: usize = 9;
+    const THREADS: usize = 20;
+    const BEGAN: usize = 22;
+
+    fn of(process: impl std::fmt::Display) -> Self {
+        Self(fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default())
+    }
+
+    fn field(&self, number: usize) -> Option<&str> {
+        self.0.rsplit(')').next()?.split_whitespace().nth(number - Self::STATE)
+    }
+
+    fn number(&self, field: usize) -> Option<u64> {
+        self.field(field)?.parse().ok()
     }
 }
 

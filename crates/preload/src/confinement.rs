@@ -1,7 +1,7 @@
 //! Whether a program was confined before it began. Its filter may kill it for any call that it doesn't make itself.
 //!
 //! Nobody can read a filter, so `shoal run` tries it: it starts a process that only makes each of our calls. If that
-//! survives, programs are told how many filters it had. They can only gain more, so one with as many has the same.
+//! survives and is refused none, programs are told how many filters it had. They can only gain more, so one with as many has the same.
 //! We ask `/proc` for the number, since that takes only the loader's own calls.
 
 use std::ffi::CStr;
@@ -69,10 +69,16 @@ pub fn rehearse_if_asked() {
     for (number, arguments) in CALLS {
         let [a, b, c, d, e, f] =
             std::array::from_fn(|at| arguments.get(at).map_or(0, |it| c_long::from(*it)));
+        let result: c_long;
         // SAFETY: every pointer is null.
         unsafe {
-            std::arch::asm!("syscall", inlateout("rax") *number => _, in("rdi") a, in("rsi") b, in("rdx") c,
+            std::arch::asm!("syscall", inlateout("rax") *number => result, in("rdi") a, in("rsi") b, in("rdx") c,
                 in("r10") d, in("r8") e, in("r9") f, lateout("rcx") _, lateout("r11") _, options(nostack));
+        }
+        // Any other error is a filter's, and the real call would get it too.
+        if result < 0 && !matches!(-result as c_int, EBADF | EFAULT | EINVAL) {
+            // SAFETY: there is nothing to save.
+            unsafe { _exit(EXIT_FAILURE) }
         }
     }
     // SAFETY: there is nothing to save.
