@@ -33,6 +33,11 @@ impl Mark {
         Self(last.map(|last| last.0).filter(|last| *last > BEST_IO_SIZE / 8).unwrap_or(BEST_IO_SIZE) / 2)
     }
 
+    /// False if it is in, or if we can't tell. It blocks.
+    pub fn is_missing(self, entrance: &Entrance, ino: Ino) -> bool {
+        matches!(outside::kept(entrance, ino), Kept::Attributes(kept) if kept.stx_blksize != self.0)
+    }
+
     /// Also returns if `is_awaited` says that it no longer matters. It blocks.
     pub fn wait_until_seen(
         self,

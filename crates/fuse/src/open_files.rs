@@ -176,6 +176,12 @@ impl OpenFiles {
             .is_some()
     }
 
+    /// The files whose last setter is outside our process namespace, and hasn't been struck off.
+    pub fn with_unseen_setters(&self) -> Vec<Ino> {
+        let is_unseen = |[_, thread, request, _]: &[u64; 4]| *thread == 0 && *request != 0;
+        self.entries().into_iter().filter(is_unseen).map(|[ino, ..]| Ino(ino)).collect()
+    }
+
     /// Most of them are long done.
     pub fn setters(&self) -> Vec<Setter> {
         let setters = self

@@ -7,12 +7,15 @@
 //!   We see that in `/proc` (`callers`), or by a mark in the answer if the caller isn't there (`marks`).
 //! - Nobody waits for our looks once the lease is over. So the warden is told of each answer about a file that is open for
 //!   reading, and gets it out of the way before it makes that file endless (`outbox`, `hurry`).
+//!   It can't do that for a caller that isn't in `/proc`. So we strike those off once we see their marks, and until then it doesn't vouch.
 //!
 //! A file has at most one such answer on its way.
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use fuser::{FileHandle, Request};
 use parking_lot::Mutex;
@@ -21,11 +24,14 @@ use shoal_format::Ino;
 use shoal_node::Attr;
 use shoal_ring::BEST_IO_SIZE;
 
-use crate::callers;
 use crate::entrance::Entrance;
 use crate::marks::Mark;
 use crate::open_files::OpenFiles;
 use crate::outbox::{Outbox, Shape};
+use crate::{callers, outside};
+
+/// Between looks for the marks of setters that the warden has listed.
+const STRIKING_PAUSE: Duration = Duration::from_millis(5);
 
 /// A thread, which is 0 if it is outside our process namespace, and its request.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -73,6 +79,8 @@ pub struct Setters {
     entrance: Arc<Entrance>,
     /// Is empty unless `files` is locked.
     pub outbox: Outbox,
+    /// A thread is in [`Self::strike_off_unseen`]. It changes only while `files` is locked.
+    is_striking: AtomicBool,
 }
 
 /// Lasts from before the attributes for an answer are read until it is sent.
@@ -121,7 +129,7 @@ impl Turn {
             return Some(reply);
         }
         // In this order: if the lease lasts, the warden has yet to read the list.
-        let is_listed = self.setters.open_files.list_setter(self.ino, setter);
+        let is_listed = self.setters.list(self.ino, setter);
         let is_late = || self.lapses.is_none() || lapses() != self.lapses;
         let (outbox, mark) =
             (&self.setters.outbox, (setter.thread == 0).then(|| Mark::after(file.last_mark)));
@@ -154,7 +162,48 @@ impl Drop for Turn {
 
 impl Setters {
     pub fn new(open_files: Arc<OpenFiles>, entrance: Arc<Entrance>) -> io::Result<Self> {
-        Ok(Self { files: Mutex::default(), open_files, entrance, outbox: Outbox::new()? })
+        Ok(Self {
+            files: Mutex::default(),
+            open_files,
+            entrance,
+            outbox: Outbox::new()?,
+            is_striking: false.into(),
+        })
+    }
+
+    /// Only while `files` is locked. False if the file isn't open for reading.
+    fn list(self: &Arc<Self>, ino: Ino, setter: Setter) -> bool {
+        let is_listed = self.open_files.list_setter(ino, setter);
+        if is_listed && setter.thread == 0 && !self.is_striking.swap(true, Ordering::Relaxed) {
+            let setters = self.clone();
+            let started = std::thread::Builder::new().spawn(move || setters.strike_off_unseen());
+            self.is_striking.store(started.is_ok(), Ordering::Relaxed);
+        }
+        is_listed
+    }
+
+    /// Returns once none is listed.
+    fn strike_off_unseen(&self) {
+        loop {
+            std::thread::sleep(STRIKING_PAUSE);
+            let files = self.files.lock();
+            let inos = self.open_files.with_unseen_setters();
+            if inos.is_empty() {
+                return self.is_striking.store(false, Ordering::Relaxed);
+            }
+            drop(files);
+            for ino in inos {
+                let answer = self.change(ino, |file| file.on_its_way).flatten();
+                if answer.and_then(|it| it.mark).is_some_and(|mark| mark.is_missing(&self.entrance, ino)) {
+                    continue;
+                }
+                let files = self.files.lock();
+                let latest = files.get(&ino).and_then(|file| file.on_its_way);
+                if latest.is_none_or(|latest| latest.mark.is_some() && Some(latest) == answer) {
+                    self.open_files.list_setter(ino, Setter::default());
+                }
+            }
+        }
     }
 
     pub fn begin(self: &Arc<Self>, ino: Ino, setter: Setter, proof: Proof, lapses: Option<u64>) -> Turn {
@@ -194,11 +243,11 @@ impl Setters {
     }
 
     /// Lists a reader for the warden, with the answer that may be on its way.
-    pub fn add_reader(&self, ino: Ino) {
+    pub fn add_reader(self: &Arc<Self>, ino: Ino) {
         let files = self.files.lock();
         self.open_files.add_reader(ino);
         if let Some(answer) = files.get(&ino).and_then(|file| file.on_its_way) {
-            self.open_files.list_setter(ino, answer.setter);
+            self.list(ino, answer.setter);
         }
     }
 

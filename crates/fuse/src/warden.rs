@@ -421,7 +421,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let mut lapse = None::<Duration>;
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
     let mut starved = None::<Vec<u32>>;
-    let (mut is_swept, mut endless) = (false, Endless::default());
+    let (mut is_swept, mut had_unseen, mut endless) = (false, false, Endless::default());
     loop {
         // Before we look for orders, so that a node knows from its clock whether its renewal came in time.
         let (now, question) = (since_boot(RealHost::now()), voucher.question());
@@ -449,18 +449,21 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
+                    let has_unseen = !open_files.with_unseen_setters().is_empty();
                     let before = starved.as_ref().map(Vec::len);
                     let left =
                         starved.map_or_else(|| hurry_setters(PATIENCE), |it| make_all_run(it, PATIENCE));
-                    if before == Some(left.len()) {
+                    if before == Some(left.len()) && had_unseen == has_unseen {
                         endless.renew(&connection, open_files.inodes());
                     } else {
                         endless.make(&connection, open_files.inodes());
                     }
-                    if let Some(question) = question.filter(|_| sweep.is_none() && left.is_empty()) {
+                    if let Some(question) =
+                        question.filter(|_| sweep.is_none() && left.is_empty() && !has_unseen)
+                    {
                         voucher.answer(question);
                     }
-                    starved = Some(left);
+                    (starved, had_unseen) = (Some(left), has_unseen);
                     lapse = Some(since_boot(RealHost::now()) + AGAIN);
                 }
                 continue;

@@ -16,7 +16,7 @@ from cluster import *
 from ends import ways_to_read
 from pages import Pages, cut_off, paused
 from paused import outcome, parent_of
-from setters import chmod, starved
+from setters import chmod, mount_that_sees_nobody, starved
 from sizes import append
 
 A, B = M[0], M[-1]
@@ -118,6 +118,17 @@ def a_read_at_the_end_of_an_endless_file_holds_up_nobody():
         flags[1] = 1
     assert is_done
     reader.result(), same(pages.read(0), b"n")
+
+
+def an_unseen_caller_that_is_long_done_holds_up_nobody():
+    write(f"{A}/log", b"first")
+    with mount_that_sees_nobody() as (mount, node), ThreadPoolExecutor(1) as pool:
+        os.fchmod(file := os.open(f"{mount}/log", os.O_RDONLY), 0o600)
+        os.stat(f"{A}/log"), time.sleep(LONG)
+        with paused(node):
+            is_done = wait([pool.submit(append, f"{A}/log", b"second")], 60).done
+        assert is_done
+        os.close(file)
 
 
 def an_eviction_ends_the_wait():
