@@ -35,6 +35,13 @@ The locks that the node holds are no substitute: they cover its directories too.
 **Cost.** A node that is stopped with its warden holds up whoever needs any of its locks for up to `absence_timeout`, where it did for a lease. In a dead mount with a starved setter, calls wait as long before they fail.
 An append waits up to a heartbeat longer for a paused follower. Each mount has one more connection, and its warden two more threads and a port. The protocol is 11, and format 9 has a record for that port.
 
+**Mended: a notice that outlasts its writer and the leader's table.** A stand-in was lost in a failover, and there was none with spread locks, or if writer and leader died together.
+A follower's hello now names the files whose sizes it has lacked for half of `absence_timeout`, and the leader keeps their locks until it has been told again. Before it fences a writer whose files its table doesn't show, the leader moves the locks to itself, so that every follower says hello.
+It doesn't spread them while there is a stand-in. The trials are `notice-outlasts-*`. An eviction doesn't wait for any of this, which is known only from reading.
+
+**Mended: an unseen setter through a lapse.** A warden withholds its word while a setter from outside its process namespace is listed, and the node strikes each off as it sees its mark, every 5 ms. That needs root.
+A `chmod` that is long done holds nobody up. But a node that is paused amid such calls is waited for: beside a loop of `ftruncate`, an append took 59.8 s, against 4.0. The trial is `unseen-setter-through-a-lapse`.
+
 **Not mended.** Each has a trial that is expected to fail.
 
 | Trial | Why |
@@ -43,10 +50,9 @@ An append waits up to a heartbeat longer for a paused follower. Each mount has o
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
 | `mapping-with-no-warden` | Only a holder of the mount's connection can drop its pages, and none is left. They stay for as long as the program likes, so no wait would do |
 | `stopped-with-no-warden` | The stopped node still holds the connection, but the leader takes the warden's end for a sign that all is dropped. It could wait while the node's own machine answers. That is not built |
-| `unseen-setter-through-a-lapse` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. We had the warden withhold its word while such a setter was listed: after a `chmod` that was long done, an append then waited 60.2 s for a paused node, against 4.0. A node that struck setters off as it saw their marks would make that rarer. That is not built |
+| `unseen-setter-on-a-dead-mount` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. After the abort no size can be given, and until then every call hangs |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
-| `notice-outlasts-writer-and-leader` | The follower may need one of the dead writer's locks to take the size in, so those must pass on in the end. The stand-in is only in the leader's own table, so a failover or spread locks leave the file without it. To journal it would mend that, and is not built |
 
 An `lseek` that sleeps at a page is known only from reading. The trial `seeker-at-a-page` aims at it, and passes: the kernel drops pages only for an answer with another size than its own, and the trial couldn't bring that about.
 A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
@@ -74,5 +80,7 @@ A follower with a setter that it can't see did not hold a failover up (5.3). Two
 - Any user could map the last page of an endless file. On a paused node that page stayed locked, and the warden's next call waited for it, so it never answered the leader. That call is now left behind on a thread (`fuse/endless.rs`).
 - Any user could listen on the port of a killed node's warden, and pass for a stopped one: 59.8 s. The leader no longer dials a warden that has closed its connection. One that it didn't see go, as in a failover, can still be posed as.
 - Strangers' handshakes ran at the node's real-time priority, above that of the sweep. They now have an ordinary one.
+
+The mends for a notice that outlasts the leader's table and for an unseen setter came from this check, and have had none of their own.
 
 **Only read:** the systemd units, which keep nobody from the port, and the sweep's test of what a drop waits for.

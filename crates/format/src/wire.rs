@@ -56,6 +56,8 @@ pub enum Purpose {
         who: Incarnation,
         locks: Vec<(KeyRange, Mode)>,
         file_locks: Vec<FileLock>,
+        /// Files whose sizes its kernel has lacked for so long that their writers may have been fenced.
+        behind: Vec<Ino>,
         /// Rises with each hello. One that was overtaken by a later one says too little, and is refused.
         attempt: u64,
     },

@@ -24,11 +24,11 @@ use shoal_format::Ino;
 use shoal_node::Attr;
 use shoal_ring::BEST_IO_SIZE;
 
+use crate::callers;
 use crate::entrance::Entrance;
 use crate::marks::Mark;
 use crate::open_files::OpenFiles;
 use crate::outbox::{Outbox, Shape};
-use crate::{callers, outside};
 
 /// Between looks for the marks of setters that the warden has listed.
 const STRIKING_PAUSE: Duration = Duration::from_millis(5);

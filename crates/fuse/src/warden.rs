@@ -449,7 +449,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                     _ => {}
                 }
                 if lapse.is_some_and(|lapse| lapse <= now) {
-                    let has_unseen = !open_files.with_unseen_setters().is_empty();
+                    let has_unseen = !open_files.with_unseen_setters().is_empty() && outside::can_look();
                     let before = starved.as_ref().map(Vec::len);
                     let left =
                         starved.map_or_else(|| hurry_setters(PATIENCE), |it| make_all_run(it, PATIENCE));

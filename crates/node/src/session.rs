@@ -146,6 +146,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
                 who,
                 locks: state.declare_locks(),
                 file_locks: state.declare_file_locks(),
+                behind: state.long_behind(core.settings.absence_timeout / 2),
                 attempt: state.link.next_attempt(),
             },
             None => Purpose::Join {

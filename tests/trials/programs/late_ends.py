@@ -1,9 +1,9 @@
-"""usage: late_ends.py CASE
+"""usage: late_ends.py CASE [ARGUMENT]
 
 Each case starves a thread, and exits with 1 if a read then stops short of an end that had been shown. It runs beside the cluster `D`.
 """
 
-import mmap, os, signal, sys, threading
+import mmap, os, shutil, signal, sys, threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
@@ -35,6 +35,21 @@ def unseen_setter():
             is_appended[0] = len(wait([pool.submit(append, log, b"second")], 8).done)
             let_run(), time.sleep(1)
     return found[0]
+
+
+def unseen_setter_of_the_dead():
+    """The node isn't its namespace's first process, so its warden outlives it."""
+    os.mkdir("bin"), write("bin/shoal", f'#!/bin/sh\n{shutil.which("shoal")} "$@"; sleep 100'.encode()), os.chmod("bin/shoal", 0o755)
+    os.environ["PATH"] = f"{os.path.abspath('bin')}:{os.environ['PATH']}"
+    mounting = mount_that_sees_nobody()
+    mount, shell = mounting.__enter__()
+    node, file = int(read(f"/proc/{shell}/task/{shell}/children").split()[0]), opened(mount)
+    with starved(node, chmod(mount)):
+        os.kill(node, signal.SIGKILL), wait([appending := pool.submit(append, log, b"second")], 8)
+    appending.result()
+    is_wrong = outcome(lambda: aio.read(file, 100, 5)) == b""
+    os.kill(shell, signal.SIGKILL)
+    return is_wrong
 
 
 def detached_setter():
@@ -89,17 +104,19 @@ def seeker_at_a_page():
     return last_byte.result() == b""
 
 
-def held_notice():
-    """The follower waits for a starved setter. The writer dies, and once it has been fenced so does the leader."""
+def held_notice(delay="4"):
+    """The follower waits for a starved setter. The writer dies, and so many seconds later the leader does, or `never`."""
     behind, writer, leader = opened(M[1]), pid_of("node-0"), next(it["pid"] for it in processes() if it["leader"])
     with starved(pid_of("node-1"), chmod(M[1])):
         wait([pool.submit(append, log, b"second")], 3)
-        os.kill(writer, signal.SIGKILL), time.sleep(4), os.kill(leader, signal.SIGKILL)
+        os.kill(writer, signal.SIGKILL)
+        if delay != "never":
+            time.sleep(int(delay)), os.kill(leader, signal.SIGKILL)
         if not wait([looking := pool.submit(os.stat, f"{M[2]}/log")], 10).done:
             return False
         return looking.result().st_size > 5 and aio.read(behind, 100, 5) == b""
 
 
 write(log, b"first")
-is_wrong = globals()[sys.argv[1]]()
+is_wrong = globals()[sys.argv[1]](*sys.argv[2:])
 print("a read stopped at the old end" if is_wrong else "no read stopped short", flush=True), os._exit(is_wrong)

@@ -78,7 +78,10 @@ impl State {
         let sizes =
             notices.iter().filter_map(|(_, it)| if let Notice::Size(size) = it { Some(*size) } else { None });
         let telling = match sizes.max() {
-            Some(size) => take_size(self.core.clone(), ino, size).boxed(),
+            Some(size) => {
+                let taking = self.begin_taking(&[ino]);
+                take_size(self.core.clone(), ino, size).map(move |()| drop(taking)).boxed()
+            }
             None if topic == Topic::Shorter => self.take_shorter(ino).boxed(),
             None if topic == Topic::Owner => self.look_again(ino).map(drop).boxed(),
             None => OptionFuture::from(self.promises.cache().map(|cache| cache.follow_move(ino)))

@@ -20,8 +20,10 @@ impl State {
         let Some(core) = self.core.upgrade().filter(|_| !inos.is_empty()) else {
             return self.note(ticket, false);
         };
+        let taking = self.begin_taking(&inos);
         self.env.detach(Lane::Prompt, async move {
-            let _ = take_sizes(&core, &inos).await;
+            let _ = take_sizes(&core, &taking).await;
+            drop(taking);
             let looking = core.with(|state| {
                 state.note(ticket, true);
                 state.promises.refresh(inos)

@@ -10,11 +10,12 @@
 //! A size that comes late may be too large, which only makes those calls ask, once its last page is guarded (`tails`).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use shoal_env::Lane;
+use shoal_env::{Instant, Lane};
 use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
@@ -39,6 +40,8 @@ pub struct Sizes {
     /// How often we have been without a lease, when nobody waits for us to look.
     lapses: u64,
     made_up_for: u64,
+    /// The files whose sizes the kernel is being given, and since when.
+    taking: Vec<(Instant, Weak<[Ino]>)>,
 }
 
 impl Sizes {
@@ -78,6 +81,24 @@ impl State {
             }
         };
         OptionFuture::from(raising).map(move |_| _ = core.upgrade().map(|core| core.with(landed))).boxed()
+    }
+
+    /// The result is kept until the kernel has been given the sizes of these files.
+    pub(super) fn begin_taking(&mut self, inos: &[Ino]) -> Arc<[Ino]> {
+        let (taking, inos) = (&mut self.sizes.taking, Arc::from(inos));
+        if taking.len() == taking.capacity() {
+            taking.retain(|(_, inos)| inos.strong_count() > 0);
+            taking.reserve(taking.len());
+        }
+        taking.push((self.env.now(), Arc::downgrade(&inos)));
+        inos
+    }
+
+    /// The files whose sizes the kernel has lacked for over this `time`.
+    pub fn long_behind(&self, time: Duration) -> Vec<Ino> {
+        let old = self.sizes.taking.iter().filter(|(since, _)| self.env.now() - *since > time);
+        let inos = old.filter_map(|(_, inos)| inos.upgrade()).flat_map(|inos| inos.to_vec());
+        BTreeSet::from_iter(inos).into_iter().collect()
     }
 
     /// For when a lease comes after a time without one.

@@ -172,6 +172,20 @@ impl Locks {
         })
     }
 
+    /// Gives a new holder, with no connection, that keeps these files exclusively, whoever else has them.
+    pub fn stand_in_for_all(&self, inos: &[Ino]) -> Holder {
+        let locks = inos.iter().map(|ino| (range::body(*ino), Mode::Exclusive));
+        let locks = Vec::from_iter(locks.filter(|(keys, _)| self.may_hold(keys)));
+        let stand_in = self.with(|state| state.table.enter());
+        let mut left = &locks[..];
+        while !left.is_empty() {
+            left = self
+                .with(|it| it.table.declare(stand_in, left, |_| false, self.env.now()))
+                .unwrap_or_default();
+        }
+        stand_in
+    }
+
     /// The connection has broken.
     pub fn hang_up(&self, holder: Holder) {
         self.with(|state| {

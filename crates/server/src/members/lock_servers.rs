@@ -54,9 +54,14 @@ impl LockServers {
     /// The roster has vouched that `who` was welcomed under the present map.
     pub fn note_lost(&self, roster: &Roster, place: usize, who: Incarnation) {
         if let Some(address) = roster.lock_map.as_ref().and_then(|map| map.servers.get(place)) {
-            self.known.lock().complaint = Some(format!("incarnation {who} can't reach {address}"));
-            self.lost.raise();
+            self.complain(format!("incarnation {who} can't reach {address}"));
         }
+    }
+
+    /// Has the locks taken back.
+    pub fn complain(&self, why: String) {
+        self.known.lock().complaint = Some(why);
+        self.lost.raise();
     }
 
     /// Returns once a node has lost one of them.

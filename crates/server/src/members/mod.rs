@@ -249,20 +249,26 @@ fn judge(
     }
 
     let owing = if retelling.is_done() { BTreeSet::new() } else { roster.may_owe_notices.clone() };
-    let mut silent = Vec::new();
+    let (mut silent, mut must_move) = (Vec::new(), false);
     for (who, seat) in roster.seats.iter_mut().filter(|(_, seat)| !seat.closing && is_expired(seat)) {
         let is_needed = seat.undeclared && awaited.undeclared
             || seat.holder.is_some_and(|holder| awaited.holders.contains(&holder))
             || members.lock_servers.await_node(*who);
         let is_to_blame = outages.own_silence(seat.last_heard, now) > with_slack(settings.lease);
+        let is_untold = members.notices.has_untold_size(*who) || owing.contains(who);
         let why = if now <= roster.leases.end(*who, seat.last_heard, with_slack) {
             continue;
         } else if members.has_evicted(*who) {
             "an operator has evicted it"
-        } else if (members.notices.has_untold_size(*who) || owing.contains(who))
-            && silence(seat) <= settings.absence_timeout
-        {
+        } else if is_untold && silence(seat) <= settings.absence_timeout {
             // Or the next holder could show an end that a later call elsewhere would miss.
+            continue;
+        } else if is_untold
+            && (seat.undeclared || roster.lock_map.is_some())
+            && *seat.moves_when_due.get_or_insert(roster.moves) == roster.moves
+        {
+            // Our table doesn't show which files to keep. After a move, each follower's hello names them.
+            must_move = true;
             continue;
         } else if members.wardens.lingers(*who, seat) && silence(seat) <= settings.absence_timeout {
             continue;
@@ -285,6 +291,12 @@ fn judge(
             Record::Closed { who, has_orphans: true }
         };
         silent.push((members.accuse(who, why, now - seat.last_heard), record));
+    }
+    if must_move && roster.lock_map.is_some() {
+        members.lock_servers.complain("a node lacks a size whose writer has gone".into());
+    } else if must_move {
+        members.locks.start_over();
+        roster.move_locks(None);
     }
     Verdict::Close(silent, in_touch)
 }

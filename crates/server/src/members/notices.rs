@@ -60,6 +60,11 @@ impl Notices {
         }
     }
 
+    /// They are only in our own table, so the locks must not be spread meanwhile.
+    pub fn has_stand_ins(&self) -> bool {
+        self.posted.lock().values().any(|answers| answers.stand_in.lock().is_some())
+    }
+
     pub fn note(&self, ticket: Ticket, who: Incarnation, is_heeded: bool, kept: Neighbours) {
         let Some(answers) = self.posted.lock().get(&ticket.number).cloned() else { return };
         let mut all_kept = answers.kept.lock();
@@ -121,6 +126,13 @@ impl Posted {
             Self { members: members.clone(), by, ticket, notice, told, openers, answers, awaited, lapsed };
         posted.tell(roster);
         posted
+    }
+
+    /// For a follower that says in its hello that it lacks these files' sizes. Nobody gets their locks until it has them.
+    pub fn keep_until_retold(members: &Arc<Members>, roster: &Roster, inos: &[Ino]) {
+        let posted = Self::new(members, roster, Incarnation(0), Ino::ROOT, Notice::Lost);
+        *posted.answers.stand_in.lock() = Some(members.locks.stand_in_for_all(inos));
+        drop(posted.see_through());
     }
 
     fn tell(&mut self, roster: &Roster) {

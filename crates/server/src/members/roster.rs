@@ -37,6 +37,8 @@ pub struct Seat {
     pub closing: bool,
     /// As its heartbeats have said, for `status`.
     pub has_unsafe_sendfile: bool,
+    /// How often the locks had moved when its fence was due although a follower lacked a size.
+    pub moves_when_due: Option<u64>,
     /// Of the hello that `holder` began with.
     attempt: u64,
 }
@@ -49,6 +51,7 @@ impl Seat {
             undeclared: false,
             closing: false,
             has_unsafe_sendfile: false,
+            moves_when_due: None,
             attempt: 0,
         }
     }

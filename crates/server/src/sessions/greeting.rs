@@ -10,12 +10,12 @@ use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::record::Record;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Hello, Purpose, Welcome};
-use shoal_format::{Incarnation, codec};
+use shoal_format::{Incarnation, Ino, codec};
 use tracing::{error, info};
 
 use super::{Parts, broken, changes};
 use crate::locks::{Declared, Holder};
-use crate::members::Roster;
+use crate::members::{Posted, Roster};
 use crate::status;
 
 /// What the record adds to a commit, and more.
@@ -82,16 +82,16 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
                 } else if parts.published.read().state.accounts.open(who).is_err() {
                     Greeting::Fenced { counter: None }
                 } else {
-                    return welcome(parts, who, Declared::default(), attempt, outbox).await;
+                    return welcome(parts, who, Declared::default(), &[], attempt, outbox).await;
                 }
             }
-            Hello { purpose: Purpose::Resume { who, locks, file_locks, attempt }, .. } => {
+            Hello { purpose: Purpose::Resume { who, locks, file_locks, behind, attempt }, .. } => {
                 let standing =
                     parts.published.read().state.accounts.members.get(&who).map(|m| (m.standing, m.counter));
                 if let Some((Standing::Open, _)) = standing {
                     parts.env.mark(Mark::LocksRedeclared);
                     let declared = Declared { locks: &locks, file_locks: &file_locks };
-                    return welcome(parts, who, declared, attempt, outbox).await;
+                    return welcome(parts, who, declared, &behind, attempt, outbox).await;
                 }
                 // A deposed leader wouldn't know the members that joined after its time.
                 parts.heartbeat.confirm().await;
@@ -136,6 +136,7 @@ async fn welcome(
     parts: &Parts,
     who: Incarnation,
     mut declared: Declared<'_>,
+    behind: &[Ino],
     attempt: u64,
     outbox: &Outbox,
 ) -> io::Result<Option<Peer>> {
@@ -186,6 +187,9 @@ async fn welcome(
             news,
             lock_map: lock_map.clone(),
         }));
+        if !behind.is_empty() {
+            Posted::keep_until_retold(&parts.members, roster, behind);
+        }
         declaration.accept(earlier, slot, outbox.clone());
         if roster.have_all_declared() {
             parts.locks.end_recovery();

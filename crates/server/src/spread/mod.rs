@@ -118,7 +118,9 @@ impl Spreader {
 
     /// Moving the locks waits for every node. One that is paused would hold all the others up, and then be fenced.
     fn is_calm(&self) -> bool {
-        self.silent().is_empty() && self.members.roster.lock().have_all_declared()
+        self.silent().is_empty()
+            && self.members.roster.lock().have_all_declared()
+            && !self.members.notices.has_stand_ins()
     }
 
     /// One map, from its beginning to its end.

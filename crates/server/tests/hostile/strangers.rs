@@ -38,7 +38,7 @@ fn a_stranger_cant_read_join_fence_or_lead() {
             [None, Some(Keys::generate(theirs.path()).unwrap()), Some(Keys::load(trusting.path()).unwrap())];
         let (who, volume, term) = (Incarnation(1), rig.volume().await, node.status().await.unwrap().term);
         let hello = |purpose| volume.hello(purpose);
-        let resume = Purpose::Resume { who, locks: vec![], file_locks: vec![], attempt: 9 };
+        let resume = Purpose::Resume { who, locks: vec![], file_locks: vec![], behind: vec![], attempt: 9 };
         let hellos =
             [Purpose::Status, Purpose::Join { name: "stranger".into(), token: 1, attempt: 1 }, resume]
                 .map(hello);
@@ -118,7 +118,13 @@ fn a_leader_has_nothing_to_do_with_those_who_use_a_copy_of_its_disk() {
             Purpose::Status,
             Purpose::Order(shoal_format::wire::Order::Evict(Incarnation(1))),
             Purpose::Join { name: "copy".into(), token: 1, attempt: 1 },
-            Purpose::Resume { who: Incarnation(1), locks: vec![], file_locks: vec![], attempt: 9 },
+            Purpose::Resume {
+                who: Incarnation(1),
+                locks: vec![],
+                file_locks: vec![],
+                behind: vec![],
+                attempt: 9,
+            },
             Purpose::Help { name: address(), threads: 1 },
             Purpose::Follow { address: address() },
             Purpose::ServeLocks { address: address() },
