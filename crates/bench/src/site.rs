@@ -58,6 +58,8 @@ pub struct ClusterArgs {
     /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE
     #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size"])]
     outside: Vec<String>,
+    // Off by default, so that figures include TLS. Turn it on to see what TLS costs: 7 to 15% in one run of the store's
+    // benchmark (journal/10-the-store.md).
     /// Neither authenticate nor encrypt connections
     #[arg(long)]
     no_tls: bool,

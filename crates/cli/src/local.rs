@@ -30,6 +30,7 @@ pub struct Up {
     /// moved, name each disk that was added to it
     #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size", "power_loss"])]
     outside: Vec<String>,
+    // Off by default: `Trust::no_tls` in reach.rs says what it gains, why, and when to use it (journal/10-the-store.md).
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
     no_tls: bool,
@@ -39,9 +40,11 @@ pub struct Up {
     /// Log one JSON object a line, as SHOAL_LOG_FORMAT=json does
     #[arg(long)]
     json_logs: bool,
+    // Off by default: mount.rs says what it gains, why, and when to use it (journal/bug-L09-unheard-syncfs.md).
     /// Give this to each mount; see `shoal mount --help`
     #[arg(long)]
     only_fsync_saves: bool,
+    // Off by default: store.rs says what it gains, why, and when to use it (journal/22-faults-under-load.md).
     /// For tests: a store that is killed loses what it hadn't flushed
     #[arg(long)]
     power_loss: bool,

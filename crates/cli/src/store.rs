@@ -29,6 +29,9 @@ pub struct Store {
     create: Option<ByteSize>,
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:10809")]
     listen: String,
+    // Off by default. It lets a test cut a disk's power with a signal, which finds missing flushes. It gains no speed that
+    // was measured, and is off because it throws away writes on purpose. Turn it on only in fault tests.
+    // See journal/22-faults-under-load.md.
     /// For tests: being killed loses what wasn't flushed
     #[arg(long)]
     power_loss: bool,

@@ -120,6 +120,12 @@ settings! {
     leader_commits_per_s: u64 = 100,
     /// Above this many requests for locks a second, the leader has the standbys grant them. A path then costs a round
     /// trip for each server that it crosses. 0: always. 1G or more: never, and a standby so set doesn't offer.
+    ///
+    /// Off by default. It gains a quieter leader: 17,000 segments a second in, against 50,000, and with 240 mounts a
+    /// sync's p99 of 57 ms against 97. It is off because it hasn't been shown to pay: a change took 47 ms against 34,
+    /// and 1,000 library nodes made 500,000 files a second against 550,000. Those are single runs of two builds. Turn
+    /// it on, on every server, if the leader's link or processor is the limit and the standbys have room.
+    /// See journal/115-spreading-the-locks.md and journal/129-the-leaders-link.md.
     leader_locks_per_s: u64 = Settings::NEVER,
     /// So many inodes in a row have the same lock server. Files that a node makes together should. Only tests change it.
     lock_stripe: u64 = 16 * KIB,
@@ -139,6 +145,10 @@ settings! {
     /// When scattered changes wait in a middle level. Only tests and comparisons change it.
     deferral: Deferral = Deferral::ByCost,
     /// Merging takes in at most this many bytes of items a second, to leave the disk to others. 0: no limit.
+    ///
+    /// Off by default. What it gains for the disk's other users wasn't measured. It is off because writers are slowed
+    /// to what merging takes in. Turn it on if merging starves others of a shared disk, or to rehearse a backlog.
+    /// The limit has no entry of its own: journal/31-a-backlog-that-costs-little.md says how writers are slowed.
     merge_bytes_per_s: u64 = 0,
     /// Writers are slowed above this many unmerged runs, and stopped at `backlog_hard_factor` times it.
     backlog_runs: u64 = 12_000,
@@ -170,6 +180,11 @@ settings! {
     /// tags. A failover loses no more than that and a second's work.
     compact_slice_entries: u64 = 8 * MIB,
     /// Each tier's compaction reads at most this many entries a second. 0: no limit.
+    ///
+    /// Off by default. It leaves the disk and the cores to others; that gain wasn't measured. It is off because writers
+    /// are slowed, and by too much: with compaction held to 200,000 files a second they made about 150,000. Turn it on
+    /// if compaction starves others, or to rehearse a backlog, and set `backlog_entries` to three seconds' worth.
+    /// See journal/40-compaction-that-keeps-up.md, and docs/compaction.md for the runs.
     compact_entries_per_s: u64 = 0,
     /// A list of inodes is cut after this many, so that an AND can skip the rest undecoded.
     list_entries: u64 = 1024,
@@ -183,6 +198,9 @@ settings! {
     pool_extents: u64 = 64 * KIB,
 
     /// For fault tests only: what this server does wrong, on purpose, while it helps another.
+    ///
+    /// Off by default, since it spoils real jobs. It shows that the leader notices each misdeed, and gains nothing
+    /// that could be measured. Turn it on only in a test. See journal/76-what-can-go-wrong-with-a-helping-server.md.
     #[doc(hidden)]
     test_misdeed: Misdeed = Misdeed::None,
 }
