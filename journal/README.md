@@ -185,6 +185,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L31](bug-L31-renamed-over-a-mount.md): the fix of L8 unmounted a user's other mount, and still lost files over a directory that wasn't empty
 - [L32](bug-L32-up-at-a-new-address.md): when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
 - [L33](bug-L33-bytes-that-were-never-read.md): the fix of L13 wrote bytes that a program had never read
+- [L34](bug-L34-purge-removes-a-disk.md): after the fix of L21, purging the package could remove a disk
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -273,6 +274,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
+- [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

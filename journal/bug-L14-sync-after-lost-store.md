@@ -15,3 +15,7 @@ The first fix failed only one sync. An independent check saw that another progra
 **Tests.** The trials `sync-after-lost-store`, `every-sync-after-lost-store` and `down-after-lost-store`; `down_fails_if_a_node_turns_out_to_be_fenced_with_unsaved_changes`, and `with_no_store_down_fails_only_if_something_was_unsaved`.
 
 **Cost.** An `EIO` goes once to each program with a descriptor open, though it may have nothing to do with the file.
+
+**Changed tests.** Two tests make a node lose stores and end, and then have the harness run `down`, which must succeed: `a_mount_ends_if_its_pages_cannot_go_though_its_node_runs` and `a_paused_nodes_stores_go_with_its_lock_…`.
+A `down` that still finds that node alive now rightly fails, so both first wait for its exit. A developer who didn't write that found them stricter than before. The wait follows every assertion, and the volume must still check clean.
+It also requires that the node exits by itself, where `down` would have killed one that hung. `down_fails_if_a_node_turns_out_…` covers the other order.

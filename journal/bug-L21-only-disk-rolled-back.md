@@ -22,3 +22,5 @@ An independent check restarted the old store 60 times, which didn't get it past 
 **Still open, and no fix is possible:** the store and all servers are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
 The disk and the machines are the same in both, byte for byte, and in the second the volume must be served. To ask the operator in both would be a warning, and no more.
 Mounts that are running are witnesses already. A note on their machines too was not tried: it would be read only after the volume is being served, and the same argument holds once those machines are new.
+
+A later independent check found three ways to have [a sound copy or its original refused](bug-H38-sound-copies-refused.md), and that [a purge could remove a disk](bug-L34-purge-removes-a-disk.md).

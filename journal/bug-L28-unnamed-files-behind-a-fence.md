@@ -22,3 +22,6 @@ It missed a file opened in the last heartbeat, a leader that died at the same mo
 **Cost.** For up to `absence_timeout` after a node dies, deleting a file that it had lately used gives no space back. If the leader changes or the locks move meanwhile, that goes for most files.
 A full volume stays full for so long. Once 4,096 of a node's deletions are waiting its others wait too, or they would take kilobytes each. Writers of those files get one lock for each.
 Emptying a volume of 64,000 files just after its whole cluster had lost power took 190 s on a busy machine, where it took 28. Format 9 has two more records and a list in the checkpoint; protocol 11 has `Returned` in place of the lists.
+
+**A changed test.** In `sim/fencing.rs`, the last assertion for a node that stays away was that the state has no lists of open files. It is now that nobody is `away`, which took their place.
+A developer who didn't write that found it as strict: each says that the state keeps nothing for the node, at the same moment. The seeds, the times and the count of inodes are unchanged, and the bound on waiting deletions only added a test.

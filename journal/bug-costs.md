@@ -30,7 +30,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - Each look at a caller's memory is a round trip to one more process beside the mount (S21). A user with over 512 under way waits for a turn.
 - A file opened through a ring takes two requests, and each change a system call (W22). Many rings share one allowance (S12), and each keeps 4.4 MiB resident (S11).
 - A search's first hits lose real-time priority and pass through more threads (S10). It has its node commit when in doubt (W1), and looks up each directory if other mounts cover part of this one (S8).
-- A volume of one disk flushes once more for each batch of the journal, and one of several takes one more round trip (L19). A restarted store has a cold cache (L1).
+- A volume of one disk flushes once more for each batch of the journal, and one of several takes one more round trip. On Ceph each batch has one more small write (L19). A restarted store has a cold cache (L1).
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
 - An append to a file that another node has open for reading takes a commit (W24). So does one to a file that is open only for appending on a user's mount, or outside a node's process namespace (W20). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).

@@ -115,7 +115,7 @@ pub trait Disk: Send + Sync {
         Ok(false)
     }
 
-    /// The furthest that this process has heard the journal to reach. Only a store keeps track of that.
+    /// The furthest that this process has heard the journal to reach.
     fn written(&self) -> Option<Written> {
         None
     }

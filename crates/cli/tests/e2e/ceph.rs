@@ -39,6 +39,31 @@ fn a_volume_outlives_its_processes_and_a_rollback_must_be_accepted() {
     assert_eq!(scratch.down_and_check()["files"], 1);
 }
 
+/// The image's first object, which has the stamp, is spared. So this doesn't look like a rollback.
+#[test]
+fn batches_that_left_no_trace_are_missed_though_every_process_and_note_is_gone() {
+    let (_turn, scratch) = with_image("spare");
+    let up = "shoal up --dir D --nodes 1 --servers 1 --store rbd:rbd/wiped";
+    let objects = "$(rados -p rbd ls | grep $(cat prefix) | grep -v '\\.0*$')";
+    scratch.ok("rbd create --size 132M --image-feature layering rbd/wiped
+        rbd info rbd/wiped | grep -o 'rbd_data.*' > prefix");
+    scratch.ok(&format!(
+        "{up}; touch D/mnt/0/kept; shoal down --dir D
+        for object in {objects}; do rados -p rbd get $object $object; done
+        {up}; touch D/mnt/0/lost; sync D/mnt/0/lost"
+    ));
+    scratch.signal(&scratch.those("alive"), Signal::SIGKILL);
+    scratch.ok(&format!(
+        "shoal down --dir D; rm -rf D/seen; rados -p rbd rm {objects}
+        for object in rbd_data.*; do rados -p rbd put $object $object; done"
+    ));
+
+    scratch.refuses(up, 1, "no trace");
+    scratch.ok(&format!("shoal store --accept-rollback --disk rbd:rbd/wiped; {up}"));
+    assert_eq!(scratch.ok("ls D/mnt/0"), "kept\n");
+    scratch.down_and_check();
+}
+
 /// Each image's own record is told that its rollback was meant, so only the other image can give it away.
 #[test]
 fn one_old_image_of_two_is_refused() {

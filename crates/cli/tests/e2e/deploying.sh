@@ -83,6 +83,14 @@ reach_new_disk() {
     done
 }
 
+keep_things_beside_the_notes() {
+    on a 'cd /var/lib; ls shoal-store/store-* shoal-server/volume-*
+          mkdir shoal-store/disk shoal-server/keys; touch shoal-store/{disk/state,store-of-the-archive.img} shoal-server/keys/key'
+}
+check_only_notes_went() {
+    [ "$(on a 'cd /var/lib; find shoal-* -type f | sort | xargs')" = "shoal-server/keys/key shoal-store/disk/state shoal-store/store-of-the-archive.img" ]
+}
+
 checked=0
 after() {
     case $1 in
@@ -92,7 +100,8 @@ after() {
         'd# shoal status') [[ $2 == *10.0.0.[12]:10810*b:/mnt/archive*c:/mnt/archive* ]]; check_mounting ;;
         'c# df '*) [[ $2 == *200G* ]]; reach_new_disk ;;
         'a# shoal evict '*) fails c 'cat /mnt/archive/cast' cat: ;;
-        'a# shoal check') [[ $2 == *'3 files'*clean* ]]; new_disk_has_data ;;
+        'a# shoal check') [[ $2 == *'3 files'*clean* ]]; new_disk_has_data; keep_things_beside_the_notes ;;
+        'a# dpkg --purge '*) check_only_notes_went ;;
         'd# dpkg --purge '*)
             [ "$(cd "$top/d.upper" && find . -path '*shoal*' -type f ! -path './srv/*' ! -path './etc/shoal/keys/*')" = "./root/shoal_0.1.0_amd64.deb" ] ;;
         *) return 0 ;;
@@ -115,4 +124,4 @@ while IFS='#' read -r machines command; do
         after "$machine#$command" "$said"
     done
 done < <(sed '/^With systemd:/,/^Without:/d' "$guide" | grep -E '^    [a-d ]+# ')
-[ $checked = 9 ]
+[ $checked = 10 ]

@@ -12,15 +12,15 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::future::join_all;
-use shoal_disk::{Access, Device, Disk, Volume};
+use shoal_disk::{Access, Device, Disk, Error, Progress, Volume};
 use shoal_env::Env;
-use shoal_format::VolumeId;
+use shoal_format::{VolumeId, superblock};
 
 use super::{Note, Seen, claim, has_reached, hold_to, read_note, touch};
 
@@ -72,10 +72,48 @@ impl<'a> Memory<'a> {
         self.names.contains(&place.file(what))
     }
 
-    fn notes(&self, place: &Place) -> Vec<Note> {
+    fn files(&self, place: &Place) -> impl Iterator<Item = PathBuf> {
         let prefix = place.file("");
-        let names = self.names.iter().filter(|name| name.starts_with(&prefix));
-        names.filter_map(|name| read_note(&self.dir.join(name))).collect()
+        self.names.iter().filter(move |name| name.starts_with(&prefix)).map(|name| self.dir.join(name))
+    }
+
+    fn notes(&self, place: &Place) -> Vec<Note> {
+        self.files(place).filter_map(|path| read_note(&path)).collect()
+    }
+
+    /// Whether a server on this machine is running on that place.
+    fn is_in_use(&self, place: &Place) -> bool {
+        let mut files = self.files(place).filter_map(|path| fs::File::open(path).ok());
+        files.any(|file| matches!(file.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
+    }
+
+    fn is_of_format_8(&self, place: &Place) -> bool {
+        let is_short =
+            |path: &PathBuf| fs::read(path).is_ok_and(|it| superblock::unseal::<Progress>(&it).is_ok());
+        let count = self.files(place).filter(is_short).count();
+        count > 0 && count == self.notes(place).len()
+    }
+
+    /// Format 8 marked no copies, and let each address go its own way. This gives the marks that it lacks, and takes them as made.
+    /// A place that may be where this disk moved on to gets none, so of two copies the one that is further on must start first.
+    async fn part_copies_of_format_8(&mut self, first: &dyn Disk, here: &Place) -> Result<Vec<String>> {
+        let volume = self.places().find(|(_, place)| place == here).map(|(volume, _)| volume);
+        let Some(volume) = volume.filter(|_| self.is_of_format_8(here) && !self.is(here, "copy")) else {
+            return Ok(Vec::new());
+        };
+        let (ours, mut marks) = (self.notes(here), Vec::new());
+        for place in Vec::from_iter(self.places_of(volume)) {
+            let theirs = self.notes(&place);
+            if place.address != here.address
+                && self.is_of_format_8(&place)
+                && !may_follow(&theirs, &ours)
+                && !has_reached(first, &theirs).await?
+            {
+                marks.push(place.file("copy"));
+            }
+        }
+        self.names.extend(marks.clone());
+        Ok(marks)
     }
 
     async fn refuse_rollback(&self, first: &dyn Disk, here: &Place, is_copy: bool) -> Result<()> {
@@ -105,7 +143,11 @@ impl<'a> Memory<'a> {
                     || place.disk == here.disk && !notes.is_empty() && has_moved.await;
             }
             let is_still_served = async {
-                let other = device.neighbour(&place.address)?.open(Access::Observer).await.ok()?;
+                let other = match device.neighbour(&place.address)?.open(Access::Observer).await {
+                    // It has other keys than we have, but a server here is using it.
+                    Err(Error::Volume(_)) => return Some(self.is_in_use(&place)),
+                    opened => opened.ok()?,
+                };
                 let is_another = other.progress().boot_id != first.progress().boot_id;
                 Some(
                     is_another
@@ -135,9 +177,20 @@ impl<'a> Memory<'a> {
     }
 }
 
+/// Whether one disk can have left the `earlier` notes, and then one of the `later`.
+fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
+    later.iter().any(|(later, _)| {
+        earlier.iter().all(|(earlier, _)| {
+            (later.boot > earlier.boot || later.boot_id == earlier.boot_id)
+                && later.flushes >= earlier.flushes
+        })
+    })
+}
+
 /// Fails if a server with this directory has seen `first` further on. It is served at `address`, or was.
 pub async fn refuse_rollback(dir: &Path, first: &dyn Disk, address: &str) -> Result<()> {
-    let (memory, here) = (Memory::list(dir), Place::of(first, address));
+    let (mut memory, here) = (Memory::list(dir), Place::of(first, address));
+    memory.part_copies_of_format_8(first, &here).await?;
     memory.refuse_rollback(first, &here, memory.is(&here, "copy")).await
 }
 
@@ -153,12 +206,14 @@ pub async fn recall(
     if shoal_disk::is_rbd(first.name()) {
         return Ok(None);
     }
-    let (memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
+    let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
+    let marks = memory.part_copies_of_format_8(&**first, &here).await?;
     let is_new = memory.places_of(volume.id()).all(|place| place != here);
     let is_copy = memory.is(&here, "copy") || is_new && memory.is_copy(env, device, volume, &here).await;
     memory.refuse_rollback(&**first, &here, is_copy).await?;
     ensure!(is_copy || !first.is_outdated().await?, super::rolled_back(&**first, "its store's machine"));
-    let file = memory.enter(volume.id(), &here, is_copy).map_err(|error| {
+    let marked = marks.iter().try_for_each(|mark| touch(dir, mark).map(drop));
+    let file = marked.and_then(|()| memory.enter(volume.id(), &here, is_copy)).map_err(|error| {
         anyhow!("can't keep the server's state in {}: {error}; give another --state-dir", dir.display())
     })?;
     Ok(Some(Seen::new(env, dir, first, file)))

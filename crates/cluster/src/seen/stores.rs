@@ -1,7 +1,7 @@
 //! What a store's machine remembers of its disk, in `store-DISK`. That is for servers which have no note of their own.
 //!
 //! A store serves an old disk all the same, since a further disk may lack nothing that its volume needs. It only tells the
-//! servers, and leaves the note as it is. A copy that is served while its original has the note keeps none.
+//! servers, and leaves the note as it is. A copy that is served while its original has the note gets its own, `store-DISK-N`.
 //!
 //! The note can be a second behind, and so pass a disk that the servers then refuse. It must not turn against the true one
 //! for that, so it changes only once a leader has written.
@@ -30,7 +30,20 @@ pub async fn refuse_rollback(dir: &Path, first: &dyn Disk) -> Result<()> {
 /// For a store that has yet to serve anybody.
 pub async fn recall(env: &Env, dir: &Path, store: &Store) -> Result<Option<Arc<Seen>>> {
     let disk = store.device().open(Access::Observer).await?;
-    let Some(file) = claim(dir, &name(&*disk))? else { return Ok(None) };
+    let copies = || (1..).map(|number| format!("{}-{number}", name(&*disk)));
+    for copy in copies().take_while(|copy| dir.join(copy).exists()) {
+        if let Some(note) = read_note(&dir.join(&copy))
+            && hold_to(&*disk, &[note]).await?
+            && let Some(file) = claim(dir, &copy)?
+        {
+            return Ok(Some(Seen::new(env, dir, &disk, file)));
+        }
+    }
+    let Some(file) = claim(dir, &name(&*disk))? else {
+        let unused = copies().filter(|copy| read_note(&dir.join(copy)).is_none());
+        let mut free = unused.filter_map(|copy| claim(dir, &copy).transpose());
+        return Ok(Some(Seen::new(env, dir, &disk, free.next().expect("no machine has so many copies")?)));
+    };
     if !hold_to(&*disk, read_note(&dir.join(name(&*disk))).as_slice()).await? {
         store.set_outdated();
         return Ok(None);

@@ -33,7 +33,7 @@ use self::record::Record;
 use self::stamp::HEADER_BYTES;
 use crate::address::{Neighbours, RBD};
 use crate::bounds::Bounds;
-use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic};
+use crate::{Access, Device, Disk, Error, Lead, Progress, Result, Traffic, Written};
 
 /// Long enough for Ceph to get over the death of an OSD.
 const OPEN_TIME: Duration = Duration::from_secs(15);
@@ -326,6 +326,21 @@ impl Disk for RbdDisk {
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
+    }
+
+    fn written(&self) -> Option<Written> {
+        *self.0.record.written.lock()
+    }
+
+    /// The record is the only witness, and only a leader writes that.
+    async fn tell(&self, written: Written) -> Result<()> {
+        let term = self.0.term()?;
+        self.ask(move |record| record.note_written(term, written)).await
+    }
+
+    async fn take_journal(&self, found: Written) -> Result<bool> {
+        self.ask(Record::read).await?;
+        Ok(!self.written().is_some_and(|written| written.is_beyond(found.volume, found.end)))
     }
 
     /// Ceph keeps its own counts. Whoever asks also wants to know that it answers.

@@ -5,6 +5,7 @@
 //! | `lead/term`, `lead/beat`, `lead/address` | The [`Lead`]. The beat is random, and changes whenever the others do. |
 //! | `lead/history` | Drawn with the first term, and again when a rollback is accepted. |
 //! | `lead/stamp`, `lead/branch` | A count that the image has reached, and on which branch: see `stamp`. |
+//! | `lead/written` | How far the journal reaches. Damage to the image could wipe out every other trace of its last batch. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
 //! | `client/ADDRESS` | The [`Access`] for which that client has the image open. |
@@ -31,7 +32,7 @@ use super::image::Image;
 use super::rados::Change;
 use super::stamp::Stamp;
 use super::{blocklist, fenced};
-use crate::{Access, Lead};
+use crate::{Access, Lead, Written};
 
 const TERM: &str = "lead/term";
 const BEAT: &str = "lead/beat";
@@ -39,6 +40,7 @@ const ADDRESS: &str = "lead/address";
 const HISTORY: &str = "lead/history";
 const STAMP: &str = "lead/stamp";
 const BRANCH: &str = "lead/branch";
+const WRITTEN: &str = "lead/written";
 const FENCED: &str = "fenced";
 const NODE: &str = "node/";
 const CLIENT: &str = "client/";
@@ -58,6 +60,8 @@ pub struct Record {
     pub furthest: AtomicU64,
     /// As last read. It changes only along with the history.
     pub branch: AtomicU64,
+    /// The furthest that has been read.
+    pub written: Mutex<Option<Written>>,
     pub noting: Mutex<()>,
 }
 
@@ -89,6 +93,7 @@ impl Record {
             history: OnceLock::new(),
             furthest: 0.into(),
             branch: 0.into(),
+            written: Mutex::default(),
             noting: Mutex::default(),
         }
     }
@@ -120,6 +125,9 @@ impl Record {
             Lead { term: value(&keys, TERM)?, beat: value(&keys, BEAT)?, address: value(&keys, ADDRESS)? };
         let stamp = Stamp { count: value(&keys, STAMP)?, branch: value(&keys, BRANCH)? };
         self.branch.store(stamp.branch, SeqCst);
+        if let Some(written) = value::<Option<Written>>(&keys, WRITTEN)? {
+            written.add_to(&mut self.written.lock());
+        }
         Ok((lead, stamp))
     }
 
@@ -183,6 +191,10 @@ impl Record {
         self.change_as_leader(term, vec![pair(STAMP, stamp)])
     }
 
+    pub fn note_written(&self, term: Term, written: Written) -> io::Result<()> {
+        self.change_as_leader(term, vec![pair(WRITTEN, Some(written))])
+    }
+
     /// Unless one has been accepted meanwhile.
     pub fn note_rollback(&self) -> io::Result<()> {
         let history = pair(HISTORY, self.history.get().copied().unwrap_or(0));
@@ -235,13 +247,13 @@ impl Record {
         Ok(())
     }
 
-    /// Shuts everybody out, and forgets the incarnations, whose numbers the volume will give out again.
+    /// Shuts everybody out, and forgets the journal's end, and the incarnations, whose numbers the volume will give out again.
     pub fn start_anew(&self, stamp: impl FnOnce() -> io::Result<Stamp>) -> io::Result<()> {
         // Until the last step the image counts as rolled back, so that nobody comes in meanwhile.
         let term = self.read()?.0.term.next();
         let lead = [pair(TERM, term), self.beat(), pair(ADDRESS, None::<&str>), pair(STAMP, ROLLED_BACK)];
         self.change(Vec::new(), lead.into())?;
-        let nodes = self.keys(NODE)?.into_keys().chain([FENCED.into()]);
+        let nodes = self.keys(NODE)?.into_keys().chain([FENCED, WRITTEN].map(String::from));
         self.change_as_leader(term, nodes.map(|key| (key, Vec::new())).collect())?;
         self.shut_out(|_| true)?;
         let (history, Stamp { count, branch }) = (self.env.random() | 1, stamp()?);

@@ -5,8 +5,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use futures::poll;
-use shoal_disk::{Access, Device, Error};
-use shoal_format::{Incarnation, Term};
+use shoal_disk::{Access, Device, Error, Written};
+use shoal_format::journal::JournalPos;
+use shoal_format::{Incarnation, Term, VolumeId};
 
 use crate::rig::*;
 
@@ -195,5 +196,25 @@ fn a_snapshot_that_an_accepted_rollback_left_behind_is_refused_though_its_count_
         assert!(leader.anchor().await.unwrap_err().to_string().contains("rolled back"));
         assert!(refusal(&*device()).await.contains("rolled back"));
         until(env, async || watcher.lead().await.is_err()).await;
+    });
+}
+
+#[test]
+fn a_journal_that_ends_sooner_than_a_leader_has_told_is_refused_until_that_is_accepted() {
+    let name = image("rbd");
+    run(None, async |env| {
+        let device = || shoal_disk::device(env, &format!("rbd:{name}"));
+        let at = |term, sectors| Written::new(VolumeId(7), Term(term), JournalPos(sectors * SECTOR));
+        let first = lead(&*device(), 1).await;
+        first.tell(at(1, 5)).await.unwrap();
+        assert_eq!(device().open(Access::Observer).await.unwrap().written(), Some(at(1, 5)));
+
+        let second = lead(&*device(), 2).await;
+        assert_eq!(first.tell(at(1, 6)).await, Err(Error::Fenced));
+        assert_eq!(second.take_journal(at(2, 4)).await, Ok(false));
+        assert_eq!(second.take_journal(at(2, 5)).await, Ok(true));
+
+        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+        assert_eq!(lead(&*device(), 9).await.take_journal(at(9, 4)).await, Ok(true));
     });
 }
