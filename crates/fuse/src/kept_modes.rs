@@ -14,7 +14,7 @@ use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, Permissions, Told};
+use shoal_node::{Attr, FileType, Permissions, Told};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -43,8 +43,15 @@ struct Recent {
     acl: Option<u64>,
     is_narrowed: bool,
     was_roots: bool,
+    has_new_set_id: bool,
     /// We have set out to see that lock again.
     is_being_cleared: bool,
+}
+
+impl Recent {
+    fn doubts_root(&self) -> bool {
+        self.was_roots || self.has_new_set_id
+    }
 }
 
 /// Whether somebody who could write to a file, or search it, or remove from it, may no longer.
@@ -80,7 +87,11 @@ impl KeptModes {
         if file.mode != mode {
             // No check of the kernel's can span a `SETATTR`, since both hold the file's lock.
             file.is_steady &= !is_offer;
-            file.has_one_group &= !is_offer || file.mode.2 == attr.gid;
+            let (is_dir, gained) = (attr.file_type == FileType::Directory, attr.mode & !file.mode.0);
+            let has_new_group = file.mode.2 != attr.gid || is_dir && gained & 0o2000 != 0;
+            file.has_one_group &= !is_offer || !has_new_group;
+            // A file's set-group-ID bit counts only while the group may run it.
+            file.recent.has_new_set_id |= has_new_group || attr.mode & 0o6000 != 0 && gained & 0o6010 != 0;
             file.recent.is_narrowed |= file.recent.is_checked && narrows(file.mode, mode);
             file.recent.was_roots |= file.mode.1 == 0 && (attr.uid, attr.gid) != (0, file.mode.2);
             (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
@@ -112,17 +123,19 @@ impl KeptModes {
         self.files.lock().get(&ino).is_some_and(|file| file.recent.is_checked)
     }
 
-    /// As in [`Told`].
-    pub fn was_roots(&self, ino: Ino) -> bool {
-        self.files.lock().get(&ino).is_some_and(|file| file.recent.was_roots)
+    /// Whether the kernel may have passed user 0 without asking for its capabilities.
+    pub fn doubts_root(&self, ino: Ino) -> bool {
+        self.files.lock().get(&ino).is_some_and(|file| file.recent.doubts_root())
     }
 
     /// Whoever has the file's lock at this moment will ask for no further change under it.
     pub fn see_lock(&self, ino: Ino) {
         self.files.lock().entry(ino).and_modify(|file| {
             // The kernel checks an owner without asking, so it goes by a former one until it has taken the last in.
-            let was_roots = file.recent.was_roots && file.stage == Stage::Offered;
-            file.recent = Recent { was_roots, ..Recent::default() }
+            let Recent { was_roots, has_new_set_id, .. } = std::mem::take(&mut file.recent);
+            if file.stage == Stage::Offered {
+                file.recent = Recent { was_roots, has_new_set_id, ..Recent::default() }
+            }
         });
     }
 
@@ -131,7 +144,7 @@ impl KeptModes {
         let files = &mut self.files.lock();
         let recent = files.get_mut(&ino).map(|file| &mut file.recent);
         recent.is_some_and(|it| {
-            (it.is_narrowed || it.was_roots) && !std::mem::replace(&mut it.is_being_cleared, true)
+            (it.is_narrowed || it.doubts_root()) && !std::mem::replace(&mut it.is_being_cleared, true)
         })
     }
 
@@ -143,10 +156,19 @@ impl KeptModes {
                 mode,
                 is_steady,
                 has_one_group,
-                recent: Recent { is_narrowed, was_roots, acl, .. },
+                recent: Recent { is_narrowed, was_roots, has_new_set_id, acl, .. },
                 ..
             } = files.get(&ino)?;
-            Some(Told { ino, last: mode, is_steady, has_one_group, is_narrowed, was_roots, acl })
+            Some(Told {
+                ino,
+                last: mode,
+                is_steady,
+                has_one_group,
+                is_narrowed,
+                was_roots,
+                has_new_set_id,
+                acl,
+            })
         };
         inos.into_iter().filter_map(told).collect()
     }

@@ -191,7 +191,7 @@ impl Mounted {
         // We couldn't wait for a thread that we can't see.
         let may_be_mapped = asker.thread == 0 || self.node.is_writable(to.0);
         let page = if may_be_mapped { rustix::param::page_size() as u64 } else { 1 };
-        let copied = self.node.copy_pages(from, to, len, page, !asker.keeps_privileges()).await?;
+        let copied = self.node.copy_pages(from, to, len, page, !self.keeps_privileges(asker, to.0)).await?;
         self.size_known(to.0).await?;
         self.sync_if_asked(by).await?;
         // After this error the kernel makes the same copy itself.
@@ -212,7 +212,7 @@ impl Mounted {
         by: FileHandle,
     ) -> Result<Option<Resizer>> {
         let _request = self.under_lock(ino);
-        let drop_privileges = !asker.keeps_privileges();
+        let drop_privileges = !self.keeps_privileges(asker, ino);
         if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             self.node
                 .allocate(

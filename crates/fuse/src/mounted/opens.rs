@@ -223,7 +223,8 @@ impl Mounted {
         let setting = std::fs::read_to_string("/proc/sys/fs/protected_regular");
         let protection = setting.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(2);
         let found = self.node.open_instead(&self.actor(asker, []), (dir, name), uses, protection).await?;
-        let set = SetAttr { size: Some(0), drop_privileges: !asker.keeps_privileges(), ..SetAttr::default() };
+        let drop_privileges = asker.thread == 0 || !asker.keeps_privileges();
+        let set = SetAttr { size: Some(0), drop_privileges, ..SetAttr::default() };
         let finishing = async {
             let using = self.begin_use(found.ino, flags).await?;
             Ok((if truncates { self.node.set_attr(found.ino, set).await? } else { found.clone() }, using))

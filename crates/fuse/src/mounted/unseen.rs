@@ -136,9 +136,14 @@ impl Mounted {
             && (self.node.is_open(ino) || self.is_open_dir(ino))
     }
 
+    /// Whether a change to this file's contents, which the kernel has checked, leaves its set-ID bits.
+    pub(super) fn keeps_privileges(&self, asker: Asker, ino: Ino) -> bool {
+        asker.keeps_privileges() && (asker.thread != 0 || self.actor(asker, [ino]).keeps_privileges(ino))
+    }
+
     /// Comes after the look for a notice of a new owner.
     pub async fn end_checks_of_owner(&self, ino: Ino) {
-        if self.may_be_open_to_unseen(ino) && self.kept_modes.was_roots(ino) {
+        if self.may_be_open_to_unseen(ino) && self.kept_modes.doubts_root(ino) {
             self.show_mode(ino).await;
             self.end_checks(ino).await;
         }

@@ -56,14 +56,20 @@ pub struct Told {
     pub last: Permissions,
     /// The kernel has had no ACL for it, and no other permissions but through its own changes.
     pub is_steady: bool,
-    /// Likewise, no other group.
+    /// Likewise, no other group, and if it is a directory that passes its group on, it always was.
     pub has_one_group: bool,
     /// Since the file's lock was last in another call's hands, the kernel has been told permissions that allow more than the last.
     pub is_narrowed: bool,
     /// In that time it may have taken the file to be user 0's, and has then been told another owner or group.
     pub was_roots: bool,
+    /// In that time it has been told another group, or a set-ID bit that the file didn't have.
+    pub has_new_set_id: bool,
     /// The [digest](Told::digest) of the last ACL that it has been told in that time.
     pub acl: Option<u64>,
+}
+
+pub(super) fn runs_as_group(mode: u16) -> bool {
+    mode & (SET_GID | GROUP_EXECUTE) == SET_GID | GROUP_EXECUTE
 }
 
 impl Told {
@@ -103,6 +109,28 @@ impl Actor {
         self.powers.are_presumed && !self.told.iter().any(is_sure)
     }
 
+    /// Whether the kernel has checked the caller's right to set-ID bits by permissions of `ino` for which `is_enough` holds.
+    fn has_checked_set_id(&self, ino: Ino, is_enough: impl Fn(Permissions) -> bool) -> bool {
+        self.told.iter().any(|told| told.ino == ino && !told.has_new_set_id && is_enough(told.last))
+    }
+
+    /// Whether its change to a file's contents leaves the set-ID bits. The kernel clears those first, unless the
+    /// caller may keep them. So a presumed right is proved only if the kernel knew of one.
+    pub fn keeps_privileges(&self, ino: Ino) -> bool {
+        let is_set_id = |(mode, ..): Permissions| mode & SET_UID != 0 || runs_as_group(mode);
+        self.powers.fsetid
+            && self.powers.within.is_none()
+            && (!self.powers.are_presumed || self.has_checked_set_id(ino, is_set_id))
+    }
+
+    /// For making a file with no name in `dir`. The kernel takes no lock for that, so it may have gone by any former group.
+    pub(super) fn without_lock(&self, dir: Ino) -> Self {
+        let mut actor = self.clone();
+        actor.powers.fsetid &=
+            !self.powers.are_presumed || self.told.iter().any(|told| told.ino == dir && told.has_one_group);
+        actor
+    }
+
     /// What the kernel was last told of `file`, if that is still true.
     fn told_of(&self, file: &File) -> Option<&Told> {
         self.told.iter().find(|told| told.ino == file.ino && told.last == (file.mode, file.uid, file.gid))
@@ -140,10 +168,21 @@ impl Actor {
 
     /// Whether a set-group-ID bit that it asks for stays, on a file that has the group of `file`.
     pub(super) fn keeps_set_gid(&self, txn: &Txn, file: &File) -> Step<bool> {
+        let Powers { fsetid, are_presumed, .. } = self.powers;
+        let is_proved = !are_presumed || self.has_checked_set_id(file.ino, |(.., gid)| gid == file.gid);
         let keeps = self.is_in(file.gid, file)
-            || self.has(self.powers.fsetid, file)
+            || self.has(fsetid && is_proved, file)
             || self.is_vouched_for(txn, file)?;
-        self.permit(keeps || !self.powers.are_presumed).map(|()| keeps)
+        self.permit(keeps || !(are_presumed && fsetid)).map(|()| keeps)
+    }
+
+    /// The same, for a new program in a `dir` that passes its group on. The kernel has checked nothing unless it knew that.
+    pub(super) fn keeps_set_gid_in(&self, txn: &Txn, dir: &File) -> Step<bool> {
+        let knew = |told: &Told| told.ino == dir.ino && told.last.0 & SET_GID != 0;
+        if self.groups.is_none() && self.gid != dir.gid && !self.told.iter().any(knew) {
+            return Err(Error::Stale.into());
+        }
+        self.keeps_set_gid(txn, dir)
     }
 
     /// By the file's mode and ACL. `None` if that depends on what we can't see.
@@ -263,7 +302,7 @@ impl Actor {
     pub(super) fn check_setting(&self, txn: &Txn, file: &File, set: &SetAttr) -> Step<SetAttr> {
         let mut set = set.clone();
         let is_given = set.uid.is_some() || set.gid.is_some();
-        set.drop_privileges |= set.size.is_some() && !(self.powers.fsetid && self.powers.within.is_none());
+        set.drop_privileges |= set.size.is_some() && !self.keeps_privileges(file.ino);
         if self.is_vouched_for(txn, file)? {
             return Ok(set);
         }
@@ -281,7 +320,7 @@ impl Actor {
             let cleared = SET_UID | if file.mode & GROUP_EXECUTE != 0 { SET_GID } else { 0 };
             let only_clears = *mode != file.mode && *mode == file.mode & !cleared;
             self.permit(self.acts_as_owner(file) || only_clears && file.file_type == FileType::Regular)?;
-            if !only_clears && !self.keeps_set_gid(txn, file)? {
+            if *mode & SET_GID != 0 && !only_clears && !self.keeps_set_gid(txn, file)? {
                 *mode &= !SET_GID;
             }
         }

@@ -11,7 +11,8 @@ use shoal_format::lock::Intent;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
-use super::attrs::{GROUP_EXECUTE, SET_GID};
+use super::actor::runs_as_group;
+use super::attrs::SET_GID;
 use super::{Actor, Attr, Caller, File, New};
 use crate::state::State;
 use crate::txn::{Effect, Step, Stop, Txn};
@@ -205,6 +206,7 @@ impl Node {
     }
 
     pub async fn create_unnamed_as(&self, actor: &Actor, dir: Ino, new: New<'_>) -> Result<Attr> {
+        let actor = &actor.without_lock(dir);
         let creating = self.core.transact(Effect::Adds, |txn| {
             let parent = File::load_dir(txn, dir, Intent::Pass)?;
             let new = New { open: true, file_type: FileType::Regular, ..new };
@@ -283,8 +285,7 @@ impl Node {
 
 /// [`File::make`], with no set-group-ID bit that `actor` may not give.
 fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: New) -> Step<File> {
-    let runs_as_group = new.mode & (SET_GID | GROUP_EXECUTE) == SET_GID | GROUP_EXECUTE;
-    if runs_as_group && parent.mode & SET_GID != 0 && !actor.keeps_set_gid(txn, parent)? {
+    if runs_as_group(new.mode) && parent.mode & SET_GID != 0 && !actor.keeps_set_gid_in(txn, parent)? {
         new.mode &= !SET_GID;
     }
     File::make(txn, parent, name, &new)

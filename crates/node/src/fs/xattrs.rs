@@ -220,7 +220,8 @@ impl Node {
         let changing = self.core.transact(effect, |txn| {
             let mut file = File::load(txn, ino, Intent::Write)?;
             actor.check_xattr(txn, &file, name, value.is_some())?;
-            if name == ACCESS_ACL && value.is_some() && (drop_set_gid || !actor.keeps_set_gid(txn, &file)?) {
+            let may_drop = name == ACCESS_ACL && value.is_some() && file.mode & SET_GID != 0;
+            if may_drop && (drop_set_gid || !actor.keeps_set_gid(txn, &file)?) {
                 file.mode &= !SET_GID;
             }
             match existing {
