@@ -21,7 +21,8 @@ use crate::outside::{self, Kept};
 const NAP: Duration = Duration::from_micros(125);
 const DOUBLINGS: u32 = 10;
 /// With no way left into the mount, the caller gets ten seconds. To wait for ever would hang it, and other nodes' appends.
-const BLIND_NAPS: u32 = 80;
+pub const BLIND_WAIT: Duration = Duration::from_secs(10);
+const BLIND_NAPS: u32 = (BLIND_WAIT.as_micros() / (NAP.as_micros() << DOUBLINGS)) as u32 + 2;
 
 /// A value for `st_blksize`.
 #[derive(Clone, Copy, PartialEq)]

@@ -30,7 +30,7 @@ use crate::page_readers::PageReaders;
 use crate::reach::Target;
 use crate::requests::Requests;
 use crate::seekers::Seekers;
-use crate::setters::Setters;
+use crate::setters::{LAST_LOOKS, Setters};
 use crate::staggered::Staggered;
 use crate::{outside, raising};
 
@@ -247,12 +247,17 @@ impl OuterCache for Revoker {
         raising.boxed()
     }
 
+    fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
+        let (env, setters) = (self.env.clone(), self.setters.clone());
+        async move { _ = env.timeout(LAST_LOOKS, env.blocking(move || setters.close())).await }.boxed()
+    }
+
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {
         let (env, files, connection) =
             (self.env.clone(), self.open_files.clone(), self.connection.lock().clone());
         let setters = self.setters.clone();
         let forget = move || {
-            files.inodes().into_iter().for_each(|ino| setters.wait_for(ino));
+            setters.wait_for_all(files.inodes());
             connection.into_iter().for_each(|it| Endless::default().make(&it, files.inodes()));
         };
         async move { env.blocking(forget).await }.boxed()

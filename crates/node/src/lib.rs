@@ -134,6 +134,8 @@ impl Node {
     pub async fn leave(&self) -> Result<()> {
         // First, while we still take changes and renew the lease.
         self.core.collect_stores().await?;
+        let preparing = self.core.with(|state| state.promises.cache().map(|cache| cache.prepare_to_leave()));
+        futures::future::OptionFuture::from(preparing).await;
         self.core.with(|state| state.check_alive().map(|()| state.leaving = true))?;
         match self.sync_and_leave().await {
             // We were fenced on the way out, with everything committed.

@@ -19,6 +19,9 @@ fn marked(attr: &Attr, mark: Option<Mark>) -> FileAttr {
 impl Mounted {
     /// Refuses one whose answer we could never know to be in. It comes before anything is changed.
     pub fn check_setter(&self, setter: Setter) -> Result<()> {
+        if setter.thread == 0 && self.revoker.setters.is_closed() {
+            return Err(Error::Left);
+        }
         let can_see_mark = || outside::can_look() && self.revoker.entrance.is_in_place();
         if setter.thread != 0 || can_see_mark() { Ok(()) } else { Err(Error::NotPermitted) }
     }

@@ -60,6 +60,11 @@ pub trait OuterCache: Send {
         Box::pin(async {})
     }
 
+    /// The node is about to leave, and will then answer none of its looks. Resolves once it needs no more.
+    fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// The node is leaving, and its pages have gone. Resolves once no size that it has can pass for a file's end.
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {
         Box::pin(async {})
