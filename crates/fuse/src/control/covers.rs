@@ -60,14 +60,16 @@ fn check_untraced(asker: Asker, numbers: Device, top: Ino) -> Result<()> {
         // any will do that is of `top`, on a mount of the table: through that one, nothing is covered.
         let is_bare_top = |status: &Statx| {
             (status.stx_ino, Some((status.stx_dev_major, status.stx_dev_minor))) == (top.0, numbers)
-                && table.iter().any(|mount| mount.id == status.stx_mnt_id)
+                && table
+                    .iter()
+                    .any(|mount| mount.id == status.stx_mnt_id && mount.device == device.as_bytes())
         };
         let look = || has_descriptor(thread, is_bare_top);
         match look().or_else(|_| credentials::as_file_user(asker.uid, asker.gid.unwrap_or(u32::MAX), look)) {
             Ok(true) => Ok(()),
             Ok(false) => Err(UNKNOWN),
-            // Only its own user can call on such a mount, and that user has the keys.
-            Err(_) if !crate::is_root() => Ok(()),
+            // The node's own user has the keys. Others can call too, if it was given the right to mount.
+            Err(_) if !crate::is_root() && asker.uid == nix::unistd::geteuid().as_raw() => Ok(()),
             Err(_) => Err(Error::Invalid(
                 "this process hides its descriptors, and the mount may not trace it to see what is covered",
             )),
