@@ -36,7 +36,7 @@ pub struct Program {
 impl Program {
     /// Sends the program its ring, and waits until it has mapped that.
     pub fn new(node: &Node, pid: Pid, user: Owner, stream: &UnixStream) -> io::Result<Arc<Self>> {
-        let (process, memory) = (pidfd_open(pid, PidfdFlags::empty())?, Memory::share(stream)?);
+        let (process, memory) = (pidfd_open(pid, PidfdFlags::empty())?, Memory::share(stream, user.uid)?);
         let (ring, is_dismissed) = (node.add_ring(memory.clone()), AtomicBool::new(false));
         Ok(Arc::new(Self { pid, user, ring, memory, process, is_dismissed }))
     }
