@@ -48,7 +48,7 @@ impl Program {
     pub fn new(client: &Client) -> Self {
         let shared = Arc::<Shared>::from(Shared::boxed());
         shared.keeper.store(1, SeqCst);
-        let (ring, made) = (client.node.add_ring(shared.clone()), [(Ino::VOLUME, false); FILES]);
+        let (ring, made) = (client.node.add_ring(shared.clone(), || false), [(Ino::VOLUME, false); FILES]);
         Self { client: client.clone(), ring, shared, writer: Writer::default(), made }
     }
 

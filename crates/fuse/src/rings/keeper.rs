@@ -29,15 +29,18 @@ pub struct Program {
     pub user: Owner,
     pub ring: Ring,
     memory: Memory,
-    process: OwnedFd,
+    process: Arc<OwnedFd>,
     is_dismissed: AtomicBool,
 }
 
 impl Program {
     /// Sends the program its ring, and waits until it has mapped that.
     pub fn new(node: &Node, pid: Pid, user: Owner, stream: &UnixStream) -> io::Result<Arc<Self>> {
-        let (process, memory) = (pidfd_open(pid, PidfdFlags::empty())?, Memory::share(stream, user.uid)?);
-        let (ring, is_dismissed) = (node.add_ring(memory.clone()), AtomicBool::new(false));
+        let (process, memory) =
+            (Arc::new(pidfd_open(pid, PidfdFlags::empty())?), Memory::share(stream, user.uid)?);
+        let watched = process.clone();
+        let (ring, is_dismissed) =
+            (node.add_ring(memory.clone(), move || has_exited(&watched)), AtomicBool::new(false));
         Ok(Arc::new(Self { pid, user, ring, memory, process, is_dismissed }))
     }
 
@@ -50,11 +53,7 @@ impl Program {
         // SAFETY: signal 0 only checks.
         let is_its =
             || unsafe { libc::syscall(libc::SYS_tgkill, self.pid.as_raw_nonzero().get(), asker.thread, 0) };
-        asker.uid == self.user.uid && is_its() == 0 && !self.has_exited()
-    }
-
-    fn has_exited(&self) -> bool {
-        poll(&mut [PollFd::new(&self.process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        asker.uid == self.user.uid && is_its() == 0 && !has_exited(&self.process)
     }
 
     pub fn dismiss(&self) {
@@ -81,7 +80,7 @@ impl Program {
             drop(stream);
             while !self.is_dismissed.load(SeqCst) {
                 let _ = futex::wait(&shared.bell, futex::Flags::empty(), 0, Some(&TICK));
-                if shared.bell.swap(0, SeqCst) == 0 && self.has_exited() {
+                if shared.bell.swap(0, SeqCst) == 0 && has_exited(&self.process) {
                     break;
                 }
                 let turn = turns.lock();
@@ -95,6 +94,10 @@ impl Program {
             Ok(())
         })
     }
+}
+
+fn has_exited(process: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
 }
 
 /// Keeps this thread's number in `word` until `work` is over or the thread is killed.

@@ -56,6 +56,7 @@ pub struct Rings {
 struct Lessee {
     id: u64,
     shared: Memory,
+    has_exited: Box<dyn Fn() -> bool + Send>,
     is_open: bool,
     openings: u64,
     /// The date at which it was last opened. No call can be older.
@@ -231,7 +232,9 @@ impl State {
         Shut::new(self).rings.all.iter().any(|ring| {
             let slots = ring.shared.open.load(SeqCst) & !ring.shared.read_only.load(SeqCst);
             let is_it = |file: &LeasedFile| file.is_open && file.file.ino == ino.0;
+            // An exit closes them all without a word, and its keeper takes a while to notice.
             (0..FILES).any(|slot| slots & 1 << slot != 0 && ring.files[slot].as_deref().is_some_and(is_it))
+                && !(ring.has_exited)()
         })
     }
 
@@ -296,15 +299,32 @@ pub struct Ring {
 }
 
 impl Node {
-    /// Takes on a ring, which must be all zeros but for its keeper.
-    pub fn add_ring(&self, shared: impl Deref<Target = Shared> + Send + 'static) -> Ring {
+    /// Takes on a ring, which must be all zeros but for its keeper. `has_exited` tells of its program, and must not block.
+    pub fn add_ring(
+        &self,
+        shared: impl Deref<Target = Shared> + Send + 'static,
+        has_exited: impl Fn() -> bool + Send + 'static,
+    ) -> Ring {
         shared.inline_bytes.store(self.settings().inline_data_bytes, SeqCst);
         let (is_open, openings, opened, head, spent, limit, names, files) = Default::default();
         self.core.with(|state| {
             state.rings.last_id += 1;
             let (id, shared, inos) = (state.rings.last_id, Box::new(shared), Ino(0)..Ino(0));
-            let ring =
-                Lessee { id, shared, is_open, openings, opened, head, spent, limit, inos, names, files };
+            let has_exited = Box::new(has_exited);
+            let ring = Lessee {
+                id,
+                shared,
+                has_exited,
+                is_open,
+                openings,
+                opened,
+                head,
+                spent,
+                limit,
+                inos,
+                names,
+                files,
+            };
             state.rings.all.push(ring);
             Ring { node: self.clone(), id }
         })
