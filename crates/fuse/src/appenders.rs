@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use rustix::fs::CWD;
 use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 
@@ -62,7 +61,7 @@ fn hold_back(entrance: &Arc<Entrance>, files: Vec<(Ino, u32)>, until: Instant) {
         while !left.is_empty()
             && let Some(way) = ways.next()
         {
-            if let Some((ino, _)) = entrance.identify(CWD, &way).filter(|(ino, _)| left.remove(ino)) {
+            if let Some(ino) = entrance.file_at(&way).filter(|ino| left.remove(ino)) {
                 hold(ino, Some(way));
             }
         }

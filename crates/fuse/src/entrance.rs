@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, openat, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags, openat, openat2, statx};
 use rustix::io::Errno;
 use shoal_format::Ino;
 
@@ -71,7 +71,7 @@ impl Entrance {
         way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
     }
 
-    /// Paths to whatever a thread has that may be on the mount.
+    /// Paths to whatever a thread has that may be on the mount. Only the next two functions may follow them.
     pub fn ways_of(&self, thread: u32) -> impl Iterator<Item = PathBuf> + use<> {
         let own = PathBuf::from(format!("/proc/{thread}"));
         let device = self.device.get().map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
@@ -83,10 +83,19 @@ impl Entrance {
         held.into_iter().chain(listed(own.join("fd"))).chain(mounts).chain(listed(own.join("map_files")))
     }
 
+    /// The file that a way leads to, if it is one that a process holds, and not a mount of its table. That takes no descriptor.
+    pub fn file_at(&self, way: &Path) -> Option<Ino> {
+        if beneath_a_root(way).is_some() { None } else { self.identify(CWD, way).map(|(ino, _)| ino) }
+    }
+
     pub fn open_if_ours(&self, path: &Path) -> Option<(OwnedFd, Ino, FileType)> {
-        // Twice, so that we hold no file of another file system, and since the path may change in between.
-        self.identify(CWD, path)?;
-        let file = openat(CWD, path, ONLY_PATH, Mode::empty()).ok()?;
+        let file = match beneath_a_root(path) {
+            Some((root, rest)) => open_without_asking(&root, rest)?,
+            // Twice, so that we hold no file of another file system, and since the path may change in between.
+            None => {
+                self.identify(CWD, path).and_then(|_| openat(CWD, path, ONLY_PATH, Mode::empty()).ok())?
+            }
+        };
         let (ino, file_type) = self.identify(&file, Path::new(""))?;
         Some((file, ino, file_type))
     }
@@ -98,6 +107,28 @@ impl Entrance {
         (Some(&(found.stx_dev_major, found.stx_dev_minor)) == self.device.get())
             .then(|| (Ino(found.stx_ino), FileType::from_raw_mode(found.stx_mode.into())))
     }
+}
+
+/// For a path that starts at some process's root: that root, and the rest.
+fn beneath_a_root(path: &Path) -> Option<(PathBuf, &Path)> {
+    let root = Path::new("/proc").join(path.strip_prefix("/proc").ok()?.iter().next()?).join("root");
+    let rest = path.strip_prefix(&root).ok()?;
+    Some((root, rest))
+}
+
+/// Any user can put its own FUSE server on such a path, beneath an overlay, and a wait for that can't even be killed.
+/// So only a file system on a block device is asked anything. The kernel keeps the names that lead to a mount anyway.
+fn open_without_asking(root: &Path, rest: &Path) -> Option<OwnedFd> {
+    /// A mount anywhere on the machine fails a step that is under way.
+    const TRIES: usize = 64;
+    rest.iter().try_fold(openat(CWD, root, ONLY_PATH, Mode::empty()).ok()?, |dir, name| {
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let is_on_disk = statx(&dir, "", how, StatxFlags::TYPE).ok()?.stx_dev_major != 0;
+        let mut only = ResolveFlags::NO_SYMLINKS;
+        only.set(ResolveFlags::CACHED, !is_on_disk);
+        let step = |_| openat2(&dir, name, ONLY_PATH, Mode::empty(), only);
+        (0..TRIES).map(step).find(|found| !matches!(found, Err(Errno::AGAIN)))?.ok()
+    })
 }
 
 pub fn processes() -> impl Iterator<Item = u32> {

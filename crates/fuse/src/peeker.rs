@@ -3,7 +3,7 @@
 //! It can be a mapping of a file that the caller's own FUSE server never reads. A thread that faults there can't even be
 //! killed, so its process never ends, and keeps its descriptors and memory. The peeker has nothing that anybody waits for.
 //!
-//! It is nobody's child, and has no address. The node passes it a connection for each access that is under way, so one that is
+//! It is nobody's child, and has no address of its own. The node passes it a connection for each access that is under way, so one that is
 //! held up holds up no other. It exits once no more can come. All of this blocks.
 
 use std::collections::BTreeMap;
@@ -44,6 +44,8 @@ static ONE_HAS_ENDED: Condvar = Condvar::new();
 
 /// In place of whether an access writes: the connection is for a `borrowed` file, whose descriptor is in place of the address.
 const BORROWS: u64 = 2;
+/// Likewise: it is for the rings' `door`, whose number is in place of the address.
+const KEEPS_DOOR: u64 = 3;
 
 /// It is sent as four words, and then the bytes if it writes. The answer is an error's number or 0, and then the bytes if it has read.
 #[derive(Clone, Copy)]
@@ -76,6 +78,11 @@ pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
 
 pub fn borrow(thread: u32, descriptor: i32) -> io::Result<UnixStream> {
     let (mut stream, words) = (connect()?, [thread.into(), descriptor as u64, 0, BORROWS]);
+    stream.write_all(words.map(u64::to_ne_bytes).as_flattened()).map(|()| stream)
+}
+
+pub fn keep_door(number: u64) -> io::Result<UnixStream> {
+    let (mut stream, words) = (connect()?, [0, number, 0, KEEPS_DOOR]);
     stream.write_all(words.map(u64::to_ne_bytes).as_flattened()).map(|()| stream)
 }
 
@@ -216,6 +223,8 @@ fn serve(mut stream: UnixStream) -> io::Result<()> {
         let [thread, address, len, writes] = words.map(u64::from_ne_bytes);
         if writes == BORROWS {
             return crate::borrowed::serve(stream, thread as u32, address as i32);
+        } else if writes == KEEPS_DOOR {
+            return crate::rings::door::keep(stream, address);
         }
         let access = Access { thread: thread as u32, address, len: len as usize, writes: writes != 0 };
         let mut bytes = vec![0; access.len];

@@ -16,10 +16,9 @@
 //! must have touched all the others, and we take the guards back from a ring that we refuse.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, PipeReader, Read};
-use std::mem::MaybeUninit;
+use std::io::{self, ErrorKind, PipeReader, Read};
 use std::ops::Deref;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -32,7 +31,7 @@ use rustix::fs::{
     AtFlags, CWD, FallocateFlags, MemfdFlags, SealFlags, StatxFlags, fallocate, fcntl_add_seals, fstat,
     ftruncate, memfd_create, statx,
 };
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::net::SendFlags;
 use shoal_env::{Instant, RealHost};
 use shoal_ring::{HUGE_PAGE, PAGE, Shared};
 
@@ -163,10 +162,6 @@ fn check(file: &OwnedFd, mapping: &MmapRaw) -> io::Result<()> {
 
 /// With the time, so that a program whose clock is set apart from ours can tell.
 fn send(stream: &UnixStream, file: &OwnedFd) -> io::Result<()> {
-    let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&files));
     let now = ((RealHost::now() - Instant::default()).as_nanos() as u64).to_le_bytes();
-    sendmsg(stream, &[IoSlice::new(&now)], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)?;
-    Ok(())
+    super::door::send(stream, &now, file, SendFlags::DONTWAIT)
 }

@@ -5,6 +5,7 @@
 //! the same process make. What is then done with the ring is the node's business.
 
 pub mod blank;
+pub mod door;
 mod keeper;
 mod memory;
 mod remounts;
@@ -12,19 +13,21 @@ mod swaps;
 mod tickets;
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use rustix::net::{AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType, shutdown, sockopt};
+use rustix::net::{AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType, shutdown};
 use rustix::process::Pid;
 use shoal_format::Ino;
 use shoal_node::{Applicant, FileType, New, Node, Owner};
 use shoal_ring::{Maker, VERSION, Wish};
 use tracing::debug;
 
+use self::door::Peer;
 use self::keeper::Program;
 pub use self::tickets::is_ticket;
 use crate::credentials::Thread;
@@ -38,7 +41,9 @@ const MAX_RINGS_OF_USER: usize = 64;
 pub struct Rings {
     node: Node,
     revoker: Revoker,
-    listener: Mutex<Option<(Arc<UnixListener>, String)>>,
+    /// Shutting it ends the thread that takes connections.
+    listener: Mutex<Option<(OwnedFd, String)>>,
+    has_stopped: AtomicBool,
     programs: Mutex<Vec<Arc<Program>>>,
     /// The user of each, and of those that are yet to map their rings.
     seats: Mutex<Vec<u32>>,
@@ -47,8 +52,8 @@ pub struct Rings {
 
 impl Rings {
     pub fn new(node: Node, revoker: Revoker) -> Arc<Self> {
-        let (listener, programs, seats, turns) = Default::default();
-        Arc::new(Self { node, revoker, listener, programs, seats, turns })
+        let (listener, has_stopped, programs, seats, turns) = Default::default();
+        Arc::new(Self { node, revoker, listener, has_stopped, programs, seats, turns })
     }
 
     /// The version (8 bytes), the socket's abstract name, a NUL, and our device (8 bytes).
@@ -63,38 +68,43 @@ impl Rings {
         Ok([&VERSION.to_le_bytes(), name.as_bytes(), b"\0", &device].concat())
     }
 
-    fn listen(self: &Arc<Self>) -> io::Result<(Arc<UnixListener>, String)> {
+    fn listen(self: &Arc<Self>) -> io::Result<(OwnedFd, String)> {
         // Nobody can take it first.
-        let name = format!("shoal-{:016x}", self.node.env().random());
-        let listener = Arc::new(listen_at(&name)?);
-        let (rings, accepting) = (self.clone(), listener.clone());
-        std::thread::Builder::new().name("rings".into()).spawn(move || {
-            for stream in accepting.incoming() {
-                let admit = |stream: UnixStream| {
-                    let outcome = stream.try_clone().and_then(|stream| rings.admit(stream));
-                    crate::apart::discard(stream);
-                    outcome
-                };
-                match stream.and_then(admit) {
-                    Err(_) if rings.listener.lock().is_none() => return,
-                    Err(error) => debug!(%error, "a program got no ring"),
-                    Ok(()) => {}
-                }
+        let (number, rings) = (self.node.env().random(), self.clone());
+        let (name, thread) = (door::name(number), std::thread::Builder::new().name("rings".into()));
+        let Some(listener) = listen_at(&name)? else {
+            let line = door::open(number)?;
+            let ours = line.try_clone()?;
+            thread.spawn(move || {
+                std::iter::from_fn(|| door::accept(&line)).for_each(|program| rings.welcome(program));
+                // If the peeker was killed, the next program to ask gets a new socket.
+                rings.listener.lock().take();
+            })?;
+            return Ok((ours.into(), name));
+        };
+        let ours = listener.try_clone()?;
+        thread.spawn(move || {
+            for stream in listener.incoming().take_while(|_| !rings.has_stopped.load(SeqCst)) {
+                rings.welcome(stream.and_then(|stream| Ok((door::peer_of(&stream)?, stream))));
             }
         })?;
-        Ok((listener, name))
+        Ok((ours.into(), name))
     }
 
-    fn admit(self: &Arc<Self>, stream: UnixStream) -> io::Result<()> {
-        let peer = sockopt::socket_peercred(&stream)?;
-        let user = Owner { uid: peer.uid.as_raw(), gid: peer.gid.as_raw() };
+    fn welcome(self: &Arc<Self>, program: io::Result<(Peer, UnixStream)>) {
+        if let Err(error) = program.and_then(|(peer, stream)| self.admit(peer, stream)) {
+            debug!(%error, "a program got no ring");
+        }
+    }
+
+    fn admit(self: &Arc<Self>, (pid, user): Peer, stream: UnixStream) -> io::Result<()> {
         // It has run another program, which knows nothing of the last one's ring.
-        let is_old = |old: &&Arc<Program>| old.pid == peer.pid && old.user == user;
+        let is_old = |old: &&Arc<Program>| old.pid == pid && old.user == user;
         self.programs.lock().iter().filter(is_old).for_each(|old| old.dismiss());
-        if !Thread(peer.pid.as_raw_nonzero().get() as u32).is_in_our_namespace() {
+        if !Thread(pid.as_raw_nonzero().get() as u32).is_in_our_namespace() {
             return Err(io::Error::other("it has other numbers for users than ours"));
         }
-        let account = crate::accounts::of(user.uid, peer.pid.as_raw_nonzero());
+        let account = crate::accounts::of(user.uid, pid.as_raw_nonzero());
         let mut seats = self.seats.lock();
         if seats.len() >= MAX_RINGS
             || seats.iter().filter(|uid| **uid == account).count() >= MAX_RINGS_OF_USER
@@ -103,7 +113,7 @@ impl Rings {
         }
         let rings = self.clone();
         std::thread::Builder::new().name("ring".into()).spawn(move || {
-            if let Err(error) = rings.keep(peer.pid, user, stream) {
+            if let Err(error) = rings.keep(pid, user, stream) {
                 debug!(%error, "a program got no ring");
                 // The library never does that. It costs its user a seat for good, which bounds what we pay.
                 if error.kind() == memory::KEPT_GUARDS {
@@ -121,7 +131,7 @@ impl Rings {
     fn keep(&self, pid: Pid, user: Owner, stream: UnixStream) -> io::Result<()> {
         let program = Program::new(&self.node, pid, user, &stream)?;
         self.programs.lock().push(program.clone());
-        let has_stopped = self.listener.lock().is_none();
+        let has_stopped = self.has_stopped.load(SeqCst);
         let outcome = if has_stopped { Ok(()) } else { program.keep(stream, &self.turns) };
         // The last reference goes outside the list's lock, since it takes the node's.
         self.programs.lock().retain(|other| !Arc::ptr_eq(other, &program));
@@ -130,6 +140,7 @@ impl Rings {
 
     /// For when the mount has ended.
     pub fn stop(&self) {
+        self.has_stopped.store(true, SeqCst);
         self.listener.lock().take().map(|(listener, _)| shutdown(listener, Shutdown::Both));
         self.programs.lock().iter().for_each(|program| program.dismiss());
     }
@@ -161,18 +172,21 @@ impl Rings {
     }
 }
 
-/// Since Linux 6.16 nobody can send a descriptor there. We might be the last to close it, which can wait for its sender's own FUSE server.
-fn listen_at(name: &str) -> io::Result<UnixListener> {
+/// Nobody can send a descriptor there. `None` before Linux 6.16, which can't see to that (`door`).
+fn listen_at(name: &str) -> io::Result<Option<UnixListener>> {
     const SO_PASSRIGHTS: i32 = 83;
     let socket =
         rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
     // SAFETY: the value is as long as we say.
-    unsafe {
+    let failed = unsafe {
         libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, SO_PASSRIGHTS, [0i32].as_ptr().cast(), 4)
     };
+    if failed != 0 {
+        return Ok(None);
+    }
     rustix::net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
     rustix::net::listen(&socket, libc::SOMAXCONN)?;
-    Ok(socket.into())
+    Ok(Some(socket.into()))
 }
 
 /// Whether our user namespace has a number for every user and group.
