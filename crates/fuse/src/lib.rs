@@ -67,6 +67,7 @@ mod sightings;
 mod staggered;
 mod submissions;
 mod sweep;
+mod unlinkers;
 mod unseen;
 mod vouching;
 mod warden;

@@ -38,6 +38,11 @@ impl Seen {
         self.files.first().filter(|_| !self.is_in_doubt).map(|file| file.ino)
     }
 
+    /// Those that aren't directories.
+    pub fn others(&self) -> impl Iterator<Item = Ino> {
+        self.files.iter().filter(|file| file.file_type != FileType::Directory).map(|file| file.ino)
+    }
+
     pub fn directories(&self) -> Vec<Ino> {
         self.files.iter().filter(|file| file.file_type == FileType::Directory).map(|file| file.ino).collect()
     }

@@ -41,6 +41,7 @@ use crate::revoker::Revoker;
 use crate::rings::Rings;
 use crate::shares::Shares;
 use crate::sightings::Sightings;
+use crate::unlinkers::Unlinkers;
 use crate::unseen::Unseen;
 use crate::warden::Warden;
 use crate::whole_paths::WholePaths;
@@ -65,6 +66,7 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     sightings: Sightings,
+    unlinkers: Unlinkers,
     unseen: Unseen,
     tries_of_locks: Mutex<BTreeMap<Ino, Arc<OwnLookup>>>,
     whole_paths: WholePaths,
@@ -108,6 +110,7 @@ impl Mounted {
             known,
             moves,
             sightings: Sightings::default(),
+            unlinkers: Unlinkers::default(),
             unseen: Unseen::default(),
             tries_of_locks: Mutex::default(),
             whole_paths: WholePaths::default(),

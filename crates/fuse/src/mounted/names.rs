@@ -1,5 +1,7 @@
 //! Finding, moving and forgetting names, with our picture of the kernel's (`known`) kept in step.
 
+use std::sync::Arc;
+
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
@@ -9,6 +11,7 @@ use crate::moves::Work;
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
 use crate::sightings::Seen;
+use crate::unlinkers::{Unanswered, Unlinker};
 use crate::{callers, outside, reach};
 
 /// The kernel's word on the sticky bit counts only if we know which file it checked. On its second try we will.
@@ -54,7 +57,34 @@ impl Mounted {
         {
             self.spare_mark(found.ino).await;
         }
+        if let Ok(found) = &found {
+            self.spare_last_link(asker, found).await;
+        }
         found
+    }
+
+    /// Comes before an answer with `attr` whose caller may not have the file's lock (`unlinkers`).
+    pub(super) async fn spare_last_link(&self, asker: Asker, attr: &Attr) {
+        if attr.nlink == 1
+            && let Some(unlinker) = self.unlinkers.of(attr.ino)
+        {
+            Box::pin(self.wait_for_unlinker(asker, attr.ino, unlinker)).await;
+        }
+    }
+
+    async fn wait_for_unlinker(&self, asker: Asker, ino: Ino, unlinker: Arc<Unlinker>) {
+        unlinker.answered().await;
+        match unlinker.thread {
+            // There is no way to the lock, and such callers can make no links here.
+            0 if !outside::can_look() => {}
+            // Whoever has the lock may be waiting for this answer. So the kernel is made to disregard that instead.
+            0 if !self.end_checks(ino).await => return self.revoker.drop_attributes(ino),
+            thread if thread == 0 || thread == asker.thread => {}
+            thread => {
+                _ = self.node.env().blocking(move || callers::wait_until_it_has_run(thread, || true)).await
+            }
+        }
+        self.unlinkers.has_run(ino, &unlinker);
     }
 
     pub(super) async fn find(&self, thread: u32, dir: Ino, name: &[u8]) -> Result<Attr> {
@@ -157,11 +187,13 @@ impl Mounted {
         self.node.link_as(&self.actor(asker, [dir]), ino, dir, name).await
     }
 
-    pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
+    pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Unanswered> {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         let seen = self.seen(asker, (dir, name), false);
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
-        or_again(self.node.unlink_as(&actor, dir, name).await, seen.is_in_doubt)
+        let unlinking =
+            self.unlinkers.remove(asker.thread, seen.others(), self.node.unlink_as(&actor, dir, name));
+        or_again(unlinking.await, seen.is_in_doubt).map(|((), unanswered)| unanswered)
     }
 
     pub async fn rmdir(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<()> {
@@ -185,7 +217,7 @@ impl Mounted {
         from @ (dir, old): (Ino, &[u8]),
         to @ (new_dir, new): (Ino, &[u8]),
         how: Rename,
-    ) -> Result<()> {
+    ) -> Result<Option<Unanswered>> {
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
@@ -194,7 +226,12 @@ impl Mounted {
         let at_new = Actor { told: told(new_dir, &target), ..at_old.clone() };
         // The kernel marks for good a directory that it takes to be replaced. One that it moves wrongly can be moved back.
         let doomed = if how == Rename::Exchange { Vec::new() } else { target.directories() };
-        let changed = self.node.rename_as([&at_old, &at_new], from, to, how, &doomed).await;
+        let replaced = target.others().filter(|_| how != Rename::Exchange);
+        let renaming = self.node.rename_as([&at_old, &at_new], from, to, how, &doomed);
+        let (changed, unanswered) = match self.unlinkers.remove(asker.thread, replaced, renaming).await {
+            Ok((moved, unanswered)) => (Ok(moved), Some(unanswered)),
+            Err(error) => (Err(error), None),
+        };
         drop(under_way);
         let mut misplaced = Vec::new();
         if changed.is_ok() {
@@ -208,6 +245,7 @@ impl Mounted {
         }
         self.end_change(asker, to, or_again(changed, source.is_in_doubt || target.is_in_doubt), misplaced)
             .await
+            .map(|()| unanswered)
     }
 
     /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.
@@ -251,6 +289,7 @@ impl Mounted {
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
         self.copiers.forget(&gone);
+        self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);
         self.revoker.seekers.forget(&gone);
         self.warden.forget(gone.into_iter());

@@ -162,15 +162,15 @@ impl Mounted {
         outcome
     }
 
-    /// Sees the file's lock, unless some call has it. No check by its present permissions can be under way after that.
-    pub async fn end_checks(&self, ino: Ino) {
+    /// Sees the file's lock, unless some call has it, and says whether it has. No check by its present permissions can be under way after that.
+    pub async fn end_checks(&self, ino: Ino) -> bool {
         let (env, target) = (self.node.env(), self.way_to(ino));
         let lookup = {
             let tries = &mut *self.tries_of_locks.lock();
             tries.retain(|_, lookup| !lookup.is_over());
             tries.entry(ino).or_insert_with(|| OwnLookup::for_lock_alone(env, target)).clone()
         };
-        let _ = env.timeout(BEFORE_RECALL, lookup.progress(env)).await;
+        matches!(env.timeout(BEFORE_RECALL, lookup.progress(env)).await, Ok(Progress::Ended))
     }
 
     /// Comes before an answer with permissions. A call on a descriptor isn't tried again, so a doubt should be ended before one comes.

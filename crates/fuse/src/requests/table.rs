@@ -214,7 +214,7 @@ impl Filesystem for Requests {
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (asker, name) = (Asker::of(request), own(name));
-        change!(self, reply, |fs| fs.unlink(asker, ino(dir), &name).await, |()| reply.ok());
+        change!(self, reply, |fs| fs.unlink(asker, ino(dir), &name).await, |_unanswered| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -228,7 +228,7 @@ impl Filesystem for Requests {
     ) {
         let (asker, old, new, how) = (Asker::of(request), own(old), own(new), convert::rename(flags, owner));
         change!(self, reply, |fs| fs.rename(asker, (ino(dir), &old), (ino(new_dir), &new), how).await,
-            |()| reply.ok());
+            |_unanswered| reply.ok());
     }
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
