@@ -20,23 +20,51 @@ class Mount(Volume[Path]):
     """What lies beneath `root`, which is any directory of a mount, with the rights of whoever runs this.
 
     Searches give absolute paths, which any library can open, and the other methods take those too.
-    It keeps to the directory that it opened, even if that is moved or unmounted.
+    It keeps to the directory that it opened, even if that is moved or unmounted. Absolute paths go by where that is now.
     """
 
     def __init__(self, root: AnyPath) -> None:
-        self.root = Path(os.path.realpath(root, strict=True))
+        self._opened = self._last_root = Path(os.path.realpath(root, strict=True))
         # Every call starts from this, and never from `root`. That may come to be the bare directory, or another mount,
         # which our sync wouldn't cover.
-        self._fd = os.open(self.root, os.O_RDONLY | os.O_DIRECTORY)
+        self._fd = os.open(self._opened, os.O_RDONLY | os.O_DIRECTORY)
         self._release = weakref.finalize(self, os.close, self._fd)
         # Other threads and exit handlers may still be using it then.
         self._release.atexit = False
-        self._device = os.fstat(self._fd).st_dev
+        self._status = os.fstat(self._fd)
+        self._device = self._status.st_dev
         if not _is_shoal(self._device):
             raise OSError(errno.EINVAL, "not a Shoal mount", os.fspath(root))
 
+    @property
+    def root(self) -> Path:
+        """The directory's present path. It raises OSError if there is none."""
+        return self._find_root(is_quick=False) if self._release.alive else self._last_root
+
+    def _find_root(self, *, is_quick: bool) -> Path:
+        """The kernel follows the directory's moves. If it `is_quick`, a path that hasn't changed isn't tried again."""
+        self._check_open()
+        link, last = f"/proc/self/fd/{self._fd}", self._last_root
+        if is_quick and os.readlink(link) == str(last):
+            return last
+        tried = None
+        # Asking for its attributes has the kernel catch up with a move.
+        with suppress(OSError):
+            os.stat(self._fd)
+        while (path := os.readlink(link)) != tried:
+            tried = path
+            try:
+                is_right = os.path.samestat(os.stat(path), self._status)
+            except OSError as error:
+                # We may have given up the right to follow it.
+                is_right = error.errno == errno.EACCES
+            if is_right:
+                self._last_root = root = Path(path)
+                return root
+        raise OSError(errno.ESTALE, "no path leads to this directory any more; open it again", str(last))
+
     def __repr__(self) -> str:
-        return f"shoal.Mount({str(self.root)!r})"
+        return f"shoal.Mount({str(self._last_root)!r})"
 
     def __reduce__(self) -> tuple[type[Mount], tuple[Path]]:
         return type(self), (self.root,)
@@ -89,14 +117,14 @@ class Mount(Volume[Path]):
     def _at(self, path: AnyPath) -> Iterator[str]:
         """The way to `path` from our descriptor. An error about that names the path instead."""
         self._check_open()
-        root = os.path.join(self.root, "")
+        root = os.path.join(self._find_root(is_quick=True) if os.path.isabs(path) else self._opened, "")
         whole = inside = os.path.join(root, path)
         if not whole.startswith(root):
             # An absolute path may lead here through a symbolic link.
             above = (os.path.join(os.path.realpath(it), whole[len(it) :].lstrip("/")) for it in _beginnings(whole))
             inside = next((it for it in above if it.startswith(root)), "")
             if not inside or not (os.path.realpath(whole) + "/").startswith(root):
-                raise ValueError(f"{whole} is not under {self.root}")
+                raise ValueError(f"{whole} is not under {self._last_root}")
         start = f"/proc/self/fd/{self._fd}/"
         try:
             yield start + (inside[len(root) :] or ".")
@@ -188,11 +216,11 @@ class Mount(Volume[Path]):
             found = os.stat(os.path.join(place, ""))
             is_beneath = Path(place).resolve().is_relative_to(Path(f"/proc/self/fd/{self._fd}").resolve())
         if found.st_dev != self._device or not is_beneath:
-            raise ValueError(f"{os.fspath(path)} is not a directory of {self.root}")
+            raise ValueError(f"{os.fspath(path)} is not a directory of {self._last_root}")
         return found.st_ino
 
     def _as_path(self, found: str) -> Path:
-        return self.root / found
+        return self._find_root(is_quick=True) / found
 
 
 def _beginnings(path: str) -> Iterator[str]:

@@ -114,9 +114,9 @@ impl Library {
         tags: &Bound<PyAny>,
     ) -> PyResult<()> {
         let xattrs = xattrs(tags)?;
-        let (dir, file) = self.call(path, async move |joined, path| {
-            let dir = joined.make_directories(split(&path).0).await?;
-            Ok((dir, Unforked::new(joined.create_unnamed(dir, &xattrs).await?)))
+        let file = self.call(path, async move |joined, path| {
+            let create = |dir| joined.clone().create_unnamed(dir, &xattrs);
+            follow(|| joined.make_directories(split(&path).0), create).await.map(Unforked::new)
         })?;
         let ino = file.get()?.1;
         for piece in pieces {
@@ -125,7 +125,11 @@ impl Library {
             path.py().detach(|| ());
             path.py().check_signals()?;
         }
-        self.call(path, async move |joined, path| joined.node.link(ino, dir, split(&path).1).await.map(drop))
+        // The path is followed again, since its directory may have been moved or replaced meanwhile.
+        self.call(path, async move |joined, path| {
+            let (dirs, name) = split(&path);
+            follow(|| joined.make_directories(dirs), |dir| joined.node.link(ino, dir, name)).await.map(drop)
+        })
     }
 
     fn read<'py>(&self, path: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyBytes>> {

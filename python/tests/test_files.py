@@ -221,6 +221,37 @@ def test_a_mount_keeps_to_its_directory_when_that_is_moved(own):
     assert found_elsewhere(f"{own}=1") == [f"{own}-moved/sub/file"]
 
 
+def test_a_mounts_absolute_paths_are_those_that_its_files_have_now(own):
+    old, new = Path(MOUNT).absolute() / own, Path(MOUNT).absolute() / f"{own}-moved"
+    old.mkdir()
+    with shoal.Mount(old) as volume:
+        volume.ingest((name, b"ours", {own: "1"}) for name in "ab")
+        hits = volume.search(f"{own}=1")
+        assert next(hits).parent == old
+        (OTHER / own).rename(OTHER / new.name)
+        (OTHER / own).mkdir(), (OTHER / own / "a").write_bytes(b"another's")
+        assert next(hits).parent == new
+        assert sorted(volume.search(f"{own}=1")) == [new / "a", new / "b"]
+        pytest.raises(ValueError, volume.remove, old / "a")
+        assert pickle.loads(pickle.dumps(volume)).read("a") == volume.read(new / "a") == b"ours"
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_large_file_gets_its_path_though_its_directory_is_replaced_meanwhile(volume, own, tmp_path, is_removed):
+    def feed():
+        with open(tmp_path / "source", "wb") as pipe:
+            pipe.write(bytes(8 * MIB)), pipe.flush()
+            (OTHER / own).rmdir() if is_removed else (OTHER / own).rename(OTHER / f"{own}-done")
+            (OTHER / own).mkdir()
+
+    os.mkfifo(tmp_path / "source")
+    with ThreadPoolExecutor() as pool:
+        feeding = pool.submit(feed)
+        volume.ingest([(f"{own}/large", tmp_path / "source", {})])
+        feeding.result()
+    assert (OTHER / own / "large").stat().st_size == 8 * MIB
+
+
 def test_a_mount_writes_nothing_that_its_sync_would_not_cover(own, tmp_path):
     (OTHER / own).symlink_to(tmp_path)
     with shoal.Mount(MOUNT) as volume:
