@@ -9,7 +9,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures::channel::oneshot;
+use shoal_env::Env;
 use shoal_format::Ino;
 use shoal_ring::BEST_IO_SIZE;
 use tracing::warn;
@@ -73,17 +73,15 @@ pub struct KeptInode {
 
 impl KeptInode {
     /// `None` if there is no way to the file. One that has been deleted needs no keeping.
-    pub async fn new(entrance: Arc<Entrance>, ino: Ino) -> Option<Self> {
-        let ((tell, told), (_release, released)) = (oneshot::channel(), mpsc::channel());
+    pub async fn new(env: &Env, entrance: Arc<Entrance>, ino: Ino) -> Option<Self> {
+        let ((tell, told), (_release, released)) = (mpsc::channel(), mpsc::channel());
         outside::start(move || {
-            let mut tell = Some(tell);
-            let mut say = |is_kept| _ = tell.take().map(|tell| tell.send(is_kept));
             let is_found = entrance.open_each(&[ino], |_| {
-                say(true);
+                let _ = tell.send(true);
                 let _ = released.recv();
             });
-            say(is_found);
+            let _ = tell.send(is_found);
         });
-        (told.await == Ok(true)).then_some(Self { _release })
+        env.blocking(move || told.recv() == Ok(true)).await.then_some(Self { _release })
     }
 }

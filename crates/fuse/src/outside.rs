@@ -38,6 +38,7 @@ static WARDENS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 const SMALL_STACK: usize = 256 << 10;
 
 /// `None` if no such thread can be had. `call` must use no descriptor that it didn't open.
+/// So it may wake no task, which takes one of the runtime's.
 pub fn call<T: Send>(call: impl FnOnce() -> T + Send) -> Option<T> {
     let thread = std::thread::Builder::new();
     std::thread::scope(|scope| thread.spawn_scoped(scope, || without_descriptors(call)).ok()?.join().ok()?)

@@ -84,7 +84,7 @@ impl Mounted {
         }
         let (ino, mut kept) = (attr.ino, None);
         if setter.thread == 0 {
-            kept = Box::pin(KeptInode::new(self.revoker.entrance.clone(), ino)).await;
+            kept = Box::pin(KeptInode::new(self.node.env(), self.revoker.entrance.clone(), ino)).await;
             if kept.is_none() {
                 self.withhold(ino);
                 return reply.error(Errno::EIO);
