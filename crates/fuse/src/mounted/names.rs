@@ -28,7 +28,9 @@ impl Mounted {
             if ino == Ino::VOLUME {
                 self.see_lock(dir);
             }
-            return self.node.find(ino).await;
+            let found = self.node.find(ino).await?;
+            self.spare_last_link(asker, &found).await;
+            return Ok(found);
         }
         let is_last = !matches!(name, b"." | b"..")
             && self.whole_paths.may_pay(&self.node, dir, name)

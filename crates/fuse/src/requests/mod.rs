@@ -60,7 +60,7 @@ macro_rules! answer {
         let $fs = $requests.mounted.clone();
         $requests.run(async move {
             let outcome: shoal_node::Result<_> = async { $call }.await;
-            $(if matches!(outcome, Err(shoal_node::Error::Stale)) {
+            $(if outcome.as_ref().is_err_and(|error| crate::convert::errno(error) == fuser::Errno::ESTALE) {
                 $fs.retries.expect($asker.thread, $fs.node.env().now());
             })?
             match outcome {
