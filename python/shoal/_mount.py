@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import errno
 import os
+import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -31,6 +32,8 @@ class Mount(Volume[Path]):
         self._release = weakref.finalize(self, os.close, self._fd)
         # Other threads and exit handlers may still be using it then.
         self._release.atexit = False
+        self._closing = threading.RLock()
+        self._failure: int | None = None
         self._status = os.fstat(self._fd)
         self._device = self._status.st_dev
         if not _is_shoal(self._device):
@@ -103,11 +106,16 @@ class Mount(Volume[Path]):
         os.fsync(self._fd)
 
     def close(self) -> None:
-        try:
-            if self._release.alive:
-                self.sync()
-        finally:
+        # If this is interrupted, it stays open for the next call.
+        with self._closing:
+            try:
+                if self._release.alive:
+                    self.sync()
+            except OSError as error:
+                self._failure = error.errno
             self._release()
+        if self._failure:
+            raise OSError(self._failure, os.strerror(self._failure))
 
     def _check_open(self) -> None:
         if not self._release.alive:

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import multiprocessing.util
 import os
 import socket
+import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePosixPath
@@ -28,7 +30,15 @@ class Node(Volume[PurePosixPath]):
         self.config = Path(config)
         name = name or f"{socket.gethostname()}:python-{os.getpid()}"
         self._library = Library(config, name, (os.geteuid(), os.getegid(), _umask()), timeout)
-        weakref.finalize(self, self._library.close, _LAST_SYNC)
+        self._last_sync = weakref.finalize(self, self._library.close, _LAST_SYNC)
+        # A worker forgets what was registered before it began, as while it imported the main module.
+        multiprocessing.util.register_after_fork(self, Node._close_with_worker)
+        if multiprocessing.parent_process():
+            self._close_with_worker()
+
+    def _close_with_worker(self) -> None:
+        """A worker of `multiprocessing` may end by `os._exit`, and run no exit handlers but those of that module."""
+        multiprocessing.util.Finalize(self, _after_other_threads, (self._last_sync,), exitpriority=-100)
 
     def __repr__(self) -> str:
         return f"shoal.Node({str(self.config)!r})"
@@ -92,6 +102,24 @@ class Node(Volume[PurePosixPath]):
 
     def _as_path(self, found: str) -> PurePosixPath:
         return PurePosixPath(found)
+
+
+class _LastThread(threading.Thread):
+    """Runs once only daemons are left."""
+
+    def run(self) -> None:
+        is_awaited = lambda it: it.is_alive() and not it.daemon and not isinstance(it, _LastThread)
+        while other := next(filter(is_awaited, threading.enumerate()), None):
+            other.join()
+        super().run()
+
+
+def _after_other_threads(close: weakref.finalize) -> None:
+    """Some versions of Python wait for a worker's threads only after its exit handlers. They may still need the node."""
+    if close.alive and threading.main_thread().is_alive():
+        _LastThread(target=close, daemon=False).start()
+    else:
+        close()
 
 
 def _umask() -> int:

@@ -4,12 +4,14 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use futures::FutureExt;
+use futures::future::Shared;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
 use shoal_cluster::Config;
-use shoal_env::Threads;
+use shoal_env::{Env, Lane, Task, Threads};
 use shoal_format::Ino;
 use shoal_node::{Aim, Error, FileType, Node, Owner, Result};
 
@@ -26,8 +28,15 @@ pub const PIECE: usize = 1 << 20;
 
 #[pyclass(frozen, module = "shoal._native")]
 pub struct Library {
-    /// `None` once closed.
-    joined: Unforked<Mutex<Option<Arc<Joined>>>>,
+    life: Unforked<Mutex<Life>>,
+}
+
+#[derive(Clone)]
+enum Life {
+    Open(Arc<Joined>),
+    /// It goes on though whoever began it has been interrupted.
+    Leaving(Shared<Task<Result<()>>>, Env),
+    Closed(Result<()>),
 }
 
 /// The generation of each node that is open in this process, or was when it was forked.
@@ -35,17 +44,35 @@ static OPEN: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 
 impl Drop for Library {
     fn drop(&mut self) {
-        self.take();
+        self.end(Ok(()));
     }
 }
 
 impl Library {
     fn joined(&self) -> PyResult<Arc<Joined>> {
-        self.joined.get()?.lock().unwrap().clone().ok_or_else(|| value_error("the volume is closed"))
+        match &*self.life.get()?.lock().unwrap() {
+            Life::Open(joined) => Ok(joined.clone()),
+            _ => Err(value_error("the volume is closed")),
+        }
     }
 
-    fn take(&self) -> Option<Arc<Joined>> {
-        self.joined.get().ok()?.lock().unwrap().take().inspect(|_| _ = OPEN.lock().unwrap().pop())
+    /// Gives what follows from that. `None` in the child of a fork.
+    fn begin_leaving(&self) -> Option<Life> {
+        let life = &mut *self.life.get().ok()?.lock().unwrap();
+        if let Life::Open(joined) = life.clone() {
+            let env = joined.node.env().clone();
+            *life =
+                Life::Leaving(env.start(Lane::Bulk, async move { joined.node.leave().await }).shared(), env);
+        }
+        Some(life.clone())
+    }
+
+    fn end(&self, outcome: Result<()>) {
+        let Ok(life) = self.life.get() else { return };
+        let last = std::mem::replace(&mut *life.lock().unwrap(), Life::Closed(outcome));
+        if !matches!(last, Life::Closed(_)) {
+            OPEN.lock().unwrap().pop();
+        }
     }
 
     fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -92,7 +119,7 @@ impl Library {
         let node = in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
         OPEN.lock().unwrap().push(fork::generation());
         let joined = Joined { node, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 };
-        Ok(Self { joined: Unforked::new(Mutex::new(Some(Arc::new(joined)))) })
+        Ok(Self { life: Unforked::new(Mutex::new(Life::Open(Arc::new(joined)))) })
     }
 
     /// For contents of at most a [`PIECE`].
@@ -197,12 +224,20 @@ impl Library {
             .map_err(|error| os_error(error, None))
     }
 
-    /// Syncs and leaves. Does nothing a second time, or in the child of a fork.
+    /// Syncs and leaves. A second call has the first one's outcome, and waits for that if need be. Does nothing in the child of a fork.
+    /// The call with a `timeout` is nobody's, so it repeats no error.
     fn close(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
-        let Some(joined) = self.take() else { return Ok(()) };
         let limit =
             (Deadline::after(timeout), "the cluster doesn't answer, so what wasn't synced may be lost");
-        in_background(py, &joined.node.env().clone(), limit, async move { joined.node.leave().await })?
-            .map_err(|error| os_error(error, None))
+        let outcome = match self.begin_leaving() {
+            Some(Life::Leaving(leaving, env)) => {
+                let outcome = in_background(py, &env, limit, leaving)?;
+                self.end(outcome.clone());
+                outcome
+            }
+            Some(Life::Closed(outcome)) if timeout.is_none() => outcome,
+            _ => Ok(()),
+        };
+        outcome.map_err(|error| os_error(error, None))
     }
 }

@@ -4,6 +4,8 @@ import itertools
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -113,6 +115,37 @@ def test_a_wait_lets_other_threads_run_and_ends_with_an_interrupt(opener, volume
     assert sorted(int(path.name) for path in search) == list(range(10))
 
 
+def test_a_close_saves_though_an_earlier_one_was_interrupted(own):
+    node = shoal.Node(CONFIG)
+    node.write(own, b"precious")
+    with paused("server-0"):
+        for _ in range(2):
+            with pytest.raises(KeyboardInterrupt):
+                timer = threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT))
+                timer.start(), node.close(), timer.cancel()
+    node.close()
+    assert (OTHER / own).read_bytes() == b"precious"
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_a_worker_saves_the_node_that_it_leaves_open(own, tmp_path, method):
+    (job := tmp_path / "job.py").write_text(f"""if True:
+        import multiprocessing, shoal, threading
+        def work():
+            global node
+            node = shoal.Node({CONFIG!r})
+            node.write("{own}/early", b"", {{"{own}": 1}})
+            def write_late():
+                threading.main_thread().join(), node.write("{own}/late", b"", {{"{own}": 1}})
+            threading.Thread(target=write_late).start()
+        if __name__ == "__main__":
+            worker = multiprocessing.get_context("{method}").Process(target=work)
+            worker.start(), worker.join()
+    """)
+    subprocess.run([sys.executable, job], check=True)
+    assert found_elsewhere(f"{own}=1") == [f"{own}/early", f"{own}/late"]
+
+
 def test_an_exit_gives_up_on_a_cluster_that_is_gone_and_says_so(own):
     child = script(f"node = shoal.Node({CONFIG!r}); node.write('{own}', b''); print(); input()")
     child.stdout.readline()
@@ -126,4 +159,5 @@ def test_a_sync_fails_if_the_mount_died_with_the_changes(own):
     volume.write(own, b"")
     os.kill(node := pid("node-0"), signal.SIGKILL)
     eventually(lambda: cli("restart", "--dir", "D", "node-0") is None or pid("node-0") != node)
+    pytest.raises(OSError, volume.close)
     pytest.raises(OSError, volume.close)
