@@ -1,8 +1,8 @@
 //! Keeps the kernel from counting the removal of a name twice.
 //!
 //! It takes one off a file's count of links when the *unlinker*, the caller of `unlink` or of a `rename` over the file, next runs.
-//! An answer that came in before that may have had the new count already. With none left, it would refuse a `link` without asking.
-//! So an answer with a count of one waits until the unlinker has run.
+//! An answer that came in before that may have had the new count already. Such errors add up, and with no link left it would
+//! refuse a `link` without asking. So an answer about that file waits until the unlinker has run.
 
 use std::collections::HashMap;
 use std::future::poll_fn;

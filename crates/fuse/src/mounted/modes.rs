@@ -36,7 +36,7 @@ impl Mounted {
             Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
             Box::pin(self.watch_for_narrowing(ino)).await;
         }
-        self.spare_last_link(asker, &attr).await;
+        self.spare_link_count(asker, &attr).await;
         Ok(attr)
     }
 

@@ -29,7 +29,7 @@ impl Mounted {
                 self.see_lock(dir);
             }
             let found = self.node.find(ino).await?;
-            self.spare_last_link(asker, &found).await;
+            self.spare_link_count(asker, &found).await;
             return Ok(found);
         }
         let is_last = !matches!(name, b"." | b"..")
@@ -60,14 +60,14 @@ impl Mounted {
             self.spare_mark(found.ino).await;
         }
         if let Ok(found) = &found {
-            self.spare_last_link(asker, found).await;
+            self.spare_link_count(asker, found).await;
         }
         found
     }
 
     /// Comes before an answer with `attr` whose caller may not have the file's lock (`unlinkers`).
-    pub(super) async fn spare_last_link(&self, asker: Asker, attr: &Attr) {
-        if attr.nlink == 1
+    pub(super) async fn spare_link_count(&self, asker: Asker, attr: &Attr) {
+        if attr.nlink > 0
             && let Some(unlinker) = self.unlinkers.of(attr.ino)
         {
             Box::pin(self.wait_for_unlinker(asker, attr.ino, unlinker)).await;
