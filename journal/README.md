@@ -186,6 +186,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L32](bug-L32-up-at-a-new-address.md): when `shoal up` moved its stores, the fixes of L21 and L22 went wrong
 - [L33](bug-L33-bytes-that-were-never-read.md): the fix of L13 wrote bytes that a program had never read
 - [L34](bug-L34-purge-removes-a-disk.md): after the fix of L21, purging the package could remove a disk
+- [L50](bug-L50-close-after-an-interrupt.md): Python's `close` returned without saving, after one that was interrupted
+- [L51](bug-L51-workers-exit.md): a Python `Node` lost its last writes when a worker exited
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -209,8 +211,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S20](bug-S20-searches-pile-up.md): one user's abandoned searches piled up threads in the node
 - [S21](bug-S21-slow-memory.md): a user left root's node unable to end
 - [S22](bug-S22-socket-that-lingers.md): a user stopped all rings with a socket that lingers
-- [S23](bug-S23-file-that-never-closes.md): a user sent the node a file that never closes (open before Linux 6.16)
+- [S23](bug-S23-file-that-never-closes.md): a user sent the node a file that never closes
 - [S24](bug-S24-root-without-capabilities.md): user 0 with no capabilities made a file set-user-ID for another user
+- [S25](bug-S25-set-id-of-an-unseen-caller.md): an unseen user made a program set-group-ID for another group
+- [S26](bug-S26-mknod-crashed-the-node.md): after the fix of H31, any unseen user's `mknod` crashed the node
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`
@@ -237,6 +241,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counted an append that its node had lost
 - [W25](bug-W25-getcwd-out-of-step.md): `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (open)
 - [W26](bug-W26-change-that-passed-for-made.md): `futimens` on a directory returned 0, and changed nothing
+- [W40](bug-W40-paths-of-a-moved-mount.md): `Mount.search` gave another file's path once its directory was renamed
+- [W41](bug-W41-large-file-in-a-moved-directory.md): `Node` put a large file in a directory that had been renamed away
+- [W42](bug-W42-unlink-counted-twice.md): `link` gave `ENOENT` for a file that had a name throughout
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -272,9 +279,11 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H32](bug-H32-unreadable-after-a-failed-write.md): after a failed write, the mended disk of a store still gave `EIO`
 - [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open where it crosses the change)
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
-- [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
+- [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers was slow to stop
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
 - [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
+- [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run
+- [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

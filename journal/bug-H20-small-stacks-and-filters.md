@@ -23,3 +23,5 @@ That costs a process at each start under a filter. A bare `LD_PRELOAD` under one
 An independent check read the fix and ran its trials again. It tried no new case.
 A second tried 24 calls under filters that kill for one, or refuse it. A refusal passed the rehearsal, so a program's calls failed where `dup3` or `lseek` was refused. Now it doesn't pass; `run-tries-its-filters` was seen to fail for that.
 `shoal run` itself is still killed by a filter against `gettid`, `prctl`, `rt_sigprocmask`, `clone3` or `wait4`, before the program has begun.
+
+An independent check of the rehearsal's errors ran the trial and read each call's arguments. None fails in another way without a filter, unless descriptors have run out, and the library then stands aside.

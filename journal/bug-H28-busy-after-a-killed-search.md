@@ -11,3 +11,5 @@ Any other error would make the kernel drop the name, and unmount the cover.
 **Test.** The trial `umount-after-a-killed-search`.
 
 **Cost.** None.
+
+An independent check ran the trial, and read the code for a thread's number that is used again, and for a task that is woken without descriptors. It found nothing.

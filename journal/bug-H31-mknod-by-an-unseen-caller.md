@@ -12,3 +12,5 @@ A mark in the answer would tell, but `mknod` leaves its caller no descriptor. Th
 **Tests.** The trial `unseen-caller-makes-a-file`, and `files_that_mknod_has_made_are_used_and_forgotten`. `callers_that_the_mount_cannot_see_change_files_as_usual` demanded the refusal, and now demands the file.
 
 **Cost.** A few threads for each such call. The mount is busy until the mark has been seen, just after the call returns.
+
+The fix [crashed an idle node](bug-S26-mknod-crashed-the-node.md) at first.

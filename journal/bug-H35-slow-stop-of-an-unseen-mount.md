@@ -1,10 +1,12 @@
-# H35: a busy mount that can't see its callers takes ten seconds to stop for each open file (open)
+# H35: a busy mount that can't see its callers took ten seconds to stop for each open file
 
-**How it shows.** Programs outside the mount's PID namespace have files open whose mode, owner or times they have just set. The node is told to stop. With a dozen or so it took over two minutes. Nothing is lost.
+**How it showed.** Programs outside the mount's PID namespace had files open whose mode, owner or times they had just set. The node was told to stop. With a dozen or so it took over two minutes. Nothing was lost.
 
-**Cause.** Before it makes an open file endless, the node waits to see [the mark of its last setter](107-an-answer-that-comes-late.md#knowing-that-an-unseen-caller-has-run). By then it has detached the mount, and can borrow no way in from programs that it can't see.
-So it gives each file's caller the whole ten seconds, one file after another (`forget_sizes` in `fuse/revoker.rs`).
+**Cause.** Before it makes an open file endless, the node waits to see [the mark of its last setter](107-an-answer-that-comes-late.md#knowing-that-an-unseen-caller-has-run). That look passes through the mount's root, and a node that is leaving answers nothing.
+So it gave each file's caller the whole ten seconds, one file after another. (The first guess, that the mount had been detached by then, was wrong.)
 
-**Fix.** None was tried. A lead: look at the marks before detaching, or let the files share one wait.
+**Fix.** The node first refuses further such calls, and looks at the marks before it begins to leave (`fuse/setters.rs`). If that takes over two seconds, those that are left share one wait of ten.
 
-**Test.** The trial `stop-a-busy-unseen-mount`, which is expected to fail.
+**Test.** The trial `stop-a-busy-unseen-mount`, seen to fail.
+
+**Cost.** None.

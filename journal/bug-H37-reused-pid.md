@@ -9,3 +9,5 @@
 **The test.** `pid-of-a-dead-daemon`, seen to fail.
 
 **Cost.** None. A pid file of an earlier build is judged as before.
+
+An independent check ran the trial and read the code. It found no way to have another's process signalled.

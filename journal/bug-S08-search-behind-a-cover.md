@@ -21,9 +21,13 @@ A cover that is mounted after a search began is no leak: the caller could have o
 **A descriptor from another mount namespace** still fooled such a node, since a request doesn't say which mount it came by (the trial `search-through-anothers-mounts`).
 The node can't see the call, but a thread with the caller's file user and group may read its descriptors. It demands one that is of the searched directory, on a mount in the caller's table, which it has found bare.
 Whichever descriptor the call was on, `find` would show as much through that one. The cost: root's node without `CAP_SYS_PTRACE` refuses an undumpable caller, and all other users if it lacks `CAP_SETUID` or `CAP_SETGID` too.
-A user's node doesn't, since only the user who has its keys can call on it. Passing the descriptor over a socket was rejected: that fails from another network namespace.
+A user's node doesn't refuse that user, who has its keys. Passing the descriptor over a socket was rejected: that fails from another network namespace.
 
 The check also killed a node in mid-search after `umount -l`, alone and with its warden and sentinel, and it died. It found [threads that piled up](bug-S20-searches-pile-up.md) and [a busy mount](bug-H28-busy-after-a-killed-search.md).
 Beside renames on two nodes, 140 searches each gave every file once, and no covered one while its cover stood. The kernel detached the covers after some renames above them, [as it may](../docs/posix.md).
 
 An independent check of the descriptors, and of [H28](bug-H28-busy-after-a-killed-search.md), ran their trials and read the code. It found no way round either.
+
+**A second one did.** A user's node let every caller through whose descriptors it couldn't read, on the ground that only its own user can call. But one that has `CAP_SYS_ADMIN`, as a service may, mounts for all users.
+There the covered file was shown as before (the trial `search-on-a-services-mount`, seen to fail). Now such a node refuses other users' searches, unless it may trace them or take their ids.
+By reading, the number of any mount in the caller's table would do for the descriptor's, though a user can free one with `fusermount` and have it used again. It must now be a mount of this volume.

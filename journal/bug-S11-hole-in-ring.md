@@ -25,7 +25,11 @@ So it ends at the guard, whenever it began. Before the seal a program could punc
 The node pays for the guards, 12 KiB. It frees those of a ring that it refuses. A program that prevents that by a seal of its own costs its user one of the 64 rings, until the mount ends.
 The trial is `collapse-before-the-node`, seen to fail. It shows that the node took a ring in which a collapse could begin, and doesn't starve one at the right moment.
 
-**What remains,** by reading alone. On a machine with several NUMA nodes, a `move_pages` that began before the node mapped the ring could unmap a page likewise. We had no such machine. Mapping every page first would stop it, but would bring S19 back.
+**A move that began first.** A user can have the pages that it alone maps moved. The kernel sets them all aside, and later takes each out of every mapping that it has by then, the node's included.
+That was thought to take several NUMA nodes. An independent check did it on one, by `mbind` with no node named: the trial `move-before-the-node`, seen to fail. Like the last, it shows pages going from a ring in use, and starves nobody.
+
+Mapping every page first would bring S19 back. So once the node has mapped them, it moves them itself. That fails for a page that is set aside, and the ring is refused. After that no page is the program's alone.
+The cost: a copy of 4.4 MiB for each ring, and the node needs `CAP_SYS_NICE`. Without that it gives rings only to root and its own user, who could stop it anyway, and others' programs use the mount.
 
 The fix also [made the node pay for every ring](bug-S19-rings-at-the-nodes-expense.md).
 

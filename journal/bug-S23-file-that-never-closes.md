@@ -10,7 +10,11 @@
 
 **Cost.** None.
 
-**What remains.** That option came with Linux 6.16. `file-that-never-closes-on-older-linux` hides it with a filter, and is expected to fail. No fix was tried for such kernels.
-Leaving the last close to the peeker wouldn't cover connections that are still queued as the node dies. The node would have to connect to the program instead, with a socket that is shut for reading.
+**Before Linux 6.16** there is no such option. There the peeker listens in the node's place, since nobody waits for that to end (`fuse/rings/door.rs`). It gives the node a connection of its own for each program,
+and passes on only the ring's file and the two hang-ups. So the node never has a stranger's socket, even in a queue, and programs see no difference.
+`file-that-never-closes-on-older-linux` hides the option with a filter, and was seen to fail. The cost is a thread in the peeker while a ring is handed over.
 
-By reading alone, `user_allow_other` gives another way. A node or warden that must borrow a way into its mount follows the paths in other processes' tables of mounts (`fuse/entrance.rs`), and one may cross that user's FUSE mount. Without the option the kernel refuses root there.
+**A way across a user's server.** A node or warden that must borrow a way into its mount follows the paths in other processes' tables of mounts, and one may cross a user's FUSE mount.
+That was thought to take `user_allow_other`. An independent check found that an overlay on such a mount will do, which asks the server with its own maker's rights, and left a killed node stuck so: the trial `way-across-a-users-server`, seen to fail. Root makes those mounts there.
+Such a path is now followed a step at a time, and only a file system on a block device is asked anything (`fuse/entrance.rs`). On any other the step must be in the kernel's cache, as the way to a mount usually is.
+The cost: a mount that can be reached only through another FUSE or network file system may not be found.

@@ -19,3 +19,5 @@ User 0 of overlayfs or the NFS server is still taken to have all capabilities, i
 **Tests.** The trial `unseen-root-without-capabilities`. `root_keeps_its_rights_over_what_another_node_has_given_away` shows that real root loses nothing. The other two cases were found by reading.
 
 **Cost.** Unseen root's call on a descriptor can get `ESTALE` if it crosses another node's `chown` or `chmod`. Giving away root's file takes a request more on each such mount that has it open.
+
+An independent check ran the tests, and found that the right to keep set-ID bits was still presumed without proof: [S25](bug-S25-set-id-of-an-unseen-caller.md).

@@ -7,6 +7,10 @@
 **Why no fix is whole.** Take a program in that directory on each of two machines. Each kernel changes its answer at some moment, and nothing can hold a `getcwd` back or make it fail in between: before that moment it gives the old path, and after it the new.
 Two kernels can't be changed at one instant, so one program can see the change and the other then miss it. It is the argument of [sizes out of step](114-the-end-of-the-list.md#sizes-out-of-step).
 
-The case that showed could be mended, by making every request that would reveal the change wait for the notice, as is done for sizes. But the kernels follow by just such requests, and a waiting lookup holds the lock that they need. It hasn't been tried.
+That is no mere argument. In the trial `working-directories-disagree`, two programs call only `getcwd` while a third node renames their directory. In each of two runs, one gave a former name after the other had given the new, within the first eight renames.
+Neither makes a request, so there is nothing that a node could hold back. Nor can it have `getcwd` fail in between: dropping the name gives `ENOENT`, which says that the directory was removed, and detaches the mounts beneath it ([W6](bug-W06-untouched-directory.md)).
 
-**Test.** The trial `working-directory-out-of-step` is expected to fail.
+The case that first showed could be narrowed, by making every request that would reveal the change wait for the notice, as is done for sizes. But the kernels follow by just such requests, and a waiting call holds the lock that they need.
+That wasn't tried: it risks hangs, and the same wrong answer would remain.
+
+**Tests.** The trials `working-directory-out-of-step` and `working-directories-disagree` are expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `root_keeps_its_rights_over_what_another_node_has_given_away`, whose `chmod` of a directory was lost without this.
 
 **Cost.** None.
+
+An independent check ran the test and read the code, and found nothing.
