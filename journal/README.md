@@ -215,6 +215,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S24](bug-S24-root-without-capabilities.md): user 0 with no capabilities made a file set-user-ID for another user
 - [S25](bug-S25-set-id-of-an-unseen-caller.md): an unseen user made a program set-group-ID for another group
 - [S26](bug-S26-mknod-crashed-the-node.md): after the fix of H31, any unseen user's `mknod` crashed the node
+- [S27](bug-S27-names-of-trusted-attributes.md): an unseen user 0 without capabilities is shown the names of `trusted.` attributes (open)
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`

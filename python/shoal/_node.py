@@ -38,7 +38,7 @@ class Node(Volume[PurePosixPath]):
 
     def _close_with_worker(self) -> None:
         """A worker of `multiprocessing` may end by `os._exit`, and run no exit handlers but those of that module."""
-        multiprocessing.util.Finalize(self, _after_other_threads, (self._last_sync,), exitpriority=-100)
+        multiprocessing.util.Finalize(None, _after_other_threads, (self._last_sync,), exitpriority=-100)
 
     def __repr__(self) -> str:
         return f"shoal.Node({str(self.config)!r})"
@@ -114,7 +114,7 @@ class _LastThread(threading.Thread):
         super().run()
 
 
-def _after_other_threads(close: weakref.finalize) -> None:
+def _after_other_threads(close: weakref.finalize[..., Node]) -> None:
     """Some versions of Python wait for a worker's threads only after its exit handlers. They may still need the node."""
     if close.alive and threading.main_thread().is_alive():
         _LastThread(target=close, daemon=False).start()
