@@ -7,6 +7,6 @@ That fix's tests kept the runtime busy, or ran on a build that survives a thread
 
 **Fix.** The thread tells one that has its descriptors (`fuse/marks.rs`). No other such thread wakes a task, and `fuse/outside.rs` now says that none may.
 
-**Test.** The trial `unseen-mknod-on-an-idle-node`, seen to fail three times in three on a release build. It passed on a debug build without the fix.
+**Test.** The trial `unseen-mknod-on-an-idle-node`, seen to fail three times in three on a release build. A debug build survives without the fix, but `strace` showed its failed writes, and none with the fix.
 
 **Cost.** One more thread for a moment.
