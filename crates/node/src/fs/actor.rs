@@ -185,6 +185,14 @@ impl Actor {
         self.keeps_set_gid(txn, dir)
     }
 
+    /// For a new program in `dir` that has no set-group-ID bit. The kernel may have cleared one, for a group that `dir` no longer passes on.
+    pub(super) fn check_nothing_cleared(&self, dir: &File) -> Step<()> {
+        let is_outdated = |&Told { ino, last: (mode, _, gid), .. }: &Told| {
+            ino == dir.ino && mode & SET_GID != 0 && (dir.mode & SET_GID == 0 || gid != dir.gid)
+        };
+        if self.told.iter().any(is_outdated) { Err(Error::Stale.into()) } else { Ok(()) }
+    }
+
     /// By the file's mode and ACL. `None` if that depends on what we can't see.
     fn may(&self, txn: &Txn, file: &File, wanted: u16) -> Step<Option<bool>> {
         let only_reads = wanted == Caller::READ && self.powers.dac_read_search;

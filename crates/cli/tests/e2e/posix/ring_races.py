@@ -21,15 +21,17 @@ THROUGH_RING = {
     "tag": lambda file: os.setxattr(file, "user.new", b"ring"),
     "rename": lambda _: os.rename(FILE, "shared/new"),
 }
-RIVALS = {name: change for name, change in CHANGES.items() if change[1].__code__.co_varnames[0] == "_"} | {
-    "chown": (0, lambda _: os.chown(FILE, 0, 0)),
-    "close the file": (0, lambda _: os.chmod(FILE, 0o4500)),
-    "give it a capability": (0, lambda _: os.setxattr(FILE, "security.capability", CAPABILITY)),
-    "set an ACL": (OWNER, lambda _: os.setxattr(FILE, "system.posix_acl_access", FOR_OTHER)),
-    "touch": (OTHER, lambda _: os.utime(FILE)),
-    "tag": (OTHER, lambda _: os.setxattr(FILE, "user.new", b"1", os.XATTR_CREATE)),
-    "truncate": (0, lambda _: os.truncate(FILE, 2)),
+# On any file system these first find the file, and then change it. A rename can come in between.
+BY_PATH = {
+    "chown": (0, lambda path: os.chown(path, 0, 0)),
+    "close the file": (0, lambda path: os.chmod(path, 0o4500)),
+    "give it a capability": (0, lambda path: os.setxattr(path, "security.capability", CAPABILITY)),
+    "set an ACL": (OWNER, lambda path: os.setxattr(path, "system.posix_acl_access", FOR_OTHER)),
+    "touch": (OTHER, lambda path: os.utime(path)),
+    "tag": (OTHER, lambda path: os.setxattr(path, "user.new", b"1", os.XATTR_CREATE)),
+    "truncate": (0, lambda path: os.truncate(path, 2)),
 }
+RIVALS = {name: change for name, change in CHANGES.items() if change[1].__code__.co_varnames[0] == "_"} | BY_PATH
 
 
 def make_file():
@@ -38,7 +40,7 @@ def make_file():
     return file
 
 
-def outcome(change, file=None):
+def outcome(change, file):
     try:
         change(file)
     except OSError as error:
@@ -56,7 +58,8 @@ def end_of(top):
 
 
 def one_after_the_other(ours, theirs):
-    for order in [0, 1], [1, 0]:
+    found_first = [([0, 1], "shared/new")] if ours == "rename" and theirs in BY_PATH else []
+    for order, path in [([0, 1], FILE), ([1, 0], FILE), *found_first]:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as local:
             set_up(top := f"{local}/top")
             with user(OWNER):
@@ -65,7 +68,7 @@ def one_after_the_other(ours, theirs):
             for side in order:
                 uid, change = RIVALS[theirs] if side else (OWNER, THROUGH_RING[ours])
                 with user(uid):
-                    outcomes[side] = outcome(change, file)
+                    outcomes[side] = outcome(change, path if side else file)
             os.close(file), os.chdir("/")
             yield outcomes, end_of(top)
 
@@ -95,7 +98,7 @@ def all_pairs_with_a_change_through_a_ring():
             together.wait()
             with user(uid):
                 together.wait()
-                result = outcome(change)
+                result = outcome(change, FILE)
             together.wait()
             results.append((result, end_of(top), end_of(f"{M[0]}/{number}")))
         return results
