@@ -188,6 +188,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L34](bug-L34-purge-removes-a-disk.md): after the fix of L21, purging the package could remove a disk
 - [L50](bug-L50-close-after-an-interrupt.md): Python's `close` returned without saving, after one that was interrupted
 - [L51](bug-L51-workers-exit.md): a Python `Node` lost its last writes when a worker exited
+- [L52](bug-L52-tag-through-a-link.md): `Mount.close` didn't save a tag that a link had led to another mount
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -245,6 +246,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W40](bug-W40-paths-of-a-moved-mount.md): `Mount.search` gave another file's path once its directory was renamed
 - [W41](bug-W41-large-file-in-a-moved-directory.md): `Node` put a large file in a directory that had been renamed away
 - [W42](bug-W42-unlink-counted-twice.md): `link` gave `ENOENT` for a file that had a name throughout
+- [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get
+- [W44](bug-W44-write-overtaken-by-close.md): `Mount.write` made its file in another `Mount`'s directory
+- [W45](bug-W45-values-that-no-range-finds.md): Python stored some numbers and dates as text that no range finds
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -285,7 +289,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
 - [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run
 - [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing
+- [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once
 - [T3](bug-T03-starved-setters.md): the test of starved setters without a lease failed now and then
+- [T40](bug-T40-rename-between-lookup-and-change.md): the races through a ring allowed too little

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import errno
 import os
-import threading
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -17,6 +16,38 @@ from ._volume import AnyPath, Volume
 _PREFIX = "user.tag."
 
 
+class _Directory:
+    """An open directory. Each call and search holds this, so that its number goes to no other file meanwhile."""
+
+    def __init__(self, path: Path) -> None:
+        self.fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        # Other threads and exit handlers may still be using it then.
+        weakref.finalize(self, os.close, self.fd).atexit = False
+        self.link, self.status, self._last_path = f"/proc/self/fd/{self.fd}", os.fstat(self.fd), path
+
+    def path(self) -> Path:
+        """The kernel follows its moves. A path that hasn't changed isn't tried again."""
+        last = self._last_path
+        return last if os.readlink(self.link) == str(last) else self.tried_path()
+
+    def tried_path(self) -> Path:
+        # Asking for its attributes has the kernel catch up with a move.
+        with suppress(OSError):
+            os.stat(self.fd)
+        tried = None
+        while (path := os.readlink(self.link)) != tried:
+            tried = path
+            try:
+                is_right = os.path.samestat(os.stat(path), self.status)
+            except OSError as error:
+                # We may have given up the right to follow it.
+                is_right = error.errno == errno.EACCES
+            if is_right:
+                self._last_path = found = Path(path)
+                return found
+        raise OSError(errno.ESTALE, "no path leads to this directory any more; open it again", str(self._last_path))
+
+
 class Mount(Volume[Path]):
     """What lies beneath `root`, which is any directory of a mount, with the rights of whoever runs this.
 
@@ -25,49 +56,25 @@ class Mount(Volume[Path]):
     """
 
     def __init__(self, root: AnyPath) -> None:
-        self._opened = self._last_root = Path(os.path.realpath(root, strict=True))
+        self._opened = Path(os.path.realpath(root, strict=True))
         # Every call starts from this, and never from `root`. That may come to be the bare directory, or another mount,
         # which our sync wouldn't cover.
-        self._fd = os.open(self._opened, os.O_RDONLY | os.O_DIRECTORY)
-        self._release = weakref.finalize(self, os.close, self._fd)
-        # Other threads and exit handlers may still be using it then.
-        self._release.atexit = False
-        self._closing = threading.RLock()
-        self._failure: int | None = None
-        self._status = os.fstat(self._fd)
-        self._device = self._status.st_dev
+        top = _Directory(self._opened)
+        self._fd, self._device = top.fd, top.status.st_dev
         if not _is_shoal(self._device):
             raise OSError(errno.EINVAL, "not a Shoal mount", os.fspath(root))
+        self._top: _Directory | None = top
+        self._is_closing = False
+        self._failure: int | None = None
 
     @property
     def root(self) -> Path:
         """The directory's present path. It raises OSError if there is none."""
-        return self._find_root(is_quick=False) if self._release.alive else self._last_root
-
-    def _find_root(self, *, is_quick: bool) -> Path:
-        """The kernel follows the directory's moves. If it `is_quick`, a path that hasn't changed isn't tried again."""
-        self._check_open()
-        link, last = f"/proc/self/fd/{self._fd}", self._last_root
-        if is_quick and os.readlink(link) == str(last):
-            return last
-        tried = None
-        # Asking for its attributes has the kernel catch up with a move.
-        with suppress(OSError):
-            os.stat(self._fd)
-        while (path := os.readlink(link)) != tried:
-            tried = path
-            try:
-                is_right = os.path.samestat(os.stat(path), self._status)
-            except OSError as error:
-                # We may have given up the right to follow it.
-                is_right = error.errno == errno.EACCES
-            if is_right:
-                self._last_root = root = Path(path)
-                return root
-        raise OSError(errno.ESTALE, "no path leads to this directory any more; open it again", str(last))
+        top = self._top
+        return top.tried_path() if top else self._opened
 
     def __repr__(self) -> str:
-        return f"shoal.Mount({str(self._last_root)!r})"
+        return f"shoal.Mount({str(self._opened)!r})"
 
     def __reduce__(self) -> tuple[type[Mount], tuple[Path]]:
         return type(self), (self.root,)
@@ -99,40 +106,43 @@ class Mount(Volume[Path]):
 
     def remove(self, path: AnyPath) -> None:
         with self._at(path) as place:
+            self._check_leads_here(os.path.dirname(place), place)
             os.unlink(place)
 
     def sync(self) -> None:
-        self._check_open()
-        os.fsync(self._fd)
+        top = self._hold()
+        os.fsync(top.fd)
 
     def close(self) -> None:
-        # If this is interrupted, it stays open for the next call.
-        with self._closing:
+        self._is_closing = True
+        # If this is interrupted, the next call syncs again.
+        if top := self._top:
             try:
-                if self._release.alive:
-                    self.sync()
+                os.fsync(top.fd)
             except OSError as error:
                 self._failure = error.errno
-            self._release()
+            self._top = top = None
         if self._failure:
             raise OSError(self._failure, os.strerror(self._failure))
 
-    def _check_open(self) -> None:
-        if not self._release.alive:
+    def _hold(self) -> _Directory:
+        top = self._top
+        if self._is_closing or not top:
             raise ValueError("the volume is closed")
+        return top
 
     @contextmanager
     def _at(self, path: AnyPath) -> Iterator[str]:
         """The way to `path` from our descriptor. An error about that names the path instead."""
-        self._check_open()
-        root = os.path.join(self._find_root(is_quick=True) if os.path.isabs(path) else self._opened, "")
+        top = self._hold()
+        root = os.path.join(top.path() if os.path.isabs(path) else self._opened, "")
         whole = inside = os.path.join(root, path)
         if not whole.startswith(root):
             # An absolute path may lead here through a symbolic link.
             above = (os.path.join(os.path.realpath(it), whole[len(it) :].lstrip("/")) for it in _beginnings(whole))
             inside = next((it for it in above if it.startswith(root)), "")
             if not inside or not (os.path.realpath(whole) + "/").startswith(root):
-                raise ValueError(f"{whole} is not under {self._last_root}")
+                raise ValueError(f"{whole} is not under {Path(root)}")
         start = f"/proc/self/fd/{self._fd}/"
         try:
             yield start + (inside[len(root) :] or ".")
@@ -140,6 +150,8 @@ class Mount(Volume[Path]):
             if isinstance(error.filename, str) and error.filename.startswith(start):
                 raise OSError(error.errno, error.strerror, whole) from None
             raise
+        # The sync of a `close` that has overtaken this call may not cover it.
+        self._hold()
 
     def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
         try:
@@ -163,6 +175,7 @@ class Mount(Volume[Path]):
                         piece = piece[os.write(fd, piece) :]
                 for name, value in xattrs:
                     os.setxattr(fd, name, value)
+                self._hold()
                 try:
                     # Only with a descriptor does Python ask for the link in /proc to be followed.
                     os.link(f"/proc/self/fd/{fd}", place, dst_dir_fd=self._fd)
@@ -206,8 +219,18 @@ class Mount(Volume[Path]):
         if os.fstat(fd).st_dev != self._device:
             raise OSError(errno.EXDEV, "not on this Shoal mount")
 
+    def _check_leads_here(self, way: str, place: str) -> None:
+        """The same, for a change to `place`."""
+        try:
+            device = os.stat(way).st_dev
+        except OSError as error:
+            raise OSError(error.errno, error.strerror, place) from None
+        if device != self._device:
+            raise OSError(errno.EXDEV, "not on this Shoal mount", place)
+
     def _change(self, path: AnyPath, xattrs: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._at(path) as place:
+            self._check_leads_here(place, place)
             for name, value in xattrs:
                 try:
                     os.removexattr(place, name) if value is None else os.setxattr(place, name, value)
@@ -216,19 +239,20 @@ class Mount(Volume[Path]):
                         raise
 
     def _index(self) -> _native.Index:
-        self._check_open()
-        return _native.Index(Path(f"/proc/self/fd/{self._fd}"))
+        top = self._hold()
+        return _native.Index(Path(top.link))
 
     def _directory(self, path: AnyPath) -> int:
         with self._at(path) as place:
             found = os.stat(os.path.join(place, ""))
             is_beneath = Path(place).resolve().is_relative_to(Path(f"/proc/self/fd/{self._fd}").resolve())
         if found.st_dev != self._device or not is_beneath:
-            raise ValueError(f"{os.fspath(path)} is not a directory of {self._last_root}")
+            raise ValueError(f"{os.fspath(path)} is not a directory of {self._opened}")
         return found.st_ino
 
-    def _as_path(self, found: str) -> Path:
-        return self._find_root(is_quick=True) / found
+    def _paths(self) -> Callable[[str], Path]:
+        top = self._hold()
+        return lambda found: top.path() / found
 
 
 def _beginnings(path: str) -> Iterator[str]:

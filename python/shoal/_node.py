@@ -7,7 +7,7 @@ import os
 import socket
 import threading
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 
 from ._contents import load
@@ -99,6 +99,9 @@ class Node(Volume[PurePosixPath]):
 
     def _directory(self, path: AnyPath) -> int:
         return self._library.directory(os.fspath(path))
+
+    def _paths(self) -> Callable[[str], PurePosixPath]:
+        return self._as_path
 
     def _as_path(self, found: str) -> PurePosixPath:
         return PurePosixPath(found)

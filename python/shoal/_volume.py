@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
 
@@ -43,8 +43,7 @@ class Volume(ABC, Generic[P]):
         raises TimeoutError if the next path takes more seconds than that.
         """
         inode = None if under is None else self._directory(under)
-        # The bound method keeps this volume open for as long as the search lives.
-        return self._index().search(query, inode, limit, timeout, self._as_path)
+        return self._index().search(query, inode, limit, timeout, self._paths())
 
     def count(self, query: str | Tags, *, under: AnyPath | None = None, timeout: float | None = None) -> int:
         """How many paths `search` would give."""
@@ -135,4 +134,5 @@ class Volume(ABC, Generic[P]):
         """Its inode number."""
 
     @abstractmethod
-    def _as_path(self, found: str) -> P: ...
+    def _paths(self) -> Callable[[str], P]:
+        """Makes the path of each hit of a search, and keeps open what that search needs."""

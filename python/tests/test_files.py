@@ -6,6 +6,8 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timezone
 from decimal import Decimal
+from enum import Enum
+from fractions import Fraction
 from pathlib import Path
 from types import MappingProxyType
 
@@ -76,6 +78,13 @@ def test_values_become_text_and_any_bytes_come_back(volume, own):
     assert volume.tags(path) == {f"k{n}": it[1] for n, it in enumerate(given_and_stored)}
     assert os.getxattr(OTHER / path, "user.tag.k8") == b"\xff\0"
     assert [relative(volume, it) for it in volume.search({"k9": b"\xfe"}, under=own)] == [path]
+
+
+def test_every_kind_of_number_and_date_is_found_by_a_range(volume, own):
+    numbers = [Fraction(1, 2), Fraction(4, 2), Enum("Flag", {"GOOD": 1}, type=int).GOOD, Enum("Step", {"HALF": 0.5}, type=float).HALF]
+    dates = [numpy.datetime64("2024"), numpy.datetime64("2024-03")]
+    volume.ingest((f"{own}/{n}", b"", {own: value}) for n, value in enumerate(numbers + dates))
+    assert [volume.count(f"{own}={span}") for span in ("0..10", "2024-01-01..2024-03-01")] == [4, 2]
 
 
 def test_tags_are_replaced_and_removed(volume, own):
@@ -257,6 +266,28 @@ def test_a_mount_writes_nothing_that_its_sync_would_not_cover(own, tmp_path):
     with shoal.Mount(MOUNT) as volume:
         pytest.raises(OSError, volume.ingest, [(f"{own}/file", b"", {})]).match("not on this Shoal mount")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_mount_changes_nothing_where_a_link_leads_off_it(own):
+    (OTHER / own).mkdir(), (OTHER / own / "file").touch(), (OTHER / own / "link").symlink_to(OTHER.absolute() / own)
+    with shoal.Mount(MOUNT) as volume:
+        pytest.raises(OSError, volume.tag, f"{own}/link/file", {own: 1}).match("not on this Shoal mount")
+        pytest.raises(OSError, volume.remove, f"{own}/link/file").match("not on this Shoal mount")
+        volume.remove(f"{own}/link")
+    assert os.listxattr(OTHER / own / "file") == []
+
+
+def test_a_write_that_a_close_overtakes_fails_and_goes_nowhere_else(own, tmp_path):
+    first, second = OTHER / own / "first", OTHER / own / "second"
+    first.mkdir(parents=True), second.mkdir(), os.mkfifo(tmp_path / "source")
+    volume = shoal.Mount(first)
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(volume.write, "file", tmp_path / "source")
+        with open(tmp_path / "source", "wb") as pipe:
+            pipe.write(bytes(8 * MIB)), pipe.flush(), volume.close()
+            volume = shoal.Mount(second)
+        pytest.raises(ValueError, writing.result).match("closed")
+    assert os.listdir(first) == os.listdir(second) == []
 
 
 def test_a_mount_makes_no_directory_where_a_link_leads_off_it(own, tmp_path):
