@@ -189,6 +189,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L50](bug-L50-close-after-an-interrupt.md): Python's `close` returned without saving, after one that was interrupted
 - [L51](bug-L51-workers-exit.md): a Python `Node` lost its last writes when a worker exited
 - [L52](bug-L52-tag-through-a-link.md): `Mount.close` didn't save a tag that a link had led to another mount
+- [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -290,6 +291,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run
 - [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
+- [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

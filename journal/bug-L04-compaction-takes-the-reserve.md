@@ -28,3 +28,6 @@ Once, with real processes, three nodes filled 6 GiB with 341,000 long tags. They
 **The cost.** Up to a 512th of the volume for each sorted file is kept from files. Volumes under 32 GiB compact in smaller slices. An index at rest is looked at each heartbeat. Cuts are a new record, in format 9.
 
 An independent check emptied a volume full of tags while its store was paused over and over, and again while leaders were killed. All was deleted. It found [a file that can't be](bug-L29-failed-unlink-keeps-the-reserve.md).
+
+Another tried the cuts. With a cut forced before every slice, it deleted from the kept volume four times while the server was killed 338 times. None of 267 searches missed a file, and the volume checked clean.
+It also read the change to `filling::`, whose 24 former seeds draw the same stories and demand the same. The refilling of the kept volume failed now and then, which was [H60](bug-H60-no-space-after-deleting.md).

@@ -19,3 +19,8 @@ Only that work gives the space back, so a hold now gives way for as long as dele
 **Tests.** The trial `failed-unlink-keeps-the-reserve`, and `deleting::` in the simulation.
 
 **The cost.** Format 9 and protocol 11. Until compaction has cancelled the marks, a search without paths takes a few more round trips. A deletion after a pause asks for the reserve again.
+
+**An independent check** of the fix, with real processes, found no fault. It unlinked files, directories and a linked `O_TMPFILE` with 60 to 400 tags while another node had them open, retagged them, tried to link them again,
+and killed the leader and the deleter as a full volume was emptied. No search or count showed such a file, and the volume checked clean. Searches that race the end of such files were right under 60 seeds, and are now a test in `deleting::`.
+`shoal bench faults --fill` was clean for 190 s and 64 faults.
+The simulation's unlink of a file with megabytes of tags had been left to the trial, which demanded less. The trial now also demands that no tag is counted, and that the file is freed.

@@ -12,3 +12,4 @@ An independent check ran the new test 38 times at a load of about 90, 14 of them
 
 **A second cause.** It failed once more, and a copy of it did in 4 runs of 24, as often before the fix of L29 as after. The filler can run out of space for its commits while its node still has sectors for data, and then too the hole rightly gets one.
 So the test now first reads the holes of another mapping until that is refused, which sets those sectors aside. The copy then passed 40 times of 40.
+An independent check read that change. It adds a step and a demand, and every former demand stands.

@@ -13,3 +13,5 @@ A segment can come back only in another file.
 
 **What else was tried.** Reading the index block once more, after the new snapshot. An independent check showed that this only narrows the race: the block can be reused again before that read.
 One number that rises whenever any segment is freed was rejected, since under steady compaction real damage would never be reported.
+
+An independent check read the change to `returning_blocks::`. It is as strict as when it was expected to fail: the seeds, the steps and the demand are the same, and the nodes leave only afterwards.

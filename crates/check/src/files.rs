@@ -1,6 +1,7 @@
 //! Checks each inode against its other items, which follow it in key order, and states the facts by
 //! which it is tied to distant ones: its names, its entries, its tags and its sectors.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use shoal_disk::{Caching, Result};
@@ -8,6 +9,7 @@ use shoal_format::inode::{FileType, Inode};
 use shoal_format::item::{Entry, Span, Stamp};
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_NAME, SECTOR, SPAN_BYTES};
+use shoal_format::pieces::{self, PIECE_BYTES};
 use shoal_format::tag::{NAMELESS_XATTR, XATTR_PREFIX};
 use shoal_format::{Extent, Ino, Key, Kind, Ledger, Malformed, Ptr, Tag};
 use smallvec::SmallVec;
@@ -69,6 +71,8 @@ struct File {
     stamped: i64,
     sectors: u64,
     spilled_names: u64,
+    /// The lengths of the later pieces of each attribute whose first is yet to come.
+    pieces: BTreeMap<Vec<u8>, Vec<usize>>,
 }
 
 impl File {
@@ -103,7 +107,21 @@ impl File {
                 self.inode = Some(Inode::decode(value)?);
             }
             Kind::Stamp if key.rest.len() == 4 => self.stamped += i64::from(Stamp::decode(value)?.subdirs),
+            Kind::Xattr if key.rest.starts_with(&[0]) => {
+                let (name, number) = pieces::as_later(key).ok_or(Malformed("key of a piece"))?;
+                let is_live = self.live().is_some();
+                let lengths = self.pieces.entry(name.to_vec()).or_default();
+                let follows = lengths.last().is_none_or(|last| *last == PIECE_BYTES);
+                lengths.push(value.len());
+                // A file that is being destroyed loses them from the front.
+                if is_live && !(follows && lengths.len() == usize::from(number)) {
+                    return Err(Malformed("piece: the one before it is missing or short"));
+                }
+            }
             Kind::Xattr => {
+                if value.len() == PIECE_BYTES {
+                    self.pieces.remove(&key.rest[..]);
+                }
                 self.spilled_names += key.rest.len() as u64 + 1;
                 let is_repeat = self.inline_attributes().any(|(name, _)| *name == *key.rest);
                 self.attribute(&key.rest, value, is_repeat, tally);
@@ -249,6 +267,12 @@ impl File {
         }
         let Inode { size, sectors, spilled_names, .. } = *inode;
         let (held, named, inline) = (self.sectors, self.spilled_names, inode.inline.len() as u64);
+        demand!(
+            problems,
+            self.pieces.is_empty(),
+            Inode,
+            "inode {ino} has pieces of an attribute that it lacks"
+        );
         demand!(problems, ino < next_ino, Inode, "inode {ino} was never given out");
         demand!(
             problems,

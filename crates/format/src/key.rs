@@ -20,7 +20,7 @@ pub enum Kind {
     Inode,
     /// A [`Stamp`](crate::item::Stamp), by slot (4 bytes, big-endian).
     Stamp,
-    /// The value of an extended attribute that is too large for the inode, by name.
+    /// The value of an extended attribute that is too large for the inode, by name, or one of its [`pieces`](crate::pieces).
     Xattr,
     /// One of a file's names beyond the first, by parent (8 bytes, big-endian) and name. No value.
     Link,

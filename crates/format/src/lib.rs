@@ -26,6 +26,7 @@ pub mod nbd;
 pub mod note;
 pub mod outlines;
 pub mod page;
+pub mod pieces;
 pub mod postings;
 pub mod record;
 pub mod reservation;

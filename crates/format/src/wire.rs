@@ -528,6 +528,8 @@ pub struct SpaceCall {
     pub crumb: u64,
     /// The data replaces as much that is then freed, so the reserve may lend it exactly `bytes`.
     pub is_loan: bool,
+    /// A call that adds fails without it. So it is worth waiting for the space of what has been deleted.
+    pub is_last_hope: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

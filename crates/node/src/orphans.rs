@@ -12,11 +12,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shoal_env::Mark;
+use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
 use shoal_format::wire::{Call, ToServer};
@@ -25,7 +26,7 @@ use tracing::warn;
 
 use crate::fs::File;
 use crate::state::{Core, State};
-use crate::txn::{Effect, Step, Txn};
+use crate::txn::{Effect, Sequel, Step, Txn};
 use crate::{Error, Node, Result};
 
 /// Orphan items that one transaction takes over.
@@ -33,6 +34,8 @@ const SWEEP_STEP: usize = 128;
 /// Each file that is being freed takes kilobytes, here and at the leader, and all may have to wait for a node that is away.
 /// So only so many more are begun in a heartbeat, and none while one is.
 const REAPS_AT_ONCE: usize = 4096;
+/// How long a call that lacks space waits for the next step. A file that is open elsewhere brings none.
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Orphans {
@@ -48,6 +51,9 @@ pub struct Orphans {
     is_back: bool,
     /// Some of the space has waited for another node, and may well be wanted. So the last to be freed brings a commit.
     is_overdue: bool,
+    /// The steps that have freed something, and until when another is to be expected.
+    steps: u64,
+    hope: Instant,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +82,11 @@ impl Orphans {
         self.jobs.take(&job)
     }
 
+    /// For [`Core::wait_for_freeing`].
+    pub fn steps(&self) -> u64 {
+        self.steps
+    }
+
     pub fn closed(&mut self, ino: Ino) {
         self.unconfirmed.remove(&ino);
     }
@@ -91,6 +102,7 @@ impl State {
     pub fn look_at_orphan(&mut self, ino: Ino) {
         if let Some(at_work @ false) = self.orphans.kept.get_mut(&ino) {
             *at_work = true;
+            self.orphans.hope = self.env.now() + PATIENCE;
             self.add_job(Job::Reap(ino));
         }
     }
@@ -110,6 +122,10 @@ impl State {
 
     pub fn sweep(&mut self, who: Incarnation) {
         self.add_job(Job::Sweep(who));
+    }
+
+    fn count_freeing(&mut self) {
+        (self.orphans.steps, self.orphans.hope) = (self.orphans.steps + 1, self.env.now() + PATIENCE);
     }
 
     fn add_job(&mut self, job: Job) {
@@ -167,6 +183,24 @@ async fn work(core: &Core, job: Job) {
 }
 
 impl Core {
+    /// For a call that lacked space after so many `steps`: a program that has deleted a file expects to have its space.
+    /// True once more has been freed and committed, and false if no more is coming.
+    pub async fn wait_for_freeing(&self, steps: u64) -> Result<bool> {
+        let until = self.with(|state| state.orphans.hope);
+        let look = |state: &mut State| match &state.orphans {
+            orphans if orphans.steps != steps => Some(true),
+            orphans if state.env.now() < until && orphans.kept.values().any(|at_work| *at_work) => None,
+            _ => Some(false),
+        };
+        loop {
+            match self.with(look) {
+                Some(true) => return self.sync().await.map(|()| true),
+                Some(false) => return Ok(false),
+                None => self.env.sleep(self.settings.heartbeat / 16).await,
+            }
+        }
+    }
+
     /// Makes sure that we hold the `Open` key of each file that is open here, and gives those files.
     pub async fn lock_open_files(&self) -> Result<Vec<Ino>> {
         let (fences, open) =
@@ -246,13 +280,15 @@ async fn reap(core: &Core, ino: Ino) -> Result<()> {
             } else {
                 Progress::Done
             };
-            match progress {
-                Progress::More | Progress::Trimmed(..) => {}
-                Progress::Later => {
-                    txn.afterwards(|state, ino| _ = state.orphans.kept.insert(ino, false), ino)
-                }
-                Progress::Done => txn.afterwards(|state, ino| _ = state.orphans.kept.remove(&ino), ino),
-            }
+            let sequel: Sequel = match progress {
+                Progress::More | Progress::Trimmed(..) => |state, _| state.count_freeing(),
+                Progress::Later => |state, ino| _ = state.orphans.kept.insert(ino, false),
+                Progress::Done => |state, ino| {
+                    state.orphans.kept.remove(&ino);
+                    state.count_freeing();
+                },
+            };
+            txn.afterwards(sequel, ino);
             Ok(progress)
         });
         match progress.await? {

@@ -349,10 +349,15 @@ impl Node {
     ) -> Result<()> {
         let end = end_of(offset, len)?;
         let needed = len.saturating_sub(self.stat(ino).await?.bytes_used);
-        if needed > self.core.with(|state| state.news.free_bytes / 2)
+        // Other programs may go on deleting for ever, and never free that much.
+        let until = self.core.env.now() + crate::orphans::PATIENCE;
+        while let (free, steps) = self.core.with(|state| (state.news.free_bytes, state.orphans.steps()))
+            && needed > free / 2
             && needed > self.usage().await?.free_bytes
         {
-            return Err(Error::NoSpace);
+            if self.core.env.now() > until || !self.core.wait_for_freeing(steps).await? {
+                return Err(Error::NoSpace);
+            }
         }
         self.change_data(ino, Effect::Adds, |txn, file| {
             if drop_privileges {

@@ -7,12 +7,12 @@ use shoal_format::item::Stamp;
 use shoal_format::key::range;
 use shoal_format::lock::{Intent, Mode};
 use shoal_format::tag::Change;
-use shoal_format::{Ino, Key, Kind, Tag};
+use shoal_format::{Ino, Key, Kind, Tag, pieces};
 
 use crate::Error;
 use crate::txn::{Step, Txn};
 
-/// Spilled attributes that one step of a deletion removes.
+/// The items of attributes that one step of a deletion removes.
 pub const DESTROY_STEP: usize = 32;
 
 pub struct File {
@@ -120,7 +120,10 @@ impl File {
                 {
                     txn.index(tag?, self.ino, Change::Removed);
                 }
-                self.spilled_names -= key.rest.len() as u32 + 1;
+                // Later pieces sort first, so none outlasts the names.
+                if pieces::as_later(&key).is_none() {
+                    self.spilled_names -= key.rest.len() as u32 + 1;
+                }
                 txn.delete(key)?;
             }
         }

@@ -8,6 +8,7 @@ use shoal_format::item::Entry;
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_LINKS, MAX_NAME};
 use shoal_format::lock::Intent;
+use shoal_format::pieces::TARGET_XATTR;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, Kind, Malformed};
 
@@ -276,8 +277,9 @@ impl Node {
 
     pub async fn read_link(&self, ino: Ino) -> Result<Vec<u8>> {
         let reading = self.core.transact(Effect::Reads, |txn| match File::load(txn, ino, Intent::Pass)? {
-            link if link.file_type == FileType::Symlink => Ok(link.inline.to_vec()),
-            _ => Err(Error::Invalid("not a symbolic link").into()),
+            link if link.file_type != FileType::Symlink => Err(Error::Invalid("not a symbolic link").into()),
+            link if link.inline.len() as u64 == link.size => Ok(link.inline.to_vec()),
+            link => Ok(link.xattr(txn, TARGET_XATTR)?.ok_or(Malformed("link: it has no target"))?),
         });
         reading.await
     }

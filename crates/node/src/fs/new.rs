@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use shoal_format::inode::{FileType, Inode};
 use shoal_format::limits::MAX_SYMLINK;
+use shoal_format::pieces::{PIECE_BYTES, TARGET_XATTR};
 
 use super::File;
 use super::attrs::SET_GID;
@@ -74,7 +75,12 @@ impl File {
         (file.uid, file.gid, file.rdev) = (new.owner.uid, new.owner.gid, new.rdev);
         (file.parent, file.name) = (parent.ino, name.into());
         file.nlink = if name.is_empty() { 0 } else { file.nlink };
-        (file.size, file.inline) = (new.target.len() as u64, new.target.into());
+        file.size = new.target.len() as u64;
+        if new.target.len() <= PIECE_BYTES {
+            file.inline = new.target.into();
+        } else {
+            file.put_xattr(txn, TARGET_XATTR, Some(new.target))?;
+        }
         if parent.mode & SET_GID != 0 {
             file.gid = parent.gid;
             file.mode |= if file.is_dir() { SET_GID } else { 0 };

@@ -1,16 +1,16 @@
 //! Extended attributes, and the tags among them.
 //!
-//! Small ones live in the inode, and the rest in items of their own. A tag's index entry is written
+//! Small ones live in the inode, and the rest in items of their own, a long one in [`pieces`]. A tag's index entry is written
 //! in the same transaction as the attribute, and only while the file has a name.
 //!
 //! A file may have megabytes of tags, and deleting must fit a small reserve. So one that has more than a step's worth keeps
 //! them in the index when it loses its last name, beside [`Tag::NAMELESS`], and they go as it is destroyed.
 
-use shoal_format::key::range;
 use shoal_format::limits::{MAX_NAME, MAX_XATTR_NAMES, MAX_XATTR_VALUE};
 use shoal_format::lock::Intent;
+use shoal_format::pieces::{self, PIECE_BYTES, TARGET_XATTR};
 use shoal_format::tag::{Change, NAMELESS_XATTR, XATTR_PREFIX};
-use shoal_format::{Ino, Key, KeyRange, Kind, Tag};
+use shoal_format::{Ino, Key, KeyRange, Tag};
 
 use super::access::is_acl;
 use super::file::DESTROY_STEP;
@@ -36,8 +36,27 @@ impl File {
         Ok(match self.xattrs.get(name) {
             Some(value) => Some(value.to_vec()),
             None if self.spilled_names == 0 => None,
-            None => txn.get(&Key::xattr(self.ino, name))?.map(|value| value.to_vec()),
+            None => self.spilled_xattr(txn, name)?,
         })
+    }
+
+    fn spilled_xattr(&self, txn: &Txn, name: &[u8]) -> Step<Option<Vec<u8>>> {
+        let Some(mut value) = txn.get(&Key::xattr(self.ino, name))?.map(|first| first.to_vec()) else {
+            return Ok(None);
+        };
+        if value.len() == PIECE_BYTES {
+            for key in self.later_pieces(txn, name)? {
+                let Some(piece) = txn.get(&key)? else { break };
+                value.extend_from_slice(&piece);
+            }
+        }
+        Ok(Some(value))
+    }
+
+    /// Their keys, once what is under them all is at hand. Key by key, each would cost a round trip.
+    fn later_pieces<'n>(&self, txn: &Txn, name: &'n [u8]) -> Step<impl Iterator<Item = Key> + use<'n>> {
+        txn.scan(&pieces::later_range(self.ino, name), usize::MAX)?;
+        Ok(pieces::later_keys(self.ino, name))
     }
 
     /// [`File::put_xattr`], but an ACL changes the mode too.
@@ -67,7 +86,14 @@ impl File {
         let (key, listed) = (Key::xattr(self.ino, name), name.len() as u32 + 1);
         if self.xattrs.get(name).is_some() {
             self.xattrs.remove(name);
-        } else if old.is_some() {
+        } else if let Some(old) = &old {
+            if old.len() > PIECE_BYTES {
+                for key in self.later_pieces(txn, name)? {
+                    if txn.get(&key)?.is_some() {
+                        txn.delete(key)?;
+                    }
+                }
+            }
             txn.delete(key.clone())?;
             self.spilled_names -= listed;
         }
@@ -75,7 +101,13 @@ impl File {
         if (self.xattrs.bytes() + name.len() + value.len()) as u64 <= txn.state.settings.inline_xattr_bytes {
             self.xattrs.insert(name, value);
         } else {
-            txn.put(key, value)?;
+            let (first, rest) = value.split_at(value.len().min(PIECE_BYTES));
+            txn.put(key, first)?;
+            if !rest.is_empty() {
+                for (key, piece) in self.later_pieces(txn, name)?.zip(rest.chunks(PIECE_BYTES)) {
+                    txn.put(key, piece)?;
+                }
+            }
             self.spilled_names += listed;
         }
         if self.xattrs.bytes() + self.spilled_names as usize > MAX_XATTR_NAMES {
@@ -143,11 +175,10 @@ impl Node {
     /// The values come with the names, and may be far more than the cache holds. So once they are many, the names that
     /// have been passed are kept from one run of the transaction to the next. The lock stays pinned in between.
     pub async fn list_xattrs(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
-        let (mut kept, mut left) = (Vec::new(), range::kind(ino, Kind::Xattr));
+        let (mut kept, mut left) = (Vec::new(), pieces::first_range(ino));
         let listing = self.core.transact(Effect::Reads, |txn| {
             let file = File::load(txn, ino, Intent::Pass)?;
-            let inline = file.xattrs.iter().filter(|(name, _)| *name != NAMELESS_XATTR);
-            let mut names = Vec::from_iter(inline.map(|(name, _)| name.to_vec()));
+            let mut names = Vec::from_iter(file.xattrs.iter().map(|(name, _)| name.to_vec()));
             let (mut keys, mut bytes) = (left.clone(), 0);
             if file.spilled_names == 0 {
                 return Ok(names);
@@ -172,6 +203,7 @@ impl Node {
             names.sort();
             names.dedup();
         }
+        names.retain(|name| ![NAMELESS_XATTR, TARGET_XATTR].contains(&&name[..]));
         Ok(names)
     }
 

@@ -16,6 +16,7 @@ use shoal_format::inode::{FileType, Head, Inode};
 use shoal_format::key::range;
 use shoal_format::limits::MAX_SEARCH_DEPTH;
 use shoal_format::lock::Trail;
+use shoal_format::pieces::{self, PIECE_BYTES};
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_format::wire::{Call, Matching, Reply, View};
 use shoal_format::{Filter, Ino, Key, KeyRange, Kind, Tag, TreeVersion};
@@ -440,7 +441,12 @@ impl<'a> Batch<'a> {
         let is_unjudged = |ino: &&Ino| self.inodes[ino].as_ref().is_some_and(|it| it.rights.is_none());
         let keys: Vec<_> = inos.iter().filter(is_unjudged).map(|ino| Key::xattr(*ino, ACCESS_ACL)).collect();
         for keys in keys.chunks(ACLS_AT_ONCE) {
-            for (ino, acl) in self.get(keys.to_vec(), dirs, Detail::Whole).await? {
+            for (ino, first) in self.get(keys.to_vec(), dirs, Detail::Whole).await? {
+                let mut acl = first.map(Vec::from);
+                if let Some(acl) = acl.as_mut().filter(|first| first.len() == PIECE_BYTES) {
+                    let later = self.get(pieces::later_keys(ino, ACCESS_ACL).collect(), dirs, Detail::Whole);
+                    acl.extend(later.await?.into_iter().filter_map(|(_, piece)| piece).flatten());
+                }
                 let known = self.inodes.get_mut(&ino).and_then(Option::as_mut).expect("it is loaded");
                 let inode = known.whole.take().expect("it is kept until it is judged");
                 known.rights = Some(Rights::of(self.sifter.caller, &inode, acl.as_deref()));

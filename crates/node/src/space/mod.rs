@@ -105,7 +105,7 @@ impl State {
             Some(spare) if !(self.purse.on_reserve && effect == Effect::Adds) => {
                 if spare < self.purse.log_low {
                     self.purse.log_low = 0;
-                    drop(self.ask_for_space(Wish::Grant(SpaceUse::Log, crumb)));
+                    drop(self.ask_for_space(Wish::Grant(SpaceUse::Log, crumb), false));
                 }
                 Ok(())
             }
@@ -140,12 +140,12 @@ impl State {
         };
         if spare < self.purse.data_low {
             self.purse.data_low = 0;
-            drop(self.ask_for_space(Wish::Grant(SpaceUse::Data, SECTOR)));
+            drop(self.ask_for_space(Wish::Grant(SpaceUse::Data, SECTOR), false));
         }
         Ok(())
     }
 
-    fn ask_for_space(&mut self, wish: Wish) -> crate::link::Answer {
+    fn ask_for_space(&mut self, wish: Wish, is_last_hope: bool) -> crate::link::Answer {
         // Grants double, so that a thousand nodes which write little don't hold gigabytes. One that
         // writes much gets enough to fill the next commit while this one is written.
         let bytes = self
@@ -159,7 +159,10 @@ impl State {
             Wish::Loan(bytes) => (SpaceUse::Data, bytes, SECTOR, true),
         };
         let heard = self.purse.heard[purpose as usize];
-        self.link.call(Call::Space(SpaceCall { purpose, heard, bytes, crumb, is_loan }), self.env.now())
+        self.link.call(
+            Call::Space(SpaceCall { purpose, heard, bytes, crumb, is_loan, is_last_hope }),
+            self.env.now(),
+        )
     }
 
     pub fn receive_space(&mut self, SpaceCall { purpose, heard, is_loan, .. }: SpaceCall, reply: &Reply) {
@@ -227,6 +230,21 @@ impl State {
 impl Core {
     /// Gets more space, after which the operation should run again.
     pub async fn get_space(&self, shortfall: Shortfall, effect: Effect) -> Result<()> {
+        let (steps, had_changes) =
+            self.with(|state| (state.orphans.steps(), !state.items.is_all_committed()));
+        match self.get_space_now(shortfall, effect).await {
+            // They have been committed by now, but perhaps only after the leader refused us.
+            Err(Error::NoSpace) if effect == Effect::Adds && had_changes => Ok(()),
+            Err(Error::NoSpace) if effect == Effect::Adds && self.wait_for_freeing(steps).await? => Ok(()),
+            Err(Error::NoSpace) => {
+                self.with(|state| state.meters.out_of_space += 1);
+                Err(Error::NoSpace)
+            }
+            got => got,
+        }
+    }
+
+    async fn get_space_now(&self, shortfall: Shortfall, effect: Effect) -> Result<()> {
         let (usual, from_reserve, is_for_others) = match shortfall {
             Shortfall::Data { bytes } => (Wish::Grant(SpaceUse::Data, SECTOR), Wish::Loan(bytes), false),
             Shortfall::Log { crumb, is_for_others } => {
@@ -234,7 +252,7 @@ impl Core {
             }
             Shortfall::Room => return self.get_room(effect).await,
         };
-        if self.ask(usual).await? {
+        if self.ask(usual, effect == Effect::Adds).await? {
             return Ok(());
         }
         // Committing gives back what the open set frees, and what it holds in hand.
@@ -242,17 +260,16 @@ impl Core {
             return self.sync().await;
         }
         for _ in 0..if matches!(effect, Effect::Deletes | Effect::Tidies) { RESERVE_TRIES } else { 0 } {
-            if self.ask(from_reserve).await? {
+            if self.ask(from_reserve, false).await? {
                 return Ok(());
             }
             self.env.sleep(self.settings.heartbeat).await;
         }
-        self.with(|state| state.meters.out_of_space += 1);
         Err(Error::NoSpace)
     }
 
     /// False if the volume is full.
-    async fn ask(&self, wish: Wish) -> Result<bool> {
+    async fn ask(&self, wish: Wish, is_last_hope: bool) -> Result<bool> {
         let purpose = if let Wish::Grant(purpose, _) = wish { purpose } else { SpaceUse::Data };
         let is_asking = |call: &Call| match call {
             Call::Space(asked) => asked.purpose == purpose,
@@ -265,7 +282,7 @@ impl Core {
                 return None;
             }
             // If another's request has been answered meanwhile, that may have been enough.
-            Some((!joined && state.life.is_some()).then(|| state.ask_for_space(wish)))
+            Some((!joined && state.life.is_some()).then(|| state.ask_for_space(wish, is_last_hope)))
         });
         let Some(answer) = asking.await? else { return Ok(true) };
         match answer.await {

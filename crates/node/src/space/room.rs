@@ -39,7 +39,6 @@ impl Core {
                 return Ok(());
             }
         }
-        self.with(|state| state.meters.out_of_space += 1);
         Err(Error::NoSpace)
     }
 }

@@ -60,6 +60,7 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             unchanged = (tags(), env.now());
         }
         let (is_wished, is_at_rest) = (wish.stands(), env.now() - unchanged.1 >= REST_DELAYS * delay);
+        let is_at_rest = is_at_rest || compactor.tools.allocator.is_awaited();
         let is_due = || {
             is_free(&compactor)
                 && (is_wished || is_at_rest && is_mostly_dead(&compactor) || would_make_room(&compactor))

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use shoal_format::catalog::{Body, Catalog, Segment, SortedFile};
-use shoal_format::record::Record;
+use shoal_format::record::{Record, Run};
 use shoal_format::state::State;
 use shoal_format::{CommitNo, codec};
 
@@ -32,6 +32,10 @@ pub struct Sizes {
     pub index: u64,
     /// Likewise of [`overlap_if_cut`].
     pub index_if_cut: u64,
+    /// The most leaves that deletions may yet free, from the runs and middle levels that delete more than they add.
+    pub thinned_leaves: u64,
+    /// About what a purge would free, if half the entries would cancel. Otherwise none, and none until a frozen index is rebuilt.
+    pub dead_tags: u64,
     pub checkpoint_areas: [u64; 2],
     pub volume: u64,
     pub free: u64,
@@ -50,12 +54,22 @@ pub fn overlap_if_cut<'a>(inputs: impl IntoIterator<Item = &'a Body>) -> u64 {
     inputs.into_iter().map(|body| overlap([body]).min(UNCUT_BYTES)).sum()
 }
 
+struct Weighed {
+    number: CommitNo,
+    /// Encoded.
+    bytes: u64,
+    /// How many more items it deletes than it adds.
+    deletions: u64,
+}
+
 #[derive(Default)]
 pub struct Scales {
-    /// The encoded size of each run that is yet to be merged, and of each that damage keeps.
-    runs: VecDeque<(CommitNo, u64)>,
-    kept: Vec<(CommitNo, u64)>,
+    /// Each run that is yet to be merged, and each that damage keeps.
+    runs: VecDeque<Weighed>,
+    kept: Vec<Weighed>,
+    /// The sums over the former.
     run_bytes: u64,
+    run_deletions: u64,
     /// Of the main tree's shards and the kept runs.
     main_bytes: u64,
     file_bytes: u64,
@@ -63,12 +77,17 @@ pub struct Scales {
     has_spared_leaves: bool,
     index: u64,
     index_if_cut: u64,
+    thinned_leaves: u64,
+    /// Of the files that aren't frozen, and the bytes of those removals.
+    entries: u64,
+    removals: u64,
+    removal_bytes: u64,
 }
 
 impl Scales {
     pub fn new(catalog: &Catalog) -> Self {
-        let runs = VecDeque::from_iter(catalog.all_runs().map(|(number, run)| (*number, codec::size(run))));
-        let mut scales = Self { run_bytes: runs.iter().map(|run| run.1).sum(), runs, ..Self::default() };
+        let mut scales = Self::default();
+        catalog.all_runs().for_each(|(number, run)| scales.add_run(*number, run));
         scales.weigh_main_tree(catalog);
         catalog.files.iter().for_each(|file| scales.add_file(file));
         scales
@@ -78,10 +97,7 @@ impl Scales {
     pub fn note(&mut self, record: &Record, catalog: &Catalog) {
         match record {
             Record::Committed { commit, .. } => {
-                if let Some(size) = commit.run.as_ref().map(codec::size) {
-                    self.runs.push_back((catalog.last_commit, size));
-                    self.run_bytes += size;
-                }
+                commit.run.as_ref().inspect(|run| self.add_run(catalog.last_commit, run));
                 catalog.files.back().filter(|_| commit.chunk.is_some()).inspect(|file| self.add_file(file));
             }
             Record::Merged { .. } => self.weigh_main_tree(catalog),
@@ -90,22 +106,33 @@ impl Scales {
             | Record::IndexFrozen { .. }
             | Record::Reindexed { .. } => {
                 (self.file_bytes, self.index, self.index_if_cut) = (0, 0, 0);
+                (self.entries, self.removals, self.removal_bytes) = (0, 0, 0);
                 catalog.files.iter().for_each(|file| self.add_file(file));
             }
             _ => {}
         }
     }
 
+    fn add_run(&mut self, number: CommitNo, run: &Run) {
+        let (bytes, deletions) = (codec::size(run), run.ledger().count.min(0).unsigned_abs());
+        self.runs.push_back(Weighed { number, bytes, deletions });
+        self.run_bytes += bytes;
+        self.run_deletions = self.run_deletions.wrapping_add(deletions);
+    }
+
     fn weigh_main_tree(&mut self, catalog: &Catalog) {
         for passed in self.runs.drain(..self.runs.len() - catalog.runs.len()) {
-            self.run_bytes -= passed.1;
+            self.run_bytes -= passed.bytes;
+            self.run_deletions = self.run_deletions.wrapping_sub(passed.deletions);
             self.kept.push(passed);
         }
-        self.kept.retain(|(number, _)| catalog.kept.binary_search_by_key(number, |run| run.0).is_ok());
-        self.main_bytes = codec::size(&catalog.main) + self.kept.iter().map(|run| run.1).sum::<u64>();
+        self.kept.retain(|kept| catalog.kept.binary_search_by_key(&kept.number, |run| run.0).is_ok());
+        self.main_bytes = codec::size(&catalog.main) + self.kept.iter().map(|run| run.bytes).sum::<u64>();
         let middles = || catalog.main.shards.iter().filter_map(|shard| shard.middle);
         self.middle = middles().map(|middle| middle.bytes).max().unwrap_or(0);
         self.has_spared_leaves = middles().any(|middle| middle.leaves > 0);
+        self.thinned_leaves =
+            middles().filter(|middle| middle.owed.count < 0).map(|middle| middle.leaves).sum();
     }
 
     fn add_file(&mut self, file: &SortedFile) {
@@ -118,6 +145,10 @@ impl Scales {
         if file.tier != SortedFile::FROZEN {
             self.index += overlap(file.bodies());
             self.index_if_cut += overlap_if_cut(file.bodies());
+            for Segment { space, entries, removals, .. } in file.segments() {
+                (self.entries, self.removals) = (self.entries + entries, self.removals + removals);
+                self.removal_bytes += space.bytes() / entries.max(&1) * removals;
+            }
         }
     }
 
@@ -134,6 +165,7 @@ impl Scales {
             + MEMBER_BYTES * members
             + AWAY_BYTES * away.len() as u64
             + WARDEN_BYTES * wardens.len() as u64;
+        let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);
         Sizes {
             state: of_accounts + self.run_bytes + self.main_bytes + self.file_bytes,
             runs: self.run_bytes,
@@ -141,6 +173,12 @@ impl Scales {
             middle: self.middle,
             index: self.index,
             index_if_cut: self.index_if_cut,
+            thinned_leaves: self.thinned_leaves.saturating_add(self.run_deletions),
+            dead_tags: if 4 * self.removals >= self.entries && !is_frozen {
+                2 * self.removal_bytes
+            } else {
+                0
+            },
             checkpoint_areas: [one.bytes(), other.bytes()],
             volume: accounts.extent.bytes(),
             free: accounts.free_bytes(),

@@ -194,7 +194,8 @@ impl Scheduler {
         let Some(middle) = shard.middle.filter(|middle| middle.leaves > 0 && !self.has_errand(shard)) else {
             return false;
         };
-        let is_at_rest = now - track.fed >= self.merger.tools.settings.merge_delay;
+        let is_at_rest = now - track.fed >= self.merger.tools.settings.merge_delay
+            || middle.owed.count < 0 && self.merger.tools.allocator.is_awaited();
         space.is_outgrown_by(middle)
             || track.oldest.is_none()
                 && (space.holds_deleting_up() || is_at_rest && space.may_gain_by(middle))

@@ -18,7 +18,7 @@ use super::{Allocator, Loan, Need};
 const GRANT_EXTENTS: usize = 256;
 /// Enough for a commit that deletes a few ordinary files.
 const LEAST_FOR_DELETING: u64 = 8 * SECTOR;
-/// How long a grant waits for the space that merges and compactions have borrowed.
+/// How long a grant waits for the space that merges and compactions have borrowed, or are about to free.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK: Duration = Duration::from_millis(50);
 
@@ -47,7 +47,7 @@ async fn unheard(allocator: &Allocator, to: Incarnation, call: SpaceCall) -> Opt
 }
 
 async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall) -> Result<Reply, Refusal> {
-    let SpaceCall { purpose, heard, bytes, crumb, is_loan } = call;
+    let SpaceCall { purpose, heard, bytes, crumb, is_loan, is_last_hope } = call;
     let is_deleting = match purpose {
         SpaceUse::Data => is_loan,
         SpaceUse::Log => false,
@@ -76,7 +76,10 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
         };
         drop(loan);
         // Waiting doesn't join fragments up.
-        if !is_worth_waiting(allocator, is_deleting, began) || is_within_budget && least > SECTOR {
+        let is_reclaiming = is_last_hope && allocator.hurry_reclaiming();
+        if !is_worth_waiting(allocator, is_deleting, is_reclaiming, began)
+            || is_within_budget && least > SECTOR
+        {
             env.mark(Mark::VolumeFull);
             return Ok(Reply::Full);
         }
@@ -125,7 +128,8 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
     while let room = allocator.budget().room()
         && (if is_deleting { room.deleting } else { room.adding }) == 0
     {
-        if !is_worth_waiting(allocator, is_deleting, began) {
+        let is_reclaiming = !is_deleting && allocator.hurry_reclaiming();
+        if !is_worth_waiting(allocator, is_deleting, is_reclaiming, began) {
             return allocator.env.mark(Mark::VolumeFull);
         }
         allocator.env.sleep(LOOK).await;
@@ -134,7 +138,7 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
 
 /// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
 /// A deletion waits for as long as any work is being done, since it has no other way out. That work is no longer held.
-fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, since: Instant) -> bool {
+fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, is_reclaiming: bool, since: Instant) -> bool {
     if is_deleting {
         allocator.press();
     }
@@ -142,7 +146,8 @@ fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, since: Instant) ->
         accounts.members.values().filter(|member| member.is_helper).map(|member| member.grant.bytes()).sum()
     });
     is_deleting && allocator.is_at_work()
-        || allocator.budget().is_room_coming(lent) && allocator.env.now() < since + PATIENCE
+        || (is_reclaiming || allocator.budget().is_room_coming(lent))
+            && allocator.env.now() < since + PATIENCE
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.

@@ -82,6 +82,8 @@ struct State {
     compacted: Instant,
     /// Until when holds give way, because a deletion has lacked space.
     pressed_until: Instant,
+    /// Until when a call that adds counts as waiting for the space of what was deleted.
+    awaited_until: Instant,
 }
 
 impl Allocator {
@@ -108,6 +110,7 @@ impl Allocator {
             merged: now,
             compacted: now,
             pressed_until: now,
+            awaited_until: now,
         };
         Self {
             env: env.clone(),
@@ -133,6 +136,24 @@ impl Allocator {
     /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.
     pub fn holds_back(&self, work: Work) -> bool {
         self.holds.holds(work) && self.env.now() >= self.state.lock().pressed_until
+    }
+
+    /// Whether to reclaim the space of deleted items and tags now, and not once they are at rest.
+    pub fn is_awaited(&self) -> bool {
+        self.env.now() < self.state.lock().awaited_until
+    }
+
+    /// A call that adds lacks space. True if deleted items and tags may still take much of it, whose end is then hurried.
+    fn hurry_reclaiming(&self) -> bool {
+        let sizes = self.journal.sizes();
+        let unless_held = |work, bytes| if self.holds_back(work) { 0 } else { bytes };
+        let leaves = sizes.thinned_leaves.saturating_mul(self.page_bytes.max(SECTOR)).min(sizes.volume);
+        let bytes = unless_held(Work::Merging, leaves) + unless_held(Work::Compacting, sizes.dead_tags);
+        let is_much = bytes > reserve_of(sizes.volume) / 8;
+        if is_much {
+            self.state.lock().awaited_until = self.env.now() + LULL;
+        }
+        is_much
     }
 
     /// A deletion lacks space.

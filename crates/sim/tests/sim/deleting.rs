@@ -150,3 +150,120 @@ fn a_hold_gives_way_to_deletions_that_lack_space_and_to_nothing_else() {
         [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
     });
 }
+
+/// It is open on another node for a moment longer, so it is freed in the background.
+#[test]
+fn a_call_that_lacks_space_waits_for_a_file_that_its_node_has_just_deleted() {
+    for (allocates, is_closed) in [(false, true), (true, true), (false, false)] {
+        play(0..2, usual(), async |cluster, [first]| {
+            let file = first.create(Ino::ROOT, "file", FileType::Regular).await.unwrap();
+            fill_up(cluster, &first).await;
+            let ballast = first.node.lookup(Ino::ROOT, b"ballast").await.unwrap().ino;
+            first.call(Op::Open(ballast)).await.unwrap();
+            drained(cluster).await;
+            let node = cluster.join(1).await.unwrap();
+            node.call(Op::Unlink(in_root("ballast"))).await.unwrap();
+            node.sync().await.unwrap();
+            let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
+            let write = async || {
+                for index in 0..32 {
+                    node.write(file, index << 18, piece.clone()).await?;
+                }
+                Ok(())
+            };
+            if is_closed {
+                let closing = async {
+                    cluster.world.sleep(SECOND / 2).await;
+                    first.close(ballast)
+                };
+                let call = async {
+                    if allocates {
+                        node.node.allocate(file, 0, 8 * MIB, false, false).await
+                    } else {
+                        write().await
+                    }
+                };
+                assert_eq!(futures::join!(call, closing).0, Ok(()));
+            } else {
+                cluster.judge.model.lock().may_be_full = true;
+                assert_eq!(cluster.promptly("refusing", write()).await, Err(Error::NoSpace));
+                first.close(ballast);
+            }
+        });
+    }
+}
+
+#[test]
+fn searches_and_counts_that_race_the_end_of_files_with_many_tags_find_none_of_them() {
+    play(0..3, small(), async |cluster, [maker, deleter, reader]| {
+        let mut random = cluster.world.random();
+        tagged_file(&maker, "other").await;
+        let mut files = Vec::new();
+        for index in 0..6 {
+            files.push(tagged_file(&maker, &format!("many{index}")).await);
+            for key in 0..rand::RngExt::random_range(&mut random, 30..200) {
+                maker.tag(files[index], &format!("k{key}"), &"v".repeat(100)).await.unwrap();
+            }
+            maker.call(Op::Open(files[index])).await.unwrap();
+        }
+        maker.sync().await.unwrap();
+        for index in 0..files.len() {
+            deleter.call(Op::Unlink(in_root(&format!("many{index}")))).await.unwrap();
+        }
+        deleter.sync().await.unwrap();
+        let is_over = std::cell::Cell::new(false);
+        let ending = async {
+            for (index, file) in files.iter().enumerate() {
+                maker.tag(*file, "late", "x").await.unwrap();
+                maker.close(*file);
+                for _ in 0..20 {
+                    cluster.world.sleep(SECOND / 500).await;
+                    deleter.sync().await.unwrap();
+                }
+                if index == 3 {
+                    restart(cluster, cluster.leader().await.machine);
+                }
+            }
+            cluster.until("they are gone", |status| status.inodes == 2).await;
+            is_over.set(true);
+        };
+        let looks = [&maker, &deleter, &reader].map(async |node| {
+            while !is_over.get() {
+                assert_eq!(counted(node).await, ([1; 2], vec![(b"a".to_vec(), 1)]));
+                for filter in ["a=x and not k1=*", "not k1=*", "a=x or k0=*", "a=x and not late=x"] {
+                    let query = Query { paths: false, ..Query::new(Filter::parse(filter).unwrap()) };
+                    let hits = node.begin_search(query).finish().await.unwrap();
+                    assert!(hits.iter().all(|hit| !files.contains(&hit.ino)), "{filter} found {hits:?}");
+                }
+                cluster.world.sleep(SECOND / 200).await;
+            }
+        });
+        futures::join!(ending, futures::future::join_all(looks));
+    });
+}
+
+/// As a rule their leaves and entries are reclaimed only once they have been at rest for seconds.
+#[test]
+fn a_write_that_lacks_space_waits_for_that_of_deleted_tags() {
+    play(0..1, usual(), async |cluster, [node]| {
+        let mut random = cluster.world.random();
+        for index in 0..900 {
+            let file = node.create(Ino::ROOT, &index.to_string(), FileType::Regular).await.unwrap();
+            for key in 0..8 {
+                node.tag(file, &format!("k{key}"), &letters(&mut random, 1000)).await.unwrap();
+            }
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        fill_up(cluster, &node).await;
+        for index in 0..900 {
+            node.call(Op::Unlink(in_root(&index.to_string()))).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        let piece = Blob::noise(&mut random, 1 << 18);
+        let at_once = fill(&node, "at once", &piece).await;
+        cluster.world.sleep(60 * SECOND).await;
+        let later = fill(&node, "later", &piece).await;
+        assert!(later < 3 * MIB, "{at_once} bytes fitted at once, and {later} more later");
+    });
+}

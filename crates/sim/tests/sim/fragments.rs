@@ -109,3 +109,40 @@ fn many_nodes_write_files_of_all_kinds_into_single_sectors() {
         drained(cluster).await;
     });
 }
+
+/// Kept whole, each would take one of the reserve's large extents when it was merged, until none was left to merge with.
+#[test]
+fn long_attributes_and_links_are_kept_in_single_sectors() {
+    play(0..1, usual(64 << 20), async |cluster, [node, other]| {
+        leave_single_sectors(cluster, &node).await;
+        let mut random = cluster.world.random();
+        for number in 0..100 {
+            let ino = tagged_file(&node, &number.to_string()).await;
+            for bytes in [2048, 65536, 4097, 4096, 2049, 65536] {
+                let (name, value) = (String::from("user.long"), Blob::noise(&mut random, bytes));
+                let existing = shoal_node::Existing::Either;
+                node.call(Op::SetXattr { ino, name: name.clone(), value, existing }).await.unwrap();
+                other.call(Op::GetXattr { ino, name }).await.unwrap();
+            }
+            other.call(Op::ListXattrs(ino)).await.unwrap();
+        }
+        // The model knows only short targets, so it must not see these.
+        let target = filling::letters(&mut random, 4095).into_bytes();
+        let names = || (0..500).map(|number| format!("link{number}").into_bytes());
+        for name in names() {
+            node.node.create(Ino::ROOT, &name, shoal_node::New::symlink(&target)).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        for name in names() {
+            let link = other.node.lookup(Ino::ROOT, &name).await.unwrap();
+            assert_eq!((link.size, &other.node.read_link(link.ino).await.unwrap()), (4095, &target));
+            assert!(other.node.list_xattrs(link.ino).await.unwrap().is_empty());
+            other.node.unlink(Ino::ROOT, &name).await.unwrap();
+        }
+        for number in 0..50 {
+            other.call(Op::Unlink((Ino::ROOT, number.to_string()))).await.unwrap();
+        }
+        other.sync().await.unwrap();
+    });
+}
