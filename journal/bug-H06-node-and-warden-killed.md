@@ -9,7 +9,7 @@ If it is killed too, as with a whole cgroup, `shoal mount` finds in `/proc` that
 Notifying through a cloned descriptor was considered, but requests that haven't been read end only with the last descriptor.
 
 An ordinary user can abort a connection only if `/sys/fs/fuse/connections` is mounted, as it is under systemd. Without that, the warden sends `NOTIFY_RESEND` and fails every request
-that it then reads, until the dead node's threads and its own have ended (`fuse/last_requests.rs`). Its exit then ends the connection. That needs Linux 6.9, and the warden alive.
+that it then reads, until the dead node's threads and its own have ended (`fuse/last_requests.rs`). Its exit then ends the connection. That needs Linux 6.9. If the warden is killed too, the sentinel starts another that does the same.
 
 **What is left.** If all three are killed, calls hang until the next `shoal mount` or `umount -f`: the trial `killed-node-with-no-guard`, which is expected to fail.
 These ways were weighed by reading the kernel:
@@ -22,7 +22,7 @@ One more way was built as a small program, and failed. A thread submits three re
 if the thread has been killed, and otherwise empties the third; and a write to the abort file. It rightly did nothing when stopped and resumed. But when killed it aborted nothing either.
 From reading the kernel, `io_uring` leaves every buffered write of such a file to a worker, which dies with the process. Linux AIO can't write that file at all.
 
-**Tests.** The trials `kill-node-and-warden`, `kill-node-and-all-its-guards` and `killed-users-node`.
+**Tests.** The trials `kill-node-and-warden`, `kill-node-and-all-its-guards`, `killed-users-node` and `killed-users-node-and-warden`.
 
 **Cost.** One more process and one more thread for each mount.
 

@@ -21,7 +21,9 @@ That was tried on Linux 7.3 alone, and is no promise of the kernel's. If a step 
 The bell is kept open, since the kernel would complain of a dirty inode that nobody holds.
 
 **What is left.** From reading the kernel: since Linux 7, the machine-wide `sync` only wakes FUSE's flusher, and waits for nothing of such a mount. No daemon can hold it. The stores are saved a moment later.
-The bell is opened through a directory of the mount. After `umount -l` no process may have one, and the mount then only warns: the trial `syncfs-after-lazy-unmount`, which is expected to fail.
+The bell is opened through a directory of the mount, and after `umount -l` no process may have one. Root's node then opens it by its number, beside any file that some process has: the trial `syncfs-after-lazy-unmount`, which failed before.
+A user may not open by number, and that mount only warns: the trial `users-syncfs-after-lazy-unmount`, which is expected to fail. The node hears neither of `mmap` nor of the detaching in time.
+It could keep the bell from each `open` with `O_RDWR`, but would hear of the last `close` only afterwards, and a `fusermount -u` just behind that would fail. That is not built.
 If a directory's lock in the kernel keeps the node from the bell for three leases, pages are given out meanwhile without it.
 
 **Tests.** The trials `syncfs-unheard`, `umount-without-loop`, `syncfs-after-unmapping`, `unmapping-behind-a-drop`, `syncfs-of-a-mapping` and `syncfs-of-many-mappings`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
@@ -39,3 +41,4 @@ So it hides no loss. It also read every request for a change that is answered be
 
 **An independent check** of the bell ended 130 nodes, a user's and root's without loop devices, while three programs mapped, stored, called `syncfs`, unmapped and renamed.
 Each was killed, paused and then killed, killed with its warden, or asked to stop. Each ended within 2 s and could be restarted, and the kernel gave no warning. The machine-wide `sync` and older kernels weren't tried.
+A second one read the bell's code, and found no way for it to lose or change a byte. A step that fails only leaves the mount as it was without a bell.

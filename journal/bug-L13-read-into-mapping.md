@@ -9,28 +9,36 @@ Another node's access did the same, and so did any `open` of the file.
 
 Never dropping pages that may be pinned was ruled out by reasoning. No daemon can tell which are, so that would be all pages of all writable mappings, and the bounds would have to refuse faults instead. Holding drops back for reads can't work either: a page is pinned before we hear of the read.
 
-**Reads from elsewhere.** We hear nothing of a read from *another* file system or mount. But pinning makes a page dirty, so it is written back before it can go, and is frozen until we answer.
-At each write-back the node looks in `/proc` for threads that are in a direct read into those pages, reads the same bytes through their descriptor, and writes those (`fuse/fillers.rs`).
-The peeker does that reading, since the source may be a user's own FUSE server. If it takes more than a lease, the write-back fails, and so does a sync of that file.
+**Reads from elsewhere.** We hear nothing of a read from *another* file system or mount, but `/proc` shows it. Before a drop the node looks there, and puts the drop off while such a thread may have pages pinned (`fuse/fillers.rs`).
+The thread may be faulting in its next page, so its faults pass the recall and the bounds meanwhile. It gets no page ahead of need, so its next call begins with a fault. That one is held back, and there it waits with no pin while the pages go.
+A drop can outlast its purpose, asleep at a page that is being read, and then took the next call's pages. So it now keeps within those that were there as it began.
+The flusher can clean a pinned page, and a block device leaves it to a worker to make that dirty again. So before a drop the node makes the last reads' pages dirty itself, changing no byte.
 
-Waiting for the read instead would deadlock, since it may be faulting in its next page. Keeping the old pages by `NOTIFY_RETRIEVE` would take `splice` for all requests, and nothing says when a pin has ended. Neither was built.
+A drop waits for a lease at most. The warden's and the kernel's own, as at each `mmap`, can't wait at all. But pinning makes a page dirty, so it is written back before it goes.
+The node looks again then, and fails the write-back if such a read is under way and the page has been unmapped. So the file's sync fails.
 
-| Pages lost, in one run each on a busy machine | From ext4: before | After | From another mount: before | After |
+**A first fix was undone.** At each write-back it read the same bytes from the thread's source, and wrote those. It lost 6 of 8,192 pages where 3,866 were lost without it, but could write bytes that the program never read
+([L33](bug-L33-bytes-that-were-never-read.md), [L35](bug-L35-a-second-read-of-the-source.md)).
+
+| Pages lost silently while another node reads every 2 ms, in one run each on a busy machine | From ext4: first fix | Now | From another mount: first fix | Now |
 |---|---|---|---|---|
-| A lone program, reads of 1 MiB, of 12,288 | 256 | 0 | 123 | 0 |
-| Another node reads every 2 ms, reads of 1 MiB, of 8,192 | 3,866 | 6 | 3,248 | 0 |
-| The same, reads of 4 KiB, of 2,048 | 56 | 11 | 4 | 0 |
+| Reads of 4 KiB, of 2,048 | 2 | 0 | 0 | 0 |
+| Reads of 1 MiB, of 8,192 | 8 | 0 | 0 | 0 |
+| Reads of 64 KiB with 3 ms of computing between, of 2,048 | 2 | 0 | 1 | 0 |
 
-**What is left.** A read from a block device doesn't wait for the frozen page. If its bytes land after the kernel has copied the write-back, and its call ends before our look, they are lost: the trial `direct-read-beside-a-recall`, which is expected to fail.
-So are those of a read that the node can't see: by AIO or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
-A process with very many threads isn't searched at every write-back, a look gives up if it waits for the caller's own `mmap`, and as a lease closes it comes after the answer.
-Another FUSE file system counts as a source only with `O_DIRECT`.
+**What is left.** A read that begins after the look, on pages that are still there, and ends before the write-back's look, is lost silently. The trial `direct-read-beside-a-recall` aims at that, and may fail.
+So is one that the node can't see: by AIO (the trial `direct-read-by-aio`, which is expected to fail) or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
+A process with very many threads isn't searched every time, and a look gives up if it waits for the caller's own `mmap`. Another FUSE file system counts as a source only with `O_DIRECT`.
+A program that keeps reading into pages that it already has never faults, and one whose buffers share pages never does at a first page. By reading, each can hold a drop up for a lease, and its sync then fails.
 
-**Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere` and `direct-read-into-own-mapping`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
+**Not tried.** The node could keep each dirty page that it drops, by splicing it into a pipe from a cached handle of its own, and later write what has changed in it. That needs no `/proc`, and so would cover AIO.
+But nothing says when a pin has ended, and other nodes would miss those bytes meanwhile. `NOTIFY_RETRIEVE` gives only a copy, and `fuser` discards it.
+
+**Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere`, `direct-read-into-own-mapping` and `direct-read-outlasts-a-lease`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
 
 **Cost.** While any file on a mount has pages of a writable mapping, as with SQLite in WAL mode, every `read` there takes three looks into `/proc`, on another thread. On a very busy machine, in three alternate runs, the median cached read of 4 KiB went from 12 to 22 µs to 63 to 173 µs.
 
-Each write-back takes a look into `/proc`, and a page that is being filled is read twice. The second case above went from 2 s to 28.
+Each write-back, drop and fault of a file that is open with `O_RDWR` takes a look into `/proc`. A direct read into its mapping faults in its pages one at a time.
 
 An independent check ran unaligned `readv` and `preadv` of 3 MiB into a mapping, from another file and from the same one, while another node read it, on root's and on a user's mount. None of 108 was lost, against 56 of 87 before the fix.
 
@@ -38,5 +46,3 @@ An independent check ran unaligned `readv` and `preadv` of 3 MiB into a mapping,
 a recall of 32 MiB took 9.6 s, against 0.08 before the fix. Such a thread is now forgotten after 64 looks, and that recall took 0.16 s. It has no test, which would have to go by the clock.
 
 A read from the mapped file itself, through a second mount on the same machine, waits for a lease and is lost. Its sync then fails, where before the loss was silent.
-By reading, the second read can bring other bytes than the program's own: if the source grows past a short read, if a block device is overwritten just after the call, or if the descriptor of a file is replaced during it.
-All that needs a race within a program that reads directly into a mapping, and such a program lost far more without the fix. So it stays.

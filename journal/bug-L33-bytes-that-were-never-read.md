@@ -11,7 +11,7 @@ So a user could have had root read a file of `/proc` that shows more to root, in
 **Fix.** A thread counts only while it runs or waits as storage makes it wait (`is_elsewhere` in `fuse/direct_reads.rs`). One that is stopped, frozen or throttled doesn't, nor one that waits for a pipe or for another's turn at the position.
 The file that the peeker holds must itself be storage, be read directly, and be on the mount that was seen.
 
-**What is left** is part of [L13](bug-L13-read-into-mapping.md): the node reads the source a second time, and can't know that the program got the same.
+**That wasn't enough.** The node couldn't know that the program got the same bytes as its own second read, which has since been undone ([L35](bug-L35-a-second-read-of-the-source.md)).
 
 **Test.** The trial `direct-read-that-is-none`. All 256 pages were wrong in each of its four cases. The hole, the freezer, throttling and a shared position have no test.
 

@@ -42,14 +42,18 @@ It doesn't spread them while there is a stand-in. The trials are `notice-outlast
 **Mended: an unseen setter through a lapse.** A warden withholds its word while a setter from outside its process namespace is listed, and the node strikes each off as it sees its mark, every 5 ms. That needs root.
 A `chmod` that is long done holds nobody up. But a node that is paused amid such calls is waited for: beside a loop of `ftruncate`, an append took 59.8 s, against 4.0. The trial is `unseen-setter-through-a-lapse`.
 
+**Mended: a warden that is killed.** The leader took the end of a warden's connection for a sign that all was dropped. A warden now says so before it ends of its own accord.
+Otherwise its node lingers while its own connection is acknowledged, and for half a lease more. A new leader has no such connection, so a failover still ends that wait, which is known only from reading.
+If the node is killed too, as by `pkill -9 shoal`, the sentinel starts a last warden, which drops the pages of all open files and makes them endless before the abort. Nobody asks that one for its word: it has the rest of the lease.
+The trials are `stopped-with-no-warden` and `mapping-with-no-warden`, which failed before.
+
 **Not mended.** Each has a trial that is expected to fail.
 
 | Trial | Why |
 |---|---|
 | `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other. We built that too: the trial was then right, but a write to a file that a machine without power had mapped took 60.0 s, against 3.9 now and 4.1 before. The documents promise a lease, and the page still goes stale after those 60 s |
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
-| `mapping-with-no-warden` | Only a holder of the mount's connection can drop its pages, and none is left. They stay for as long as the program likes, so no wait would do |
-| `stopped-with-no-warden` | The stopped node still holds the connection, but the leader takes the warden's end for a sign that all is dropped. It could wait while the node's own machine answers. That is not built |
+| `mapping-with-no-guard` | Only a holder of the mount's connection can drop its pages, and none is left. However many we add, one signal to their cgroup kills them all. The pages stay for as long as the program likes, so no wait would do |
 | `unseen-setter-on-a-dead-mount` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. After the abort no size can be given, and until then every call hangs |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
@@ -81,6 +85,6 @@ A follower with a setter that it can't see did not hold a failover up (5.3). Two
 - Any user could listen on the port of a killed node's warden, and pass for a stopped one: 59.8 s. The leader no longer dials a warden that has closed its connection. One that it didn't see go, as in a failover, can still be posed as.
 - Strangers' handshakes ran at the node's real-time priority, above that of the sweep. They now have an ordinary one.
 
-The mends for a notice that outlasts the leader's table and for an unseen setter came from this check, and have had none of their own.
+The mends for a notice that outlasts the leader's table and for an unseen setter came from this check. A later one read them and ran their trials, and found no fault.
 
 **Only read:** the systemd units, which keep nobody from the port, and the sweep's test of what a drop waits for.

@@ -34,6 +34,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
 - An append to a file that another node has open for reading takes a commit (W24). So does one to a file that is open only for appending on a user's mount, or outside a node's process namespace (W20). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
+- A fault or a drop of a file that is open with `O_RDWR` takes a look into `/proc`. A direct read into its mapping faults in one page at a time, and can keep other nodes from the file for a lease, after which the file's sync fails (L13, L35).
 
 ## Formats and protocols
 
@@ -57,6 +58,7 @@ What waits longer:
 - Renaming or removing a directory that another node may have seen waits for all nodes. The library's writes to a file that has been executable, a truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
 - A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). After a failover or a move of the locks, nobody is granted any lock for that long. Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
+- A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. A warden has one more message (W23).
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.

@@ -111,6 +111,9 @@ enum Command {
     /// Started by `mount`
     #[command(hide = true)]
     Peeker,
+    /// Started by a warden's sentinel
+    #[command(hide = true)]
+    LastWarden,
     /// Run a benchmark
     #[command(subcommand)]
     Bench(shoal_bench::Bench),
@@ -143,6 +146,7 @@ impl Command {
             Command::Manuals(manuals) => manuals.run(),
             Command::Fstab(helper) => helper.run(),
             Command::Warden { keys } => Ok(shoal_fuse::run_warden(keys.as_deref())?),
+            Command::LastWarden => Ok(shoal_fuse::run_last_warden()?),
             Command::Peeker => Ok(shoal_fuse::run_peeker()?),
             Command::Bench(bench) => bench.run(),
         }

@@ -21,4 +21,6 @@ pub enum FromWarden {
     Listens(Option<SocketAddr>),
     /// Since that question arrived, the kernel has been seen to have no page, ACL or end of a file that could go stale.
     Cleared(u64),
+    /// The end of this connection will mean that the kernel has nothing left, and not that the warden was killed.
+    Leaving,
 }

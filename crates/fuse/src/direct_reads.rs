@@ -1,133 +1,119 @@
-//! Another thread's direct read from some other file system, as `/proc` shows it, and the bytes that it will bring.
+//! Another thread's direct read from some other file system, as `/proc` shows it, and the pages that it may have pinned.
 //!
-//! All of this blocks.
+//! It is only a guess, so no byte may be changed on the strength of it. All of this blocks.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use shoal_format::Ino;
 
-use crate::borrowed::{Borrowed, is_storage};
-use crate::{callers, mount_table};
+use crate::{callers, mount_table, peeker};
 
-/// The most that one call reads.
-const MOST_READ: u64 = 0x7fff_f000;
 /// For a thread to get a processor. Its call shows only while it sleeps.
 pub const PATIENCE: Duration = Duration::from_millis(500);
+/// In an entry of `pagemap`.
+const IS_PRESENT: u64 = 1 << 63;
 
-/// Where a write-back begins.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct Mapped {
     pub device: (u32, u32),
     pub ino: Ino,
-    pub offset: u64,
 }
 
-#[derive(PartialEq)]
+/// One into shared mappings of a file.
+#[derive(Clone, PartialEq)]
 pub struct DirectRead {
-    thread: u32,
-    call: (i64, [u64; 6]),
-    /// The descriptor's position, flags and file. The position moves only once the whole call is over.
-    about: String,
+    pub thread: u32,
+    /// The address of its first byte.
+    first: u64,
+    parts: Vec<Part>,
 }
 
-/// What it will put into one write-back.
-pub struct Fill<'a> {
-    read: &'a DirectRead,
-    source: Borrowed,
-    /// Each is a part of the write-back, and its offset in the source.
-    parts: Vec<(Range<usize>, u64)>,
-}
+/// Bytes of the file, and the address of the first.
+type Part = (Range<u64>, u64);
 
 impl DirectRead {
-    /// `None` unless the thread is seen to be in one. Those from our own `device` are for `pinned`.
-    pub fn of(thread: u32, device: (u32, u32), patience: Duration) -> Option<Self> {
-        let read = Self::any_of(thread, patience)?;
-        let path = format!("/proc/{thread}/fd/{}", read.descriptor());
-        let source = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
-        let is_apart = (source.stx_dev_major, source.stx_dev_minor) != device;
-        let is_direct = || read.is_direct(read.field("mnt_id:", 10)?, read.field("flags:", 8)?);
-        (is_storage(&source) && is_apart && is_direct()?).then_some(read)
-    }
-
-    fn any_of(thread: u32, patience: Duration) -> Option<Self> {
-        let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
-        let call @ (_, [fd, ..]) =
-            callers::own_call_within(thread, patience).filter(|it| reads.contains(&it.0))?;
-        let about = callers::read(thread, &format!("fdinfo/{}", fd as u32)).ok()?;
-        (!is_elsewhere(thread)?).then_some(Self { thread, call, about })
-    }
-
-    fn descriptor(&self) -> i32 {
-        self.call.1[0] as i32
-    }
-
-    fn field(&self, name: &str, radix: u32) -> Option<u64> {
-        u64::from_str_radix(self.about.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
-    }
-
-    fn is_direct(&self, mount: u64, flags: u64) -> Option<bool> {
-        let has_flag = flags & libc::O_DIRECT as u64 != 0;
-        Some(has_flag || mount_table::read(self.thread).ok()?.iter().any(|it| it.id == mount && it.is_shoal))
-    }
-
-    fn goes_on(&self) -> bool {
-        Self::any_of(self.thread, PATIENCE).as_ref() == Some(self)
-    }
-
-    /// Its buffers, each an address and a length, and where it begins in the source.
-    fn buffers(&self) -> Option<(Vec<u64>, u64)> {
-        let (call, [_, address, count, offset, ..]) = self.call;
-        let buffers = match call {
-            libc::SYS_read | libc::SYS_pread64 => vec![address, count],
-            _ => callers::words(self.thread, address, 2 * count.min(libc::UIO_MAXIOV as u64) as usize)?,
+    /// `None` unless the thread is seen to be in one. Those from the file's own mount are for `pinned`.
+    pub fn of(thread: u32, into: Mapped, patience: Duration) -> Option<Self> {
+        let (call, [descriptor, address, count, ..]) = callers::own_call_within(thread, patience)?;
+        let is_vector = match call {
+            libc::SYS_read | libc::SYS_pread64 => false,
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => true,
+            _ => return None,
         };
-        let has_offset = !matches!(call, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
-        Some((buffers, if has_offset { offset } else { self.field("pos:", 10)? }))
+        if !is_direct(thread, descriptor as u32, into.device)? || is_elsewhere(thread)? {
+            return None;
+        }
+        let buffers = match is_vector {
+            true => callers::words(thread, address, 2 * count.min(libc::UIO_MAXIOV as u64) as usize)?,
+            false => vec![address, count],
+        };
+        let (buffers, maps) = (buffers.as_chunks().0, callers::read(thread, "maps").ok()?);
+        let [first, _] = *buffers.iter().find(|[_, count]| *count > 0)?;
+        let views = maps.lines().filter_map(|line| view(line, into));
+        let parts = Vec::from_iter(views.flat_map(|view| parts(buffers, view)));
+        (!parts.is_empty()).then_some(Self { thread, first, parts })
     }
 
-    fn parts(&self, place: Place, len: usize) -> Option<Vec<(Range<usize>, u64)>> {
-        let (maps, (buffers, start)) = (callers::read(self.thread, "maps").ok()?, self.buffers()?);
-        let views = maps.lines().filter_map(|line| view(line, place, len));
-        let parts = Vec::from_iter(views.flat_map(|view| parts(buffers.as_chunks().0, start, view)));
-        Some(parts).filter(|parts| !parts.is_empty())
+    /// Pages are pinned in order. So it has none if it is still waiting for these.
+    pub fn begins_within(&self, bytes: &Range<u64>) -> bool {
+        self.parts.iter().any(|(part, address)| *address == self.first && bytes.contains(&part.start))
     }
 
-    /// `None` if it puts nothing into these `len` bytes.
-    pub fn prepare(&self, place: Place, len: usize) -> Option<Fill<'_>> {
-        self.parts(place, len)?;
-        let source = Borrowed::from(self.thread, self.descriptor()).ok()?;
-        // Again, since the mapping shows that no other program had been started by then.
-        let parts = self.parts(place, len)?;
-        // The peeker may have more rights than the caller, and the descriptor may stand for another file by now.
-        let is_same = self.field("ino:", 10).is_none_or(|ino| ino == source.ino)
-            && self.field("mnt_id:", 10)? == source.mount
-            && self.is_direct(source.mount, source.flags)?;
-        (is_same && self.goes_on()).then_some(Fill { read: self, source, parts })
+    /// Whether its buffer has one of these bytes, in a page that is being dropped. Any other write-back leaves a page mapped.
+    pub fn is_losing(&self, bytes: &Range<u64>, is_dropping: bool) -> bool {
+        self.parts.iter().any(|(part, address)| {
+            let from = part.start.max(bytes.start);
+            from < part.end.min(bytes.end) && (is_dropping || !self.is_mapped(address + (from - part.start)))
+        })
+    }
+
+    /// For a read that has ended. A page that was written back before its bytes landed is clean, until a worker of the
+    /// kernel's gets round to it. It would be dropped with no other write-back.
+    pub fn make_dirty(&self) {
+        for (part, first) in &self.parts {
+            let pages = first / page()..(first + (part.end - part.start)).div_ceil(page());
+            let mapped = pages.map(|number| number * page()).filter(|address| self.is_mapped(*address));
+            mapped.for_each(|address| peeker::touch(self.thread, address));
+        }
+    }
+
+    fn is_mapped(&self, address: u64) -> bool {
+        let (map, mut entry) = (File::open(format!("/proc/{}/pagemap", self.thread)), [0; 8]);
+        let found = map.and_then(|map| map.read_exact_at(&mut entry, address / page() * 8));
+        found.is_ok() && u64::from_ne_bytes(entry) & IS_PRESENT != 0
     }
 }
 
-impl Fill<'_> {
-    pub fn thread(&self) -> u32 {
-        self.read.thread
-    }
+fn page() -> u64 {
+    rustix::param::page_size() as u64
+}
 
-    /// What can't be read is left as it is, since the call will fail there too.
-    pub fn apply(&self, data: &mut [u8]) {
-        for (part, offset) in &self.parts {
-            let Ok((bytes, has_changed)) = self.source.read(*offset, part.len()) else { return };
-            // Once its call is over, the program may have changed the source.
-            if !has_changed || self.read.goes_on() {
-                data[part.start..][..bytes.len()].copy_from_slice(&bytes);
-            }
-        }
+/// Whether a read through this descriptor pins its buffer, and isn't from our own `device`.
+fn is_direct(thread: u32, descriptor: u32, device: (u32, u32)) -> Option<bool> {
+    let path = format!("/proc/{thread}/fd/{descriptor}");
+    let source = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    let is_storage = matches!(
+        FileType::from_raw_mode(source.stx_mode.into()),
+        FileType::RegularFile | FileType::BlockDevice
+    );
+    if !is_storage || (source.stx_dev_major, source.stx_dev_minor) == device {
+        return Some(false);
     }
+    let about = callers::read(thread, &format!("fdinfo/{descriptor}")).ok()?;
+    let field = |name, radix| {
+        u64::from_str_radix(about.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
+    };
+    let (has_flag, mount) = (field("flags:", 8)? & libc::O_DIRECT as u64 != 0, field("mnt_id:", 10)?);
+    Some(has_flag || mount_table::read(thread).ok()?.iter().any(|it| it.id == mount && it.is_shoal))
 }
 
 /// Whether a thread that shows a read is seen not to be reading storage.
 ///
-/// A call still shows while its thread is held on the way out, when the position has moved on. And one that waits for a pipe
+/// A call still shows while its thread is held on the way out. And one that waits for a pipe
 /// or a socket shows a descriptor that may since have been closed and used again.
 fn is_elsewhere(thread: u32) -> Option<bool> {
     let read = |file| callers::read(thread, file).ok();
@@ -156,34 +142,22 @@ fn is_elsewhere(thread: u32) -> Option<bool> {
     })
 }
 
-/// Where a line of `maps` lets its thread store to a write-back's bytes, and which of those is first.
-fn view(
-    line: &str,
-    Place { device: (major, minor), ino, offset }: Place,
-    len: usize,
-) -> Option<(Range<u64>, usize)> {
+/// The addresses at which a line of `maps` lets its thread store to the file, and the offset of the first.
+fn view(line: &str, Mapped { device: (major, minor), ino }: Mapped) -> Option<(Range<u64>, u64)> {
     let [addresses, how, from, on, number, ..] = Vec::from_iter(line.splitn(6, ' '))[..] else { return None };
     let is_ours = number.parse() == Ok(ino.0) && on == format!("{major:02x}:{minor:02x}");
     let (start, end) =
         addresses.split_once('-').filter(|_| is_ours && matches!(how.as_bytes(), [_, b'w', _, b's']))?;
     let [start, end, from] = [start, end, from].map(|number| u64::from_str_radix(number, 16).ok());
-    let (start, end, from) = (start?, end?, from?);
-    let (first, last) = (offset.max(from), (offset + len as u64).min(from + (end - start)));
-    (first < last).then(|| (start + (first - from)..start + (last - from), (first - offset) as usize))
+    Some((start?..end?, from?))
 }
 
-fn parts(buffers: &[[u64; 2]], start: u64, (view, first): (Range<u64>, usize)) -> Vec<(Range<usize>, u64)> {
-    let (mut parts, mut done) = (Vec::new(), 0);
-    for &[address, count] in buffers {
-        let count = count.min(MOST_READ - done);
+/// Each of the `buffers` is an address and a length.
+fn parts(buffers: &[[u64; 2]], (view, offset): (Range<u64>, u64)) -> impl Iterator<Item = Part> {
+    buffers.iter().filter_map(move |&[address, count]| {
         let (from, to) = (address.max(view.start), address.saturating_add(count).min(view.end));
-        if from < to {
-            let place = |address| first + (address - view.start) as usize;
-            parts.push((place(from)..place(to), start.saturating_add(done + (from - address))));
-        }
-        done += count;
-    }
-    parts
+        (from < to).then(|| (offset + (from - view.start)..offset + (to - view.start), from))
+    })
 }
 
 #[cfg(test)]
@@ -191,15 +165,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_what_lands_in_a_shared_mapping_of_the_write_back_is_taken() {
-        let place = Place { device: (7, 1), ino: Ino(9), offset: 0x1000 };
+    fn only_what_lands_in_a_shared_mapping_of_the_file_counts() {
+        let into = Mapped { device: (7, 1), ino: Ino(9) };
         let line = |how, ino| format!("10000-13000 {how} 00002000 07:01 {ino}      /a file");
-        assert_eq!(
-            [view(&line("rw-p", 9), place, 0x3000), view(&line("rw-s", 8), place, 0x3000)],
-            [None, None]
-        );
-        let view = view(&line("rw-s", 9), place, 0x3000).unwrap();
-        let buffers = [[0xf000, 0x1200], [0x50000, 0x400], [0x11e00, 0x1000]];
-        assert_eq!(parts(&buffers, 0x20, view), [(0x1000..0x1200, 0x1020), (0x2e00..0x3000, 0x1620)]);
+        assert_eq!([view(&line("rw-p", 9), into), view(&line("rw-s", 8), into)], [None, None]);
+        let buffers = [[0xf000, 0x1200], [0x50000, 0x400], [0x12e00, 0x1000]];
+        let parts = Vec::from_iter(parts(&buffers, view(&line("rw-s", 9), into).unwrap()));
+        assert_eq!(parts, [(0x2000..0x2200, 0x10000), (0x4e00..0x5000, 0x12e00)]);
+        // Its first page is somebody else's, so it may have pinned that.
+        assert!(!DirectRead { thread: 1, first: 0xf000, parts }.begins_within(&(0..0x5000)));
     }
 }

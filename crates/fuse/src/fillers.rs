@@ -1,32 +1,42 @@
 //! Keeps a direct read from another file system or mount into a shared mapping from being lost.
 //!
-//! Such a read pins its pages, and its bytes land in them even if they have been dropped meanwhile. We hear of no pin. But
-//! pinning makes a page dirty, so it is written back before it can go, and nobody can store to it until we have answered.
-//! So at each write-back we look for threads that are reading into those pages (`direct_reads`), read the same bytes from
-//! their source, and write those. A buffer may be filled at any time during its call.
+//! Such a read pins its pages, and its bytes land in them even if they have been dropped meanwhile. We hear of no pin. So before
+//! a drop we look for threads that are reading into the file (`direct_reads`), and put the drop off until none can have a pin.
 //!
-//! Waiting for the read instead would deadlock: it may be faulting in its next page, which waits for this drop.
+//! Such a *filler* may be faulting in its next page, which it must then get. And it may begin its next call at any time. So it is given
+//! no page ahead of need, and a [`Gate`] holds back the first page of its next call. There it waits, with no pin, while the pages go.
+//!
+//! A drop can outlast its purpose, asleep at a page or starved. So one of such a file covers only the pages that were there as it began.
+//!
+//! Some drops can't be put off, and a read can begin during one. But pinning makes a page dirty, so it is written back before
+//! it goes. We look again then, and fail that write-back, and so the file's next sync.
+//!
+//! Only the kernel's own bytes are ever written. Reading the source for ourselves can give others than the program gets.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
-use shoal_node::Node;
+use shoal_node::{Error, Node, Result};
+use tracing::debug;
 
 use crate::callers;
-use crate::direct_reads::{DirectRead, PATIENCE, Place};
+use crate::direct_reads::{DirectRead, Mapped, PATIENCE};
+use crate::warden::Lease;
 
+/// Between looks at a filler that is waited for, or at a gate.
+const NAP: Duration = Duration::from_millis(1);
 /// How often a look that hasn't ended is looked at.
 const CHECK: Duration = Duration::from_millis(10);
 /// One that is found asleep this often in a row is waiting for an `mmap`, `munmap` or `execve`, which is waiting for us.
 const TIMES_ASLEEP: u32 = 5;
-/// Looking at all of a file's threads may take this long at every write-back. Beyond that it rests for so many times as long.
+/// Looking at all of a file's threads may take this long every time. Beyond that it rests for so many times as long.
 const QUICK: Duration = Duration::from_micros(500);
 const REST: u32 = 4;
 const MOST_THREADS: usize = 4096;
@@ -43,6 +53,7 @@ struct File {
     known: Mutex<Known>,
     /// The looks that we have given up on, and that haven't ended. No other begins meanwhile.
     overdue: AtomicU32,
+    gates: AtomicU32,
 }
 
 #[derive(Default, Clone)]
@@ -53,10 +64,20 @@ struct Known {
     readers: VecDeque<u32>,
     fillers: VecDeque<u32>,
     misses: u32,
+    has_had_filler: bool,
+    /// The last that were seen with pages pinned, since a drop was last let go ahead.
+    reads: VecDeque<Arc<DirectRead>>,
     next_census: Instant,
+    /// Since when its pages have been waiting to go.
+    put_off_since: Option<Instant>,
 }
 
 impl Known {
+    fn note_filler(&mut self, thread: u32) {
+        remember(&mut self.fillers, thread);
+        self.has_had_filler = true;
+    }
+
     fn note_look(&mut self, has_found_a_filler: bool) {
         self.misses = if has_found_a_filler || self.fillers.is_empty() { 0 } else { self.misses + 1 };
         if self.misses >= MOST_MISSES {
@@ -65,25 +86,23 @@ impl Known {
     }
 }
 
-#[derive(Default)]
-struct Progress {
-    thread: AtomicU32,
-    is_at_source: AtomicBool,
-}
+/// While a file has one, its fillers can finish their calls, and begin no others with a page that they lack.
+pub struct Gate(Arc<File>, Mapped);
 
-impl Progress {
-    fn note_thread(&self) {
-        self.thread.store(nix::unistd::gettid().as_raw() as u32, Ordering::Relaxed);
-    }
-
-    fn is_asleep(&self) -> bool {
-        callers::read(self.thread.load(Ordering::Relaxed), "status")
-            .is_ok_and(|it| it.contains("\nState:\tD"))
+impl Gate {
+    /// Returns once no filler can have a pin, or the pages can wait no longer.
+    pub async fn wait_until_unpinned(&self, node: &Node) {
+        while self.0.is_worth_waiting(node, self.1).await {
+            node.env().sleep(NAP).await;
+        }
     }
 }
 
-/// A read's source has kept us waiting for a lease, and its bytes may be lost.
-pub struct Unfinished;
+impl Drop for Gate {
+    fn drop(&mut self) {
+        self.0.gates.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 impl Fillers {
     /// This thread is reading pages that it could store to.
@@ -105,56 +124,146 @@ impl Fillers {
         self.0.lock().remove(&ino);
     }
 
-    /// Gives a write-back's data as it will be once the reads into it have ended.
-    pub async fn complete(&self, node: &Node, place: Place, data: Bytes) -> Result<Bytes, Unfinished> {
-        let file = self.0.lock().get(&place.ino).cloned();
-        let Some(file) = file.filter(|it| it.overdue.load(Ordering::Relaxed) == 0) else { return Ok(data) };
-        let (env, progress, (finish, mut finished)) =
-            (node.env(), Arc::<Progress>::default(), oneshot::channel());
-        let (their_file, their_progress, their_data) = (file.clone(), progress.clone(), data.clone());
+    fn file(&self, ino: Ino) -> Option<Arc<File>> {
+        self.0.lock().get(&ino).cloned()
+    }
+
+    /// Comes before a drop of all of a file's pages. `None` if that can go ahead.
+    pub async fn gate_if_pinned(&self, node: &Node, into: Mapped) -> Option<Gate> {
+        let file = self.file(into.ino)?;
+        file.is_worth_waiting(node, into).await.then(|| {
+            file.gates.fetch_add(1, Ordering::Relaxed);
+            file.known.lock().put_off_since.get_or_insert(node.env().now());
+            Gate(file, into)
+        })
+    }
+
+    pub fn has_had_any(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| file.known.lock().has_had_filler)
+    }
+
+    /// Comes after such a drop.
+    pub fn note_dropped(&self, ino: Ino) {
+        self.file(ino).inspect(|file| file.known.lock().put_off_since = None);
+    }
+
+    /// Comes before a read of pages. After an error the kernel asks for just those that it needs, one at a time.
+    pub async fn admit(&self, node: &Node, into: Mapped, thread: u32, bytes: &Range<u64>) -> Result<()> {
+        let is_one_page = bytes.end - bytes.start <= rustix::param::page_size() as u64;
+        let Some(file) = self.file(into.ino).filter(|file| !is_one_page || file.has_gate()) else {
+            return Ok(());
+        };
+        // Behind a gate the bounds on pages may be waived.
+        if !is_one_page && (file.has_gate() || file.known.lock().fillers.contains(&thread)) {
+            return Err(Error::Retry);
+        }
+        let patience = if file.has_gate() { PATIENCE } else { CHECK };
+        let Some(read) = file.look(node, move |_| DirectRead::of(thread, into, patience)).await.flatten()
+        else {
+            return Ok(());
+        };
+        file.known.lock().note_filler(thread);
+        if !is_one_page {
+            return Err(Error::Retry);
+        }
+        if read.begins_within(bytes) {
+            let opening = async {
+                while file.has_gate() {
+                    node.env().sleep(NAP).await;
+                }
+            };
+            node.before_reading_pages(into.ino, bytes.clone(), opening).await;
+        }
+        Ok(())
+    }
+
+    /// Fails if the pages of this write-back are being dropped, and may be pinned. `is_dropping` says that a drop of ours is under way.
+    pub async fn check(&self, node: &Node, into: Mapped, bytes: Range<u64>, is_dropping: bool) -> Result<()> {
+        let Some(file) = self.file(into.ino) else { return Ok(()) };
+        let (ours, Range { start, end }) = (node.clone(), bytes.clone());
+        let is_losing = move |file: &File| {
+            file.pinners(&ours, into).iter().any(|read| read.is_losing(&bytes, is_dropping))
+        };
+        if file.look(node, is_losing).await != Some(true) {
+            return Ok(());
+        }
+        debug!(ino = into.ino.0, start, end, is_dropping, "pages go during a direct read into them");
+        Err(Error::ReadUnfinished)
+    }
+}
+
+impl File {
+    fn has_gate(&self) -> bool {
+        self.gates.load(Ordering::Relaxed) > 0
+    }
+
+    /// Pages wait for a lease at most, since other nodes may be waiting for them.
+    async fn is_worth_waiting(self: &Arc<Self>, node: &Node, into: Mapped) -> bool {
+        let (since, ours) = (self.known.lock().put_off_since, node.clone());
+        since.is_none_or(|since| node.env().now() - since < node.lease().1)
+            && !Lease::is_closed(node)
+            && self.look(node, move |file| !file.make_ready(&ours, into)).await == Some(true)
+    }
+
+    /// Makes the call `look`, which blocks. `None` if that is stuck.
+    async fn look<T: Send + 'static>(
+        self: &Arc<Self>,
+        node: &Node,
+        look: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Option<T> {
+        if self.overdue.load(Ordering::Relaxed) > 0 {
+            return None;
+        }
+        let (env, thread, (finish, mut finished)) =
+            (node.env(), Arc::<AtomicU32>::default(), oneshot::channel());
+        let (file, own_thread) = (self.clone(), thread.clone());
         env.spawn_blocking(Box::new(move || {
-            _ = finish.send(their_file.complete(place, their_data, &their_progress))
+            own_thread.store(nix::unistd::gettid().as_raw() as u32, Ordering::Relaxed);
+            _ = finish.send(look(&file))
         }));
         let (began, mut times_asleep) = (env.now(), 0);
-        let outcome = loop {
-            if let Ok(completed) = env.timeout(CHECK, &mut finished).await {
-                return Ok(completed.unwrap_or(data));
+        while times_asleep < TIMES_ASLEEP && env.now() - began <= node.lease().1 {
+            if let Ok(found) = env.timeout(CHECK, &mut finished).await {
+                return found.ok();
             }
-            let is_at_source = progress.is_at_source.load(Ordering::Relaxed);
-            times_asleep = if !is_at_source && progress.is_asleep() { times_asleep + 1 } else { 0 };
-            if times_asleep >= TIMES_ASLEEP || env.now() - began > node.lease().1 {
-                break if is_at_source { Err(Unfinished) } else { Ok(data) };
-            }
-        };
+            let status = callers::read(thread.load(Ordering::Relaxed), "status");
+            times_asleep =
+                if status.is_ok_and(|it| it.contains("\nState:\tD")) { times_asleep + 1 } else { 0 };
+        }
+        let file = self.clone();
         file.overdue.fetch_add(1, Ordering::Relaxed);
         env.detach(shoal_env::Lane::Prompt, async move {
             let _ = finished.await;
             file.overdue.fetch_sub(1, Ordering::Relaxed);
         });
-        outcome
+        None
     }
-}
 
-impl File {
-    /// It blocks.
-    fn complete(&self, place: Place, data: Bytes, progress: &Progress) -> Bytes {
-        progress.note_thread();
-        let reads = self.direct_reads(place.device);
-        if reads.is_empty() {
-            return data;
+    /// For a drop. False if pages may be pinned. It blocks.
+    fn make_ready(&self, node: &Node, into: Mapped) -> bool {
+        if !self.pinners(node, into).is_empty() {
+            return false;
         }
-        let mut data = Vec::from(data);
-        let fills = Vec::from_iter(reads.iter().filter_map(|read| read.prepare(place, data.len())));
-        fills.iter().for_each(|fill| remember(&mut self.known.lock().fillers, fill.thread()));
-        progress.is_at_source.store(!fills.is_empty(), Ordering::Relaxed);
-        fills.iter().for_each(|fill| fill.apply(&mut data));
-        data.into()
+        // They stay listed meanwhile, since another drop may be about to begin.
+        let ended = self.known.lock().reads.clone();
+        ended.iter().for_each(|read| read.make_dirty());
+        self.known.lock().reads.retain(|read| !ended.iter().any(|it| Arc::ptr_eq(it, read)));
+        ended.is_empty() || self.pinners(node, into).is_empty()
+    }
+
+    /// The reads that may have pages pinned. It blocks.
+    fn pinners(&self, node: &Node, into: Mapped) -> Vec<DirectRead> {
+        let mut reads = self.direct_reads(into);
+        reads.iter().for_each(|read| self.known.lock().note_filler(read.thread));
+        reads.retain(|read| !node.pages_being_read(into.ino).iter().any(|bytes| read.begins_within(bytes)));
+        reads.iter().for_each(|read| remember(&mut self.known.lock().reads, read.clone().into()));
+        reads
     }
 
     /// The look at all threads comes last, lest it put off that at the likely ones.
-    fn direct_reads(&self, device: (u32, u32)) -> Vec<DirectRead> {
+    fn direct_reads(&self, into: Mapped) -> Vec<DirectRead> {
         let known = self.known.lock().clone();
-        let look = |thread, patience| DirectRead::of(thread, device, patience);
+        let look = |thread, patience| DirectRead::of(thread, into, patience);
         let mut reads = Vec::from_iter(known.fillers.iter().filter_map(|thread| look(*thread, PATIENCE)));
         self.known.lock().note_look(!reads.is_empty());
         let began = RealHost::now();
@@ -173,9 +282,9 @@ impl File {
     }
 }
 
-fn remember(latest: &mut VecDeque<u32>, thread: u32) {
-    if !latest.contains(&thread) {
-        latest.push_front(thread);
+fn remember<T: PartialEq>(latest: &mut VecDeque<T>, new: T) {
+    if !latest.contains(&new) {
+        latest.push_front(new);
         latest.truncate(MOST_REMEMBERED);
     }
 }

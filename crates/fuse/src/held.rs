@@ -21,7 +21,7 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 
-use crate::direct_reads::Place;
+use crate::direct_reads::Mapped;
 use crate::fillers::Fillers;
 use crate::losses::Losses;
 use crate::warden::Lease;
@@ -47,17 +47,24 @@ impl Held {
     }
 
     /// [`Node::write_back`], except that it returns as soon as the lease closes.
-    pub async fn write_back(self: &Arc<Self>, node: &Node, place: Place, data: Bytes) -> Result<()> {
-        let Place { ino, offset, .. } = place;
+    pub async fn write_back(
+        self: &Arc<Self>,
+        node: &Node,
+        file: Mapped,
+        offset: u64,
+        data: Bytes,
+        is_dropping: bool,
+    ) -> Result<()> {
+        let ino = file.ino;
         let accepted = node.accept_write_back(ino).inspect_err(|why| self.losses.note(why))?;
         let (earlier, writer, held) = (self.last(), node.clone(), self.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            let completed = held.fillers.complete(&writer, place, data.clone()).await;
-            let writing = writer.write_back(accepted, offset, completed.as_ref().map_or(data, Bytes::clone));
-            writing.await.inspect_err(|why| held.losses.note(why))?;
+            let checked =
+                held.fillers.check(&writer, file, offset..offset + data.len() as u64, is_dropping).await;
+            writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))?;
             // Any user can bring this about, so it isn't told to everybody.
-            completed.map(drop).map_err(|_| Error::ReadUnfinished)
+            checked
         };
         let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {
             Either::Left((written, _)) => return written,

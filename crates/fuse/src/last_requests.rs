@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{OFlags, fcntl_setfl};
-use rustix::process::{PidfdFlags, getppid, pidfd_open};
 
 /// The kernel refuses a buffer that couldn't take the largest write.
 const ROOM: usize = 2 << 20;
@@ -19,12 +18,12 @@ const NAP: Duration = Duration::from_millis(10);
 const NOTIFY_RESEND: i32 = 7;
 
 /// It is readable once all the node's threads have ended.
-pub struct LastRequests(Option<OwnedFd>);
+pub struct LastRequests(OwnedFd);
 
 impl LastRequests {
-    /// For the warden, as it starts.
-    pub fn of_parent() -> Self {
-        Self(getppid().and_then(|node| pidfd_open(node, PidfdFlags::empty()).ok()))
+    /// `node` is a `pidfd`.
+    pub fn of(node: OwnedFd) -> Self {
+        Self(node)
     }
 
     /// Returns once the warden's exit will end the connection, or the node is there to answer. `death` is readable if it isn't.
@@ -32,8 +31,7 @@ impl LastRequests {
         let mut request = vec![0; ROOM];
         loop {
             let is_dead = is_readable(death, Duration::ZERO);
-            let is_stuck =
-                is_dead && self.0.as_ref().is_some_and(|node| !is_readable(node.as_fd(), Duration::ZERO));
+            let is_stuck = is_dead && !is_readable(self.0.as_fd(), Duration::ZERO);
             if !is_stuck && is_only_thread() {
                 return;
             } else if !is_dead {

@@ -13,7 +13,6 @@ mod appenders;
 mod attach;
 mod background;
 mod bell;
-mod borrowed;
 mod budget;
 mod callers;
 mod claims;
@@ -100,7 +99,7 @@ use crate::revoker::Revoker;
 use crate::rings::Rings;
 pub use crate::sentinel::abort_if_abandoned;
 use crate::warden::Warden;
-pub use crate::warden::run as run_warden;
+pub use crate::warden::{run as run_warden, run_last as run_last_warden};
 
 /// Whether this process can use FUSE at all.
 pub fn available() -> bool {
@@ -135,7 +134,7 @@ pub struct Mount {
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
-    /// Our own, given `peeker`, must call [`run_peeker`].
+    /// Our own, given `peeker`, must call [`run_peeker`], and given `last-warden`, [`run_last_warden`].
     pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsRawFd;
-use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::LazyLock;
@@ -14,7 +14,9 @@ use std::sync::LazyLock;
 use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat};
+use rustix::fs::{
+    AtFlags, CWD, OFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat,
+};
 use rustix::io::Errno;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use shoal_format::Ino;
@@ -235,13 +237,17 @@ pub fn is_looking(thread: u32) -> bool {
 
 /// On the mount of the working directory.
 pub fn open_by_number(ino: Ino) -> Result<OwnedFd, Errno> {
+    open_beside(CWD, ino, ONLY_PATH)
+}
+
+/// On the mount of `other`, which must be open for more than its path.
+pub fn open_beside(other: BorrowedFd, ino: Ino, how: OFlags) -> Result<OwnedFd, Errno> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `file_handle`: its length and type, then the number's halves and its generation.
     let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
     // SAFETY: the handle is as long as it says, and a descriptor that comes back is ours alone.
     unsafe {
-        let flags = libc::O_PATH | libc::O_CLOEXEC;
-        let fd = libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_ptr(), flags);
+        let fd = libc::syscall(libc::SYS_open_by_handle_at, other.as_raw_fd(), handle.as_ptr(), how.bits());
         let failure = || Errno::from_raw_os_error(nix::errno::Errno::last_raw());
         (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32)).ok_or_else(failure)
     }

@@ -4,6 +4,7 @@
 //! none for minutes, and other nodes are waiting for the file. So while a drop lasts, the file's readers are hurried.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +25,8 @@ pub struct PageReaders(Mutex<Table>);
 #[derive(Default)]
 struct Table {
     threads: BTreeMap<Ino, BTreeSet<u32>>,
-    /// The drops that are under way, by their serials.
-    drops: BTreeMap<u64, Ino>,
+    /// The drops that are under way, by their serials, each with the bytes that it keeps within.
+    drops: BTreeMap<u64, (Ino, Range<u64>)>,
     next_serial: u64,
     is_watching: bool,
 }
@@ -49,12 +50,26 @@ impl PageReaders {
         self.0.lock().threads.remove(&ino);
     }
 
+    pub fn may_be_dropping(&self, ino: Ino, bytes: &Range<u64>) -> bool {
+        self.0
+            .lock()
+            .drops
+            .values()
+            .any(|(dropped, span)| *dropped == ino && span.start <= bytes.start && bytes.end <= span.end)
+    }
+
     /// Makes the call `dropping`, which blocks.
-    pub fn while_dropping<T>(self: &Arc<Self>, env: &Env, ino: Ino, dropping: impl FnOnce() -> T) -> T {
+    pub fn while_dropping<T>(
+        self: &Arc<Self>,
+        env: &Env,
+        ino: Ino,
+        span: Range<u64>,
+        dropping: impl FnOnce() -> T,
+    ) -> T {
         let mut table = self.0.lock();
         let serial = table.next_serial;
         table.next_serial += 1;
-        table.drops.insert(serial, ino);
+        table.drops.insert(serial, (ino, span));
         if !std::mem::replace(&mut table.is_watching, true) {
             env.detach(Lane::Prompt, self.clone().watch(env.clone()));
         }
@@ -79,7 +94,7 @@ impl PageReaders {
     fn in_the_way_of_drops(&self, first_new: u64) -> Option<Vec<u32>> {
         let table = &mut *self.0.lock();
         table.is_watching = !table.drops.is_empty();
-        let slow = BTreeSet::from_iter(table.drops.range(..first_new).map(|(_, ino)| ino));
+        let slow = BTreeSet::from_iter(table.drops.range(..first_new).map(|(_, (ino, _))| ino));
         let threads = slow.into_iter().filter_map(|ino| table.threads.get(ino)).flatten();
         table.is_watching.then(|| threads.copied().collect())
     }

@@ -42,10 +42,8 @@ static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new(
 static UNDER_WAY: Mutex<BTreeMap<Option<u32>, usize>> = Mutex::new(BTreeMap::new());
 static ONE_HAS_ENDED: Condvar = Condvar::new();
 
-/// In place of whether an access writes: the connection is for a `borrowed` file, whose descriptor is in place of the address.
-const BORROWS: u64 = 2;
-/// Likewise: it is for the rings' `door`, whose number is in place of the address.
-const KEEPS_DOOR: u64 = 3;
+/// In place of whether an access writes: the connection is for the rings' `door`, whose number is in place of the address.
+const KEEPS_DOOR: u64 = 2;
 
 /// It is sent as four words, and then the bytes if it writes. The answer is an error's number or 0, and then the bytes if it has read.
 #[derive(Clone, Copy)]
@@ -76,9 +74,9 @@ pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
     Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
 }
 
-pub fn borrow(thread: u32, descriptor: i32) -> io::Result<UnixStream> {
-    let (mut stream, words) = (connect()?, [thread.into(), descriptor as u64, 0, BORROWS]);
-    stream.write_all(words.map(u64::to_ne_bytes).as_flattened()).map(|()| stream)
+/// Makes a page dirty, as a store would, and changes no byte of it.
+pub fn touch(thread: u32, address: u64) {
+    let _ = write(thread, address, &[]);
 }
 
 pub fn keep_door(number: u64) -> io::Result<UnixStream> {
@@ -128,9 +126,12 @@ impl Access {
             let read = memory.and_then(|memory| memory.read_exact_at(bytes, self.address));
             return read.map_err(|error| error.raw_os_error().map_or(Errno::EIO, Errno::from_raw));
         }
-        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len: self.len };
-        let (ours, theirs) = (vector(bytes.as_ptr()), vector(self.address as *const u8));
-        // SAFETY: our own buffer is as long as its vector says, and the kernel checks the caller's.
+        // For a touch. The kernel pins the page for writing, and only then finds that there is nothing to copy from.
+        let (from, iov_len) =
+            if bytes.is_empty() { (std::ptr::null(), 1) } else { (bytes.as_ptr(), self.len) };
+        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len };
+        let (ours, theirs) = (vector(from), vector(self.address as *const u8));
+        // SAFETY: the kernel only reads our own buffer, and checks both addresses.
         let written =
             Errno::result(unsafe { libc::process_vm_writev(self.thread as i32, &ours, 1, &theirs, 1, 0) })?;
         if written as usize == self.len { Ok(()) } else { Err(Errno::EFAULT) }
@@ -221,9 +222,7 @@ fn serve(mut stream: UnixStream) -> io::Result<()> {
         let mut words = [[0; 8]; 4];
         stream.read_exact(words.as_flattened_mut())?;
         let [thread, address, len, writes] = words.map(u64::from_ne_bytes);
-        if writes == BORROWS {
-            return crate::borrowed::serve(stream, thread as u32, address as i32);
-        } else if writes == KEEPS_DOOR {
+        if writes == KEEPS_DOOR {
             return crate::rings::door::keep(stream, address);
         }
         let access = Access { thread: thread as u32, address, len: len as usize, writes: writes != 0 };

@@ -48,6 +48,7 @@ pub struct Revoker {
     pub setters: Arc<Setters>,
     pub page_readers: Arc<PageReaders>,
     drops: Arc<Staggered>,
+    starting: Arc<Mutex<()>>,
     looks: Arc<Staggered>,
     pub mounted: Arc<OnceLock<Weak<Mounted>>>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
@@ -69,6 +70,7 @@ impl Revoker {
             open_files,
             page_readers: Arc::default(),
             drops: Arc::default(),
+            starting: Arc::default(),
             looks: Arc::default(),
             mounted: Arc::default(),
             connection: Arc::default(),
@@ -118,15 +120,23 @@ impl Revoker {
         self.notifier.lock().as_ref().map(|notifier| notifier.inval_inode(INodeNo(ino.0), NO_PAGES, 0));
     }
 
-    /// A call that drops the pages which hold these bytes, and says whether it has. It blocks.
-    fn dropping(&self, ino: Ino, parts: Vec<Range<u64>>) -> impl FnOnce() -> bool + use<> {
+    /// A call that drops the pages which hold these bytes if that `is_wanted` still, and says whether it has. It blocks.
+    fn dropping(&self, ino: Ino, parts: Vec<Range<u64>>) -> impl FnOnce(&dyn Fn() -> bool) -> bool + use<> {
+        let mounted = self.mounted.clone();
         let (env, readers, notifier) =
             (self.env.clone(), self.page_readers.clone(), self.notifier.lock().clone());
         let drop_part = move |bytes: &Range<u64>| {
             let (from, len) = (bytes.start as i64, (bytes.end - bytes.start) as i64);
             notifier.as_ref().is_some_and(|notifier| notifier.inval_inode(INodeNo(ino.0), from, len).is_ok())
         };
-        move || readers.while_dropping(&env, ino, || parts.iter().all(drop_part))
+        move |is_wanted| {
+            let filled = mounted.get().and_then(Weak::upgrade).filter(|it| it.held.fillers.has_had_any(ino));
+            let span = filled.map_or(0..u64::MAX, |mounted| mounted.node.span_of_pages(ino));
+            let parts = parts.iter().map(|part| part.start.max(span.start)..part.end.min(span.end));
+            let drop_all = || parts.filter(|part| !part.is_empty()).all(|part| drop_part(&part));
+            // In this order, lest the span be that of later pages.
+            is_wanted() && readers.while_dropping(&env, ino, span.clone(), drop_all)
+        }
     }
 
     /// Has the kernel take a file to be so long at least. False if it doesn't have the file.
@@ -152,17 +162,39 @@ impl Revoker {
                     }),
                 }
             }
-            Cached::Pages { ino, except } => {
-                let except = RangeSet::from_iter(except.into_iter().filter(|bytes| !bytes.is_empty()));
-                let dropping = self.dropping(ino, except.gaps(&(0..MAX_FILE_SIZE)).collect());
-                // Only a file's latest revocation counts.
-                drop(self.drops.run(
-                    &self.env,
-                    ino,
-                    Box::new(|| dropping().then(|| revocation.done()).is_some()),
-                ));
-            }
+            Cached::Pages { ino, except } => match self.mounted.get().and_then(Weak::upgrade) {
+                Some(mounted) if mounted.node.has_writable_pages(Some(ino)) => {
+                    let revoker = self.clone();
+                    self.env.detach(Lane::Prompt, async move {
+                        match mounted.held.fillers.gate_if_pinned(&mounted.node, mounted.mapped(ino)).await {
+                            None => revoker.drop_all_but(ino, except, revocation),
+                            Some(gate) => revocation.put_off(gate.wait_until_unpinned(&mounted.node)).await,
+                        }
+                    });
+                }
+                _ => self.drop_all_but(ino, except, revocation),
+            },
         }
+    }
+
+    fn drop_all_but(&self, ino: Ino, except: Vec<Range<u64>>, revocation: Revocation) {
+        // Only a file's latest revocation counts, so an earlier one must not take its place in the queue.
+        let _in_order = self.starting.lock();
+        if !revocation.is_current() {
+            return;
+        }
+        let except = RangeSet::from_iter(except.into_iter().filter(|bytes| !bytes.is_empty()));
+        let dropping = self.dropping(ino, except.gaps(&(0..MAX_FILE_SIZE)).collect());
+        let mounted = self.mounted.clone();
+        let call = move || {
+            let is_dropped = dropping(&|| revocation.is_current());
+            if is_dropped {
+                mounted.get().and_then(Weak::upgrade).inspect(|it| it.held.fillers.note_dropped(ino));
+                revocation.done();
+            }
+            is_dropped
+        };
+        drop(self.drops.run(&self.env, ino, Box::new(call)));
     }
 }
 
@@ -269,7 +301,7 @@ impl OuterCache for Revoker {
 
     fn drop_pages(&self, ino: Ino, parts: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
         let (env, dropping) = (self.env.clone(), self.dropping(ino, parts));
-        async move { _ = env.blocking(dropping).await }.boxed()
+        async move { _ = env.blocking(|| dropping(&|| true)).await }.boxed()
     }
 }
 

@@ -1,20 +1,25 @@
-//! Ends the connection of a node that was killed together with its warden.
+//! Does the warden's last work for a node that was killed together with it.
 //!
-//! Such a node may never finish dying: a thread that notifies the kernel can be waiting, unkillably, for a page
-//! that now nobody will read. That thread keeps the connection open, so every call on the mount hangs.
+//! Such a node's kernel keeps its mapped pages and the ends of its files for good. And the node may never finish dying: a thread that
+//! notifies the kernel can be waiting, unkillably, for a page that now nobody will read. That thread keeps the connection open, so
+//! every call on the mount hangs.
 //!
-//! The *sentinel* is a shell, which `pkill shoal` doesn't hit. It waits for the end of a pipe that the node and the
-//! warden both hold, and then aborts the connection. If it was killed too, the next `shoal mount` does that.
+//! The *sentinel* is a shell, which `pkill shoal` doesn't hit. It has the warden's descriptors, and waits for the end of a pipe that
+//! the node and the warden both hold. It then starts a warden that has only that work to do, and sees to it that the connection
+//! is aborted. If it was killed too, the next `shoal mount` does the latter.
 
 use std::fs;
 use std::io::{self, PipeWriter, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::mpsc;
 
+use rustix::fs::Mode;
+
 use crate::attach::{identify, open_abort, resolve};
+use crate::entrance::ONLY_PATH;
 use crate::mount_table;
 
 /// Keeps `pipe` open until this process is killed or exits. A stuck thread keeps open all that is in the
@@ -43,15 +48,22 @@ pub fn hold(pipe: PipeWriter) -> io::Result<()> {
 pub struct Sentinel(Child);
 
 impl Sentinel {
-    /// For the warden, whose standard output aborts the connection.
-    pub fn start(pipe: OwnedFd) -> io::Result<Self> {
+    /// For the warden, whose standard output aborts the connection, and which has no descriptor beyond `last` to hand down.
+    pub fn start(pipe: OwnedFd, last: RawFd) -> io::Result<Self> {
+        // This very program, even if its file is replaced.
+        let program = rustix::fs::open("/proc/self/exe", ONLY_PATH, Mode::empty())?;
+        let (program, place) = (rustix::io::fcntl_dupfd_cloexec(program, last + 2)?, last + 1);
+        let script = format!("trap '' HUP INT TERM; read _; /proc/self/fd/{place} last-warden; echo 1");
         let mut shell = Command::new("/bin/sh");
-        shell.args(["-c", "trap '' HUP INT TERM; read _; echo 1", "sentinel"]).stdin(pipe).env_clear();
-        // SAFETY: a bare system call is allowed between `fork` and `exec`.
+        // In its arguments the script would make it pass for a warden, with `pkill -f`.
+        shell.args(["-c", "eval \"$WORK\"", "sentinel"]).stdin(pipe).env_clear().env("WORK", script);
+        // SAFETY: bare system calls are allowed between `fork` and `exec`.
         unsafe {
-            shell.pre_exec(|| {
-                let closed = libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
-                if closed == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+            shell.pre_exec(move || {
+                let is_ready = libc::dup2(program.as_raw_fd(), place) == place
+                    && libc::syscall(libc::SYS_close_range, place + 1, u32::MAX, libc::CLOSE_RANGE_CLOEXEC)
+                        == 0;
+                if is_ready { Ok(()) } else { Err(io::Error::last_os_error()) }
             })
         };
         shell.spawn().map(Self)

@@ -5,6 +5,7 @@
 //!
 //! Only a node that runs can tell its warden of a new leader. So the warden also listens at a port, where that leader finds it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -62,6 +63,26 @@ struct Desk {
     listening: Mutex<Option<Job>>,
     /// Each connection that has been welcomed holds a clone.
     welcomed: Arc<()>,
+    /// Those of all connections, by serials.
+    outboxes: Mutex<BTreeMap<u64, Outbox>>,
+}
+
+/// Lists a connection's outbox until it is dropped.
+struct Listed<'a>(&'a Desk, u64);
+
+impl<'a> Listed<'a> {
+    fn new(desk: &'a Desk, outbox: &Outbox) -> Self {
+        let outboxes = &mut *desk.outboxes.lock();
+        let serial = outboxes.last_key_value().map_or(0, |(last, _)| last + 1);
+        outboxes.insert(serial, outbox.clone());
+        Self(desk, serial)
+    }
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        self.0.outboxes.lock().remove(&self.1);
+    }
 }
 
 /// A task whose end can be waited for.
@@ -89,9 +110,9 @@ pub struct Voucher {
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>) -> io::Result<Self> {
         let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
-        let (hello, question, port, listening, welcomed) = Default::default();
+        let (hello, question, port, listening, welcomed, outboxes) = Default::default();
         Ok(Self {
-            desk: Arc::new(Desk { env, open_files, hello, question, port, listening, welcomed }),
+            desk: Arc::new(Desk { env, open_files, hello, question, port, listening, welcomed, outboxes }),
             calling: None,
             called: Default::default(),
         })
@@ -117,6 +138,14 @@ impl Voucher {
             }
         };
         self.calling = Some(Job::start(&self.desk.env, calling));
+    }
+
+    /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for a node that is stopped.
+    pub fn take_leave(&self) {
+        for outbox in self.desk.outboxes.lock().values() {
+            outbox.queue(&FromWarden::Leaving);
+            outbox.write_here();
+        }
     }
 
     /// No leader waits any longer. The end of this process says the same, but only once every drop has ended.
@@ -173,7 +202,7 @@ impl Desk {
             let Invitation = self.env.timeout(PATIENCE, reader.read()).await??;
             self.hello.lock().iter().for_each(|hello| outbox.send(hello));
             outbox.send(&FromWarden::Listens(self.port.get().copied()));
-            let mut _welcomed = None;
+            let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);
             loop {
                 match reader.read().await? {
                     ToWarden::Welcome => {

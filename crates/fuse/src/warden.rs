@@ -10,7 +10,7 @@
 //! - **The leader waits** until it hears that both are done (`vouching`), however long they take.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
-//!   errors. So the warden, having dropped what it must, ends the mount's connection, or fails its `last_requests`. If it is killed too, its `sentinel` does.
+//!   errors. So the warden, having dropped what it must, ends the mount's connection, or fails its `last_requests`. If it is killed too, its `sentinel` starts another for that.
 //!
 //! It never asks whether the node runs. One that does keeps its mount by keeping the sweep from waiting:
 //! it says which pages it has been asked for and won't fill, and answers write-backs at once (`held`).
@@ -33,6 +33,7 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::SignalFd;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use serde::{Deserialize, Serialize};
 use shoal_env::{Instant, Lane, RealHost};
 use shoal_format::limits::SECTOR;
@@ -58,8 +59,10 @@ use crate::vouching::{Introduction, Voucher};
 const CONNECTION: RawFd = 3;
 const OPEN_FILES: RawFd = 4;
 const OUTBOX: RawFd = 5;
+/// A `pidfd` of the node.
+const NODE: RawFd = 6;
 /// The two ends of the sentinel's pipe. The warden only holds the second.
-const LIFELINE: [RawFd; 2] = [6, 7];
+const LIFELINE: [RawFd; 2] = [7, 8];
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
@@ -217,10 +220,12 @@ impl Warden {
         let open_files = revoker.open_files.clone();
         let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, LIFELINE[1] + 1);
         let (watched_end, held_end) = io::pipe()?;
+        let own = pidfd_open(getpid(), PidfdFlags::empty())?;
         let handed = [
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
+            (above(own.as_fd())?, NODE),
             (above(watched_end.as_fd())?, LIFELINE[0]),
             (above(held_end.as_fd())?, LIFELINE[1]),
         ];
@@ -391,18 +396,59 @@ impl Warden {
     }
 }
 
+/// What the node has handed down to its warden, and that to its sentinel.
+struct Handed {
+    connection: Arc<File>,
+    open_files: Arc<OpenFiles>,
+    outbox: File,
+    last_requests: LastRequests,
+}
+
+impl Handed {
+    /// Only once in a process.
+    fn take() -> io::Result<Self> {
+        let take = |fd| {
+            // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
+            let file = unsafe { File::from_raw_fd(fd) };
+            rustix::io::fcntl_getfd(&file).map(|_| file)
+        };
+        Ok(Self {
+            connection: Arc::new(take(CONNECTION)?),
+            open_files: Arc::new(take(OPEN_FILES)?.into()),
+            outbox: take(OUTBOX)?,
+            last_requests: LastRequests::of(take(NODE)?.into()),
+        })
+    }
+}
+
+/// For a node that is dead. False if only an abort can do the rest.
+fn sweep_for_good(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool {
+    let mut sweep = Sweep::begin(connection, watched, RealHost::now());
+    let mut steps = std::iter::repeat_with(|| sweep.step(&Unfilled::new()));
+    matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
+}
+
+/// The whole life of the warden that a sentinel starts, once the node and the first warden are both dead.
+///
+/// It has had no orders. But only a file that is open for reading can be mapped, and no ACL is of use on a dead mount.
+pub fn run_last() -> io::Result<()> {
+    let Handed { connection, open_files, outbox, last_requests } = Handed::take()?;
+    RealHost::put_first(1);
+    sweep_for_good(&connection, &open_files.inodes().into_iter().map(|ino| (ino, i64::MAX as u64)).collect());
+    send_copy(&outbox, &connection, Instant::default());
+    hurry(&open_files.setters(), PATIENCE);
+    Endless::default().make(&connection, open_files.inodes());
+    let aborted = io::stdout().write_all(b"1\n");
+    // That is the sentinel's pipe, which has ended.
+    last_requests.fail(&connection, io::stdin().as_fd());
+    aborted
+}
+
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.
 pub fn run(keys: Option<&Path>) -> io::Result<()> {
-    // SAFETY: `Warden::start` put the connection there, and nothing else in this process knows of it.
-    let connection = Arc::new(unsafe { File::from_raw_fd(CONNECTION) });
-    rustix::io::fcntl_getfd(connection.as_fd())?;
-    // SAFETY: likewise.
-    let open_files = Arc::new(OpenFiles::from(unsafe { File::from_raw_fd(OPEN_FILES) }));
-    // SAFETY: likewise.
-    let outbox = unsafe { File::from_raw_fd(OUTBOX) };
-    // SAFETY: likewise.
-    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) });
-    let last_requests = LastRequests::of_parent();
+    let Handed { connection, open_files, outbox, last_requests } = Handed::take()?;
+    // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
+    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, NODE);
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
@@ -486,9 +532,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                 voucher.call(introduction);
             }
             None => {
-                let mut last = Sweep::begin(&connection, &watched, RealHost::now());
-                let mut steps = std::iter::repeat_with(|| last.step(&Unfilled::new()));
-                is_swept = matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done));
+                is_swept = sweep_for_good(&connection, &watched);
                 break;
             }
         }
@@ -502,6 +546,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
     endless.make(&connection, open_files.inodes());
+    voucher.take_leave();
     if is_swept {
         voucher.hang_up();
     } else {

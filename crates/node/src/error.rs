@@ -84,7 +84,7 @@ pub enum Error {
     PagesStuck,
     #[error("a store to a mapped file couldn't be written back, and is lost: {0}")]
     StoreLost(Box<Error>),
-    #[error("a direct read into its page took longer than a lease")]
+    #[error("its page had to go during a direct read into it")]
     ReadUnfinished,
     #[error("a page of the caller's buffer can't be had")]
     BadBuffer,

@@ -88,8 +88,7 @@ impl Bell {
             steps.insert(ino, channel.0.clone());
             let _ = orders.send(wound);
             let keep = move || {
-                let name = [&PREFIX[..], ino.to_string().as_bytes()].concat();
-                if outside::call(|| winding::keep(&entrance, &name, given, channel)) != Some(true) {
+                if outside::call(|| winding::keep(&entrance, ino, given, channel)) != Some(true) {
                     warn!("for now `syncfs` on this mount may not wait for stores to mappings; `msync` does");
                 }
                 bell.state.lock().steps.remove(&ino);
@@ -148,9 +147,16 @@ impl Bell {
     }
 }
 
-/// Only our own threads can find one.
-pub fn named(thread: u32, name: &[u8]) -> Option<INodeNo> {
-    let bell = INodeNo(str::from_utf8(name.strip_prefix(&PREFIX)?).ok()?.parse().ok()?);
+fn name_of(bell: u64) -> Vec<u8> {
+    [&PREFIX[..], bell.to_string().as_bytes()].concat()
+}
+
+/// Only our own threads can find one. Asked for it by its number, the kernel looks up `.` in it.
+pub fn named(thread: u32, dir: INodeNo, name: &[u8]) -> Option<INodeNo> {
+    let bell = match name {
+        b"." => dir,
+        _ => INodeNo(str::from_utf8(name.strip_prefix(&PREFIX)?).ok()?.parse().ok()?),
+    };
     (is(bell) && outside::is_calling(thread)).then_some(bell)
 }
 

@@ -5,7 +5,7 @@
 //! pages that it covers. So we overwrite both of the bell's pages, keep the first locked, and meanwhile take away the second.
 
 use std::fs::File;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -13,13 +13,15 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use nix::unistd::gettid;
-use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, StatxFlags, fadvise, openat, statx};
+use rustix::fs::{Advice, AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fadvise, openat, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use shoal_env::RealHost;
+use shoal_format::Ino;
 
-use crate::callers;
 use crate::entrance::Entrance;
+use crate::{callers, outside};
 
+const FOR_WINDING: OFlags = OFlags::RDWR.union(OFlags::DIRECT).union(OFlags::CLOEXEC);
 const NAP: Duration = Duration::from_micros(20);
 /// For the write to get to that page, in case `/proc` never says so.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -40,27 +42,41 @@ pub fn page() -> u64 {
 /// Opens the bell, and winds it for each order. False if it couldn't, and has given up.
 pub fn keep(
     entrance: &Entrance,
-    name: &[u8],
+    ino: u64,
     orders: Receiver<Sender<()>>,
     steps: (Sender<Step>, Receiver<Step>),
 ) -> bool {
     let mut bell = None;
-    entrance.try_ways(|way| {
-        bell = open(entrance, way, name);
-        bell.is_some()
-    });
+    for open in [open_by_name, open_by_number] {
+        if entrance.try_ways(|way| {
+            bell = open(entrance, way, ino);
+            bell.is_some()
+        }) {
+            break;
+        }
+    }
     let Some(bell) = bell.map(File::from) else { return false };
     // The orders must end before the file is closed, which waits for a ring that is under way.
     orders.into_iter().all(|_wound| (0..TRIES).any(|_| wind(&bell, &steps).is_some()))
 }
 
 /// Where we may, through a copy of the mount that isn't in the tree, so that `umount` never finds it busy.
-fn open(entrance: &Entrance, way: &Path, name: &[u8]) -> Option<OwnedFd> {
+fn open_by_name(entrance: &Entrance, way: &Path, ino: u64) -> Option<OwnedFd> {
     let (dir, _, FileType::Directory) = entrance.open_if_ours(way)? else { return None };
     let how =
         OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
     let dir = open_tree(&dir, "", how).unwrap_or(dir);
-    openat(dir, name, OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok()
+    openat(dir, super::name_of(ino), FOR_WINDING, Mode::empty()).ok()
+}
+
+/// After `umount -l` nobody need have a directory. But whoever has pages has a file, and that will do for root.
+fn open_by_number(entrance: &Entrance, way: &Path, ino: u64) -> Option<OwnedFd> {
+    let (file, _, FileType::RegularFile) = entrance.open_if_ours(way).filter(|_| outside::can_look())? else {
+        return None;
+    };
+    let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+    let file = openat(CWD, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    outside::open_beside(file.as_fd(), Ino(ino), FOR_WINDING).ok()
 }
 
 fn read_page(bell: &File, number: u64) {

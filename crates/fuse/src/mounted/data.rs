@@ -14,7 +14,7 @@ use shoal_node::{Error, Result};
 
 use super::Mounted;
 use crate::copiers::Copying;
-use crate::direct_reads::Place;
+use crate::direct_reads::Mapped;
 use crate::owners::Asker;
 use crate::pinned;
 use crate::requests::largest_read;
@@ -57,6 +57,7 @@ impl Mounted {
             if self.terms.commits_each_change() {
                 Box::pin(self.wait_for_bell(ino, bytes.clone())).await;
             }
+            Box::pin(self.held.fillers.admit(&self.node, self.mapped(ino), asker.thread, &bytes)).await?;
             self.read_pages(asker, ino, offset, len).await
         };
         let reading = Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read));
@@ -64,6 +65,10 @@ impl Mounted {
             return reading.await;
         }
         select(reading, Box::pin(self.give_way(ino))).await.factor_first().0
+    }
+
+    pub fn mapped(&self, ino: Ino) -> Mapped {
+        Mapped { device: self.device().unwrap_or_default(), ino }
     }
 
     /// Finding the bell takes a directory's lock in the kernel, whose holder could be waiting for these very pages.
@@ -83,7 +88,13 @@ impl Mounted {
 
     /// A page's stores reach us only as it is dropped. If they can't be saved, its write-back fails the `syncfs`.
     pub async fn ring(&self, bell: INodeNo) {
-        let save = |files: BTreeSet<Ino>| join_all(files.into_iter().map(|ino| self.node.drop_tail(ino, 0)));
+        let save_one = async |ino| {
+            let gate = self.held.fillers.gate_if_pinned(&self.node, self.mapped(ino)).await;
+            OptionFuture::from(gate.as_ref().map(|gate| gate.wait_until_unpinned(&self.node))).await;
+            self.node.drop_tail(ino, 0).await;
+            self.held.fillers.note_dropped(ino);
+        };
+        let save = |files: BTreeSet<Ino>| join_all(files.into_iter().map(save_one));
         self.bell.ring(bell, save).await;
     }
 
@@ -111,8 +122,8 @@ impl Mounted {
     ) -> Result<()> {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let end = offset + data.len() as u64;
-            let place = Place { device: self.device().unwrap_or_default(), ino, offset };
-            self.held.write_back(&self.node, place, data).await?;
+            let is_dropping = self.revoker.page_readers.may_be_dropping(ino, &(offset..end));
+            self.held.write_back(&self.node, self.mapped(ino), offset, data, is_dropping).await?;
             return Box::pin(self.commit_pages_if_due(ino, end)).await;
         }
         let _request = self.under_lock(ino);

@@ -8,10 +8,10 @@ use shoal_node::{Attr, Error, New, Result, SetAttr, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
-use crate::former_ends;
 use crate::listing::Listing;
 use crate::owners::Asker;
 use crate::rings::is_ticket;
+use crate::{former_ends, outside};
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
@@ -105,7 +105,9 @@ impl Mounted {
         let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
         self.before_opening(ino, flags).await;
-        let keeps = if self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
+        // A read of pages may be waiting for the bell, and that for this `open`, which would wait for those pages.
+        let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
+        let keeps = if is_ours || self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
         let (FileHandle(handle), needs_recount) = self.new_handle(account, asker.thread, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {

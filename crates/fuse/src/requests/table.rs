@@ -91,7 +91,7 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if let Some(bell) = bell::named(request.pid(), name.as_bytes()) {
+        if let Some(bell) = bell::named(request.pid(), dir, name.as_bytes()) {
             return bell::send_entry(reply, bell);
         }
         if blank::is_name(name) && !is_ticket(ino(dir)) {

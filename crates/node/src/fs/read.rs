@@ -224,7 +224,7 @@ impl Node {
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
                 if let Some(pages) = &mut pages {
-                    if !txn.state.make_room_for_pages(len as u64) {
+                    if !txn.state.make_room_for_pages(ino, len as u64) {
                         return Ok(None);
                     }
                     if txn.state.promises.needs_exclusive(ino) {
@@ -233,7 +233,7 @@ impl Node {
                     }
                     pages.end(txn.state);
                     let has_waited = txn.has_waited_for_lock();
-                    turn = txn.state.promise_pages(ino, len as u64, has_waited);
+                    turn = txn.state.promise_pages(ino, &read, has_waited);
                     txn.state.overtaken.pages_read(ino, read.clone());
                     due = Some(txn.state.lease_until.min(core.env.now() + core.settings.lease / 4));
                 }

@@ -7,6 +7,8 @@
 //! A machine that has lost power must cost no more than a lease. One whose processes are stopped differs from it in this:
 //! its kernel acknowledges what we send. So a node lingers only while that goes on.
 //! A warden that exits closes its connection and its port once its last drop has ended.
+//! It says so beforehand. One that is killed has dropped nothing, so its node then lingers while its own connection is acknowledged,
+//! and for half a lease more, in which the sentinel of a node that is killed too does the work.
 //!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
 //! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
@@ -31,16 +33,20 @@ use shoal_format::wire::{Hello, Invitation, Purpose};
 use tracing::warn;
 
 use super::{LONGEST_DEAFNESS, Members, Roster, Seat};
-use crate::locks::broken;
+use crate::locks::{Holder, broken};
 
 #[derive(Default)]
 pub struct Wardens {
     /// Each one's latest connection.
     lines: Mutex<BTreeMap<Incarnation, Arc<Line>>>,
-    /// Those of silent nodes, with whether each may be there even when it has no connection.
+    /// Those of silent nodes, with whether each node lingers even when its warden has no connection.
     sought: Mutex<BTreeMap<Incarnation, bool>>,
     /// They have closed their latest connection.
     gone: Mutex<BTreeSet<Incarnation>>,
+    /// They have said that they are leaving.
+    leaving: Mutex<BTreeSet<Incarnation>>,
+    /// The nodes' own connections, for as long as those are open.
+    nodes: Mutex<BTreeMap<Holder, Delivery>>,
 }
 
 #[derive(Default)]
@@ -65,6 +71,15 @@ impl Wardens {
         };
         let by_line = self.lines.lock().get(&who).map(lingers);
         by_line.unwrap_or_else(|| self.sought.lock().get(&who) == Some(&true))
+    }
+}
+
+/// Lists a node's connection until it is dropped.
+pub struct Connected<'a>(&'a Wardens, Holder);
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        self.0.nodes.lock().remove(&self.1);
     }
 }
 
@@ -97,6 +112,17 @@ impl Drop for Listed<'_> {
 }
 
 impl Members {
+    pub fn note_connection(&self, holder: Holder, delivery: Delivery) -> Connected<'_> {
+        self.wardens.nodes.lock().insert(holder, delivery);
+        Connected(&self.wardens, holder)
+    }
+
+    /// Whether the node has a connection, on which its kernel has acknowledged all that we have sent.
+    fn is_acknowledged(&self, who: Incarnation) -> bool {
+        let holder = self.with_roster(|roster| roster.seats.get(&who)?.holder);
+        holder.is_some_and(|holder| self.wardens.nodes.lock().get(&holder).is_some_and(|it| it.is_complete()))
+    }
+
     /// Returns when the connection breaks or is replaced, or the node is fenced.
     pub async fn hear_warden(
         &self,
@@ -118,6 +144,7 @@ impl Members {
                         outbox.send(&ToWarden::Welcome);
                     }
                     FromWarden::Cleared(question) => line.cleared.store(question, Ordering::Relaxed),
+                    FromWarden::Leaving => _ = self.wardens.leaving.lock().insert(who),
                 }
             }
         };
@@ -141,11 +168,15 @@ impl Members {
     async fn find_warden(&self, who: Incarnation, port: SocketAddr) {
         let (env, patience) = (&self.env, self.settings.lease.min(LONGEST_DEAFNESS));
         let (began, note) = (env.now(), |may_be_there| self.wardens.sought.lock().insert(who, may_be_there));
+        let mut last_acknowledged = None;
         while self.with_roster(|roster| self.is_missed(roster, who)) {
+            last_acknowledged = self.is_acknowledged(who).then(|| env.now()).or(last_acknowledged);
+            let is_unguarded = last_acknowledged.is_some_and(|last| env.now() - last < patience / 2)
+                && !self.wardens.leaving.lock().contains(&who);
             if self.wardens.lines.lock().contains_key(&who) {
                 note(true);
             } else if self.wardens.gone.lock().contains(&who) {
-                note(false);
+                note(is_unguarded);
             } else {
                 if let Ok(Ok(stream)) = env.timeout(patience / 2, env.connect(&port.to_string())).await {
                     note(true);
@@ -153,10 +184,10 @@ impl Members {
                     let time = (patience / 2).max((env.now() - began) / 8);
                     // After a reset, the next attempt tells whether it is still there.
                     if self.call_warden(who, stream, time).await.is_err_and(|why| is_foreign(&why)) {
-                        note(false);
+                        note(is_unguarded);
                     }
                 } else {
-                    note(false);
+                    note(is_unguarded);
                 }
             }
             env.sleep(patience / 16).await;
@@ -241,7 +272,9 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
         env.sleep(settings.heartbeat.min(settings.lease / 8)).await;
         while let Some(Some(())) = searches.next().now_or_never() {}
         let mut ports = members.published.read().state.wardens.clone();
-        wardens.gone.lock().retain(|who| ports.contains_key(who));
+        for list in [&wardens.gone, &wardens.leaving] {
+            list.lock().retain(|who| ports.contains_key(who));
+        }
         members.with_roster(|roster| ports.retain(|who, _| members.is_missed(roster, *who)));
         for (who, port) in ports {
             if let Entry::Vacant(sought) = wardens.sought.lock().entry(who) {

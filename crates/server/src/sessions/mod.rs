@@ -90,6 +90,7 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
     let reading = async move {
         match peer {
             Some(Peer::Node(who, holder, lock_map)) => {
+                let _connected = parts.members.note_connection(holder, delivery);
                 Session { parts, who, holder, lock_map, outbox }.run(reader).await
             }
             Some(Peer::Warden(who)) => parts.members.hear_warden(who, reader, outbox, delivery).await,

@@ -39,15 +39,19 @@ pub struct Load {
 struct Counted {
     bytes: u64,
     last_read: u64,
+    /// The kernel has no page outside these bytes.
+    span: Range<u64>,
 }
 
 impl Load {
     /// `is_first` says that the kernel has no other pages of the file.
-    pub(super) fn add(&mut self, ino: Ino, bytes: u64, is_first: bool) {
+    pub(super) fn add(&mut self, ino: Ino, read: &Range<u64>, is_first: bool) {
+        let kept = self.files.get(&ino).filter(|_| !is_first).map_or(read, |file| &file.span);
+        let span = kept.start.min(read.start)..kept.end.max(read.end);
         let before = self.files.get(&ino).map(|file| file.bytes);
-        let bytes = bytes + before.filter(|_| !is_first).unwrap_or(FILE_BYTES);
+        let bytes = read.end - read.start + before.filter(|_| !is_first).unwrap_or(FILE_BYTES);
         (self.total, self.reads) = (self.total - before.unwrap_or(0) + bytes, self.reads + 1);
-        self.files.insert(ino, Counted { bytes, last_read: self.reads });
+        self.files.insert(ino, Counted { bytes, last_read: self.reads, span });
     }
 
     pub(super) fn add_acls(&mut self, ino: Ino) {
@@ -72,7 +76,10 @@ impl Promises {
 
 impl State {
     /// True if the kernel may be given so many more bytes of pages. If not, it has been asked to drop enough.
-    pub fn make_room_for_pages(&mut self, bytes: u64) -> bool {
+    pub fn make_room_for_pages(&mut self, ino: Ino, bytes: u64) -> bool {
+        if self.promises.pages.has(ino, &PageUse::Pinned) {
+            return true;
+        }
         if self.promises.is_attached() && !self.make_room_for_holes() {
             return false;
         }
@@ -127,7 +134,8 @@ impl Core {
         let nap = self.with(|state| state.heartbeat_interval()) / 16;
         loop {
             // A revocation that is done wakes us. One that had to be put off, or a close, doesn't.
-            let making = self.wait(|state| state.make_room_for_pages(read.end - read.start).then_some(()));
+            let making =
+                self.wait(|state| state.make_room_for_pages(ino, read.end - read.start).then_some(()));
             if let Ok(made) = self.env.timeout(nap, making).await {
                 return made;
             }
@@ -136,6 +144,11 @@ impl Core {
 }
 
 impl Node {
+    /// Bytes outside which the kernel has been given no page of this file that it may still have.
+    pub fn span_of_pages(&self, ino: Ino) -> Range<u64> {
+        self.core.with(|state| state.promises.load.files.get(&ino).map_or(0..0, |file| file.span.clone()))
+    }
+
     /// The files that have come to have no pages that a program could reach, each with whether its ACLs are still cached.
     pub fn take_unpromised(&self) -> Vec<(Ino, bool)> {
         self.core.with(|state| {

@@ -42,6 +42,8 @@ pub enum PageUse {
     Dropping,
     /// A fault, or a write that must be made again, has just got the exclusive lock, and recalls leave it a [`TURN`].
     Turn,
+    /// They can't go before a program has had more of them, so the bounds are waived. It comes with a turn.
+    Pinned,
 }
 
 #[derive(Default)]
@@ -171,7 +173,7 @@ impl State {
 
     /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
     /// has had to wait for that, it is owed a turn.
-    pub fn promise_pages(&mut self, ino: Ino, bytes: u64, has_waited: bool) -> Option<BusyPages> {
+    pub fn promise_pages(&mut self, ino: Ino, bytes: &Range<u64>, has_waited: bool) -> Option<BusyPages> {
         let (was_dirty, is_exclusive) = (self.promises.may_be_dirty(ino), self.promises.needs_exclusive(ino));
         let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
         let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new() });
@@ -294,6 +296,11 @@ impl Node {
     pub async fn before_reading_pages(&self, ino: Ino, bytes: Range<u64>, wait: impl Future) {
         let _pages = self.core.use_pages(ino, PageUse::Reading(bytes));
         wait.await;
+    }
+
+    /// Those that the kernel is waiting for, and that we haven't begun to fetch.
+    pub fn pages_being_read(&self, ino: Ino) -> Vec<Range<u64>> {
+        self.core.with(|state| state.promises.pages.being_read(ino))
     }
 
     /// For all that comes before the kernel's truncation is answered. It writes nothing back until then.

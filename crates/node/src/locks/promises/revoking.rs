@@ -11,7 +11,7 @@ use std::sync::Weak;
 use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Cached, Outdated, PageUse};
+use super::{Cached, Outdated, PageUse, Promise};
 use crate::state::{Core, State};
 
 /// A request to drop something from the kernel's cache.
@@ -27,6 +27,29 @@ impl Revocation {
         match self.key.kind {
             Kind::Span => Cached::Pages { ino: self.key.ino, except: self.being_read.clone() },
             _ => Cached::Acls(self.key.ino),
+        }
+    }
+
+    /// False once another has taken its place, or will.
+    pub fn is_current(&self) -> bool {
+        self.core.upgrade().is_some_and(|core| core.with(|state| self.promise_in(state).is_some()))
+    }
+
+    fn promise_in<'a>(&self, state: &'a mut State) -> Option<&'a mut Promise> {
+        state.promises.made.get_mut(&self.key).filter(|promise| promise.revoking == Some(self.serial))
+    }
+
+    /// For pages that a program has pinned. Until `wait` is over it can get more, whatever the bounds. They are then revoked anew.
+    pub async fn put_off(self, wait: impl Future) {
+        let Some(core) = self.core.upgrade() else { return };
+        let uses = core.with(|state| {
+            self.promise_in(state)?.revoking = None;
+            // A read may be queueing for the lock, or for room.
+            state.signals.progress.raise();
+            Some([PageUse::Pinned, PageUse::Turn].map(|how| state.use_pages(self.key.ino, how)))
+        });
+        if uses.is_some() {
+            wait.await;
         }
     }
 
