@@ -244,6 +244,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W23](bug-W23-silent-node-keeps-pages.md): a silent node's kernel keeps stale pages and ends
 - [W24](bug-W24-unread-of-a-lost-append.md): `FIONREAD` counted an append that its node had lost
 - [W25](bug-W25-getcwd-out-of-step.md): `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (open)
+- [W60](bug-W60-quoted-part-of-a-query.md): a query in quotes lost its grouping beside a bare `and`
 - [W26](bug-W26-change-that-passed-for-made.md): `futimens` on a directory returned 0, and changed nothing
 - [W40](bug-W40-paths-of-a-moved-mount.md): `Mount.search` gave another file's path once its directory was renamed
 - [W41](bug-W41-large-file-in-a-moved-directory.md): `Node` put a large file in a directory that had been renamed away

@@ -37,7 +37,7 @@ impl Wanted {
         let is_split =
             !self.exact && texts.iter().any(|text| is_joint(text) || text.eq_ignore_ascii_case(b"not"));
         if is_split {
-            texts = vec![texts.join(&b' ')];
+            texts = vec![texts.into_iter().map(kept_whole).collect::<Vec<_>>().join(&b' ')];
         }
         let (mut filters, mut doubts) = (Vec::new(), Vec::new());
         for text in &texts {
@@ -71,6 +71,14 @@ impl Wanted {
 
 fn is_joint(word: &[u8]) -> bool {
     word.eq_ignore_ascii_case(b"and") || word.eq_ignore_ascii_case(b"or")
+}
+
+/// Puts parentheses round an argument that joins conditions, so that its neighbours can't bind to a part of it.
+fn kept_whole(text: Vec<u8>) -> Vec<u8> {
+    match Filter::parse(&text) {
+        Ok(filter) if filter.conditions().len() > 1 => [b"(", &text[..], b")"].concat(),
+        _ => text,
+    }
 }
 
 fn explain(text: &[u8], error: &BadFilter) -> String {
