@@ -199,12 +199,11 @@ impl KeptModes {
         })
     }
 
-    /// The kernel has been found to have the present mode, since the doubt began.
-    pub fn settle(&self, doubt: Doubt) {
-        if let Some(file) = self.files.lock().get_mut(&doubt.ino).filter(|file| file.changes == doubt.changes)
-        {
-            file.stage = Stage::TakenIn;
-        }
+    /// The kernel has been found to have the present mode, since the doubt began. False if that is another by now.
+    pub fn settle(&self, doubt: Doubt) -> bool {
+        let files = &mut self.files.lock();
+        let file = files.get_mut(&doubt.ino).filter(|file| file.changes == doubt.changes);
+        file.map(|file| file.stage = Stage::TakenIn).is_some()
     }
 
     /// `forget` gives the files that the kernel no longer has. No lookup can offer a mode for one meanwhile.

@@ -17,20 +17,25 @@ const NAP: Duration = Duration::from_millis(10);
 const NAPS: u32 = 3000;
 /// A directory can be moved while we follow its path, and one above it can refuse us by a former mode of its own.
 const WALKS: u32 = 8;
+/// A mode that keeps changing mustn't hold a call up for ever.
+const READINGS: u32 = 8;
 
 impl Mounted {
     /// The attributes for a request with no handle, after which the kernel may check a permission.
     pub async fn get_mode(&self, asker: Asker, ino: Ino) -> Result<Attr> {
-        let attr = self.get_attr(asker, ino).await?;
-        let doubt = self.kept_modes.doubt(&attr);
-        if asker.uid != 0 || asker.thread == 0 && attr.uid != 0 {
-            self.kept_modes.note_check(ino);
-        }
-        if let Some(doubt) = doubt
-            && !outside::is_calling(asker.thread)
-        {
+        let mut attr = self.get_attr(asker, ino).await?;
+        for readings in 1.. {
+            let doubt = self.kept_modes.doubt(&attr);
+            if asker.uid != 0 || asker.thread == 0 && attr.uid != 0 {
+                self.kept_modes.note_check(ino);
+            }
+            let Some(doubt) = doubt.filter(|_| !outside::is_calling(asker.thread)) else { break };
             Box::pin(self.end_doubt(asker.thread, &attr, &doubt)).await?;
-            self.kept_modes.settle(doubt);
+            // If our look brought a newer mode, the kernel goes by that. This answer would hide it from the node.
+            if self.kept_modes.settle(doubt) || readings == READINGS {
+                break;
+            }
+            attr = Box::pin(self.get_attr(asker, ino)).await?;
         }
         if asker.thread == 0 {
             Box::pin(self.clear_doubt_of_unseen(asker, ino)).await;
