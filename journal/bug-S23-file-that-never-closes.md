@@ -18,3 +18,5 @@ and passes on only the ring's file and the two hang-ups. So the node never has a
 That was thought to take `user_allow_other`. An independent check found that an overlay on such a mount will do, which asks the server with its own maker's rights, and left a killed node stuck so: the trial `way-across-a-users-server`, seen to fail. Root makes those mounts there.
 Such a path is now followed a step at a time, and only a file system on a block device is asked anything (`fuse/entrance.rs`). On any other the step must be in the kernel's cache, as the way to a mount usually is.
 The cost: a mount that can be reached only through another FUSE or network file system may not be found.
+
+`socket-that-lingers` stops whoever listens, so that its user wins the race. It now stops the peeker where that does.

@@ -4,6 +4,7 @@ import ctypes
 import os
 import platform
 import struct
+import threading
 
 SETUP, GET_EVENTS, SUBMIT = {"x86_64": (206, 208, 209), "aarch64": (0, 4, 2)}[platform.machine()]
 RWF_NOAPPEND = 0x20
@@ -11,9 +12,10 @@ libc, contexts = ctypes.CDLL(None, use_errno=True), {}
 
 
 def call(command, file, address, length, offset, flags):
-    if os.getpid() not in contexts:
-        assert libc.syscall(SETUP, 1, ctypes.byref(contexts.setdefault(os.getpid(), ctypes.c_ulong()))) == 0
-    context, event = contexts[os.getpid()], ctypes.create_string_buffer(32)
+    # A thread that shared one could find it not yet set up, or take another's event.
+    if (own := (os.getpid(), threading.get_ident())) not in contexts:
+        assert libc.syscall(SETUP, 1, ctypes.byref(contexts.setdefault(own, ctypes.c_ulong()))) == 0
+    context, event = contexts[own], ctypes.create_string_buffer(32)
     request = struct.pack("QIiHhIQQqQII", 0, 0, flags, command, 0, file, address, length, offset, 0, 0, 0)
     assert libc.syscall(SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
     assert libc.syscall(GET_EVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
