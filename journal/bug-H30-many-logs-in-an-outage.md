@@ -7,6 +7,6 @@
 **Fix** (`fuse/appenders.rs`). One other thread goes through a program's descriptors once. At first it held back appends to only 256 files, and the others could get `EINTR` again.
 Now that is the warden's work, with one small thread for each file, so the node starts none.
 
-**Test.** The trial `many-logs-in-an-outage`, which failed without the fix.
+**Test.** The trial `many-logs-in-an-outage`, which failed without the fix. It counts the warden's threads and processor time too, since the work has moved there.
 
 **Cost.** None besides.

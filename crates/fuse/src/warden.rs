@@ -312,6 +312,13 @@ impl Warden {
         (is_early && post.renewed_late.is_none()).then_some(post.lapses)
     }
 
+    /// Whether the lease is open, and the warden will go by it. One that goes by the last has held appends back already, and won't again.
+    pub fn report_open_lease(&self, node: &Node) -> bool {
+        let lease = Lease::of(node);
+        self.0.lock().iter_mut().for_each(|post| post.report(lease));
+        !lease.time_open(node).is_zero() && self.lapses().is_some()
+    }
+
     /// Without root that is left to the calls that go by a size (`mounted/ends.rs`).
     fn restore_sizes(node: &Node, open_files: &OpenFiles) {
         let inos = open_files.inodes();

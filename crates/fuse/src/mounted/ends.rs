@@ -24,7 +24,6 @@ use crate::open_files::ENDLESS;
 use crate::owners::Asker;
 use crate::reach::Target;
 use crate::resizers::Resizer;
-use crate::warden::Lease;
 use crate::{callers, outside};
 
 /// How long the kernel gets to take in a smaller size. It doubles ten times, and all tries take 14 s.
@@ -200,7 +199,7 @@ impl Mounted {
     pub(super) async fn lease_reported(&self) -> Result<()> {
         // Thousands may be waiting (`appenders`).
         let mut alone = None;
-        while self.warden.lapses().is_none() || Lease::is_closed(&self.node) {
+        while !self.warden.report_open_lease(&self.node) {
             if alone.is_none() {
                 alone = Some(self.watching_lease.lock().await);
                 continue;
