@@ -9,6 +9,7 @@ use shoal_env::RealHost;
 use shoal_node::Aim;
 
 use crate::peeker;
+use crate::reach::Target;
 
 /// The caller may not have gone to sleep yet. On a crowded machine that can take this many naps.
 const NAPS: u32 = 50_000;
@@ -90,9 +91,10 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
 }
 
 /// Whether a write is seen to be asynchronous, and we can't rule out that it has `RWF_NOAPPEND`.
-pub fn may_forgo_appending(thread: u32, offset: u64, data: &[u8]) -> bool {
+pub fn may_forgo_appending(target: &Target, offset: u64, data: &[u8]) -> bool {
     /// The kernel's default bound on what all programs have submitted.
     const MOST_SUBMITTED: u64 = 1 << 16;
+    let thread = target.thread;
     // The second word of an `iocb` has its flags and a key, in an order that keeps the flags in the upper half.
     let is_plain =
         |iocb: &u64| words(thread, *iocb, 2).is_some_and(|it| (it[1] >> 32) as i32 & libc::RWF_NOAPPEND == 0);
@@ -102,7 +104,7 @@ pub fn may_forgo_appending(thread: u32, offset: u64, data: &[u8]) -> bool {
                 .is_some_and(|all| all.iter().all(is_plain))
         }
         Some((libc::SYS_io_uring_enter, _)) => {
-            crate::outside::call(|| crate::submissions::is_plain(thread, offset, data)) != Some(true)
+            crate::outside::call(|| crate::submissions::is_plain(target, offset, data)) != Some(true)
         }
         _ => false,
     }

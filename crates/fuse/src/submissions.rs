@@ -1,11 +1,14 @@
 //! Finds the flags of a write that came through `io_uring`.
 //!
 //! FUSE drops them, and the kernel's worker shows no call. But the worker shares its program's memory, where the entry
-//! that asked for the write stays until the queue has gone round. We know that entry by its data.
+//! that asked for the write stays until the queue has gone round. We know that entry by its file and its data.
 //!
 //! All of this blocks, and is only for within an `outside::call`.
 
-use crate::callers;
+use rustix::fs::CWD;
+
+use crate::reach::Target;
+use crate::{callers, peeker};
 
 /// The offset in a ring's descriptor at which its entries are mapped.
 const ENTRIES: &str = "10000000";
@@ -21,8 +24,14 @@ const PAGE: u64 = 4096;
 const WORD: usize = size_of::<u64>();
 /// Of a program's memory, for one request.
 const MOST_READ: u64 = 256 << 20;
+const MOST_OF_RINGS: u64 = 16 << 20;
+/// Of a buffer. A program chooses their sizes, and can have many requests waiting.
+const READ_AT_ONCE: u64 = 1 << 20;
+/// Among an entry's own flags: it names its file by a place in the ring's table, which we can't read.
+const REGISTERED_FILE: u8 = 1;
 
 struct Write {
+    descriptor: Option<i32>,
     gathers: bool,
     /// `u64::MAX` for the descriptor's position.
     offset: u64,
@@ -33,12 +42,19 @@ struct Write {
 
 impl Write {
     fn of(entry: &[u64; ENTRY_WORDS]) -> Option<Self> {
-        let (operation, sizes) = (entry[0].to_ne_bytes()[0], entry[3].to_ne_bytes());
+        let ([operation, options, _, _, file @ ..], sizes) = (entry[0].to_ne_bytes(), entry[3].to_ne_bytes());
+        let descriptor = (options & REGISTERED_FILE == 0).then(|| i32::from_ne_bytes(file));
         let [count, flags] = [0, 1].map(|half| u32::from_ne_bytes(sizes.as_chunks().0[half]));
         let gathers = GATHERING_WRITES.contains(&operation);
-        let write =
-            Self { gathers, offset: entry[1], address: entry[2], count: count.into(), flags: flags as i32 };
+        let (offset, address) = (entry[1], entry[2]);
+        let write = Self { descriptor, gathers, offset, address, count: count.into(), flags: flags as i32 };
         (gathers || WRITES.contains(&operation)).then_some(write)
+    }
+
+    /// A registered file counts, or no program that has those could share a log.
+    fn may_be_to(&self, Target { ino, entrance, thread }: &Target) -> bool {
+        let found = |descriptor| entrance.identify(CWD, format!("/proc/{thread}/fd/{descriptor}").as_ref());
+        self.descriptor.is_none_or(|descriptor| found(descriptor).is_some_and(|(file, _)| file == *ino))
     }
 
     /// Each one's address and length.
@@ -58,22 +74,34 @@ impl Write {
         if len != data.len() as u64 && pages <= PAGES_IN_ONE_PIECE {
             return Some(false);
         }
-        *allowance = allowance.checked_sub(len)?;
-        let mut all = Vec::new();
+        let mut last = Vec::new();
         for [address, len] in buffers {
-            let (before, len) = (address as usize % WORD, len as usize);
-            let words = callers::words(thread, address - before as u64, (before + len).div_ceil(WORD))?;
-            all.extend(words.into_iter().flat_map(u64::to_ne_bytes).skip(before).take(len));
+            for from in (0..len).step_by(READ_AT_ONCE as usize) {
+                let more = (len - from).min(READ_AT_ONCE);
+                *allowance = allowance.checked_sub(more)?;
+                if last.len() > 2 * data.len() {
+                    last.drain(..last.len() - data.len());
+                }
+                let known = last.len().saturating_sub(data.len());
+                last.extend(peeker::read(thread, address.checked_add(from)?, more as usize).ok()?);
+                if contains(&last[known..], data) {
+                    return Some(true);
+                }
+            }
         }
-        // SAFETY: both are valid for reading, for as long as we say.
-        let found = unsafe { libc::memmem(all.as_ptr().cast(), all.len(), data.as_ptr().cast(), data.len()) };
-        Some(!found.is_null())
+        Some(false)
     }
+}
+
+fn contains(all: &[u8], part: &[u8]) -> bool {
+    // SAFETY: both are valid for reading, for as long as we say.
+    !unsafe { libc::memmem(all.as_ptr().cast(), all.len(), part.as_ptr().cast(), part.len()) }.is_null()
 }
 
 /// Whether a worker's write of `data` at `offset` is known to lack `RWF_NOAPPEND`. It is if we find its entry, and none
 /// with that flag which could lead to this offset.
-pub fn is_plain(thread: u32, offset: u64, data: &[u8]) -> bool {
+pub fn is_plain(target: &Target, offset: u64, data: &[u8]) -> bool {
+    let thread = target.thread;
     let Some(writes) = writes_of(thread) else { return false };
     let (flagged, plain): (Vec<_>, Vec<_>) =
         writes.into_iter().partition(|it| it.flags & libc::RWF_NOAPPEND != 0);
@@ -83,12 +111,14 @@ pub fn is_plain(thread: u32, offset: u64, data: &[u8]) -> bool {
     };
     let mut allowance = MOST_READ;
     !flagged.iter().any(may_lead_here)
-        && plain.iter().any(|write| write.has(data, thread, &mut allowance) == Some(true))
+        && plain
+            .iter()
+            .any(|write| write.may_be_to(target) && write.has(data, thread, &mut allowance) == Some(true))
 }
 
 /// In all the rings that a thread's program has mapped.
 fn writes_of(thread: u32) -> Option<Vec<Write>> {
-    let (maps, mut writes, mut allowance) = (callers::read(thread, "maps").ok()?, Vec::new(), MOST_READ);
+    let (maps, mut writes, mut allowance) = (callers::read(thread, "maps").ok()?, Vec::new(), MOST_OF_RINGS);
     for line in maps.lines() {
         let [range, _, ENTRIES, _, _, "anon_inode:[io_uring]"] = Vec::from_iter(line.split_whitespace())[..]
         else {

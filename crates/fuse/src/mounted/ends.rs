@@ -344,10 +344,9 @@ impl Mounted {
                     Some(true) => Place::End,
                     Some(false) => Place::At(offset),
                     None if appends && may_be_end => {
-                        let data = data.clone();
-                        let is_in_doubt = node
-                            .env()
-                            .blocking(move || callers::may_forgo_appending(asker.thread, offset, &data));
+                        let (data, target) = (data.clone(), self.target(asker, ino));
+                        let is_in_doubt =
+                            node.env().blocking(move || callers::may_forgo_appending(&target, offset, &data));
                         if is_in_doubt.await { Place::Guessed(offset) } else { Place::End }
                     }
                     // It must have `RWF_NOAPPEND`. But if we were wrong about that, we would overwrite data.
