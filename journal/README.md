@@ -294,6 +294,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
 - [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
+- [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

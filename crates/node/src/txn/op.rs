@@ -115,14 +115,6 @@ impl Core {
         self.run_op(None, keys, effect, body)
     }
 
-    async fn granted_or(&self, answer: Answer, can_pass: impl Fn(&State) -> bool) -> Result<()> {
-        tokio::select! {
-            biased;
-            reply = answer => if let Ok(Reply::Refused(_)) = reply { Err(Error::Stale) } else { Ok(()) },
-            passing = self.wait(|state| can_pass(state).then_some(())) => passing,
-        }
-    }
-
     async fn run_op<T>(
         &self,
         pages_of: Option<Ino>,
@@ -287,6 +279,19 @@ impl<'a> Op<'a> {
         waiting.await
     }
 
+    /// A request that is given up is granted all the same, and must then pin nothing: we may be queueing again by that time,
+    /// behind the node that waits for the pin. So we go on under a new number.
+    async fn granted_or(&mut self, answer: Answer, can_pass: impl Fn(&State) -> bool) -> Result<()> {
+        tokio::select! {
+            biased;
+            reply = answer => if let Ok(Reply::Refused(_)) = reply { Err(Error::Stale) } else { Ok(()) },
+            passing = self.core.wait(|state| can_pass(state).then_some(())) => {
+                self.id.take().inspect(|id| self.core.with(|state| state.unpin(*id)));
+                passing
+            }
+        }
+    }
+
     async fn make_good(&mut self, wait: Wait, effect: Effect) -> Result<()> {
         let core = self.core;
         match wait {
@@ -298,9 +303,9 @@ impl<'a> Op<'a> {
                 _ => Ok(()),
             },
             Wait::GrantOrPages(answer, ino) => {
-                core.granted_or(answer, |state| state.promises.may_be_dirty(ino)).await
+                self.granted_or(answer, |state| state.promises.may_be_dirty(ino)).await
             }
-            Wait::GrantOrTurn(answer, ino) => core.granted_or(answer, |state| state.has_turn(ino)).await,
+            Wait::GrantOrTurn(answer, ino) => self.granted_or(answer, |state| state.has_turn(ino)).await,
             Wait::Fill(fill) => {
                 // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for
                 // each. The thread that makes them also renews the lease.
