@@ -288,6 +288,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open where it crosses the change)
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers was slow to stop
+- [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
+- [H36](bug-H36-resizing-beside-sendfile.md): resizing a file of many pages stalled every node that used it
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
 - [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
 - [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run

@@ -23,6 +23,9 @@ It makes the copy by itself. The `fallocate` gives `EINTR`.
 
 **What is left.** That `EINTR`: the trial `zeroing-beside-a-fault`. And by reading, the lock stays for a lease at most, and the warden can make the file endless. So the circle can still close if the caller starves for a lease, or if the lease ends while it waits for a page.
 
+The `EINTR` came with this fix, and the fix stays, since a stall that ends in `SIGBUS` was worse. A second search of the kernel's source found no way round it. The kernel is deaf to sizes from before it sends the request, and only a holder of the inode's lock can end that.
+So the last page must either be given with a size that is too large, or be waited for. What would end it is a truncation that first takes the inode's lock on every node that has the file mapped. That changes the protocol, and wasn't tried.
+
 **Test.** The trials `truncate-beside-a-fault`, `sendfile-beside-truncation` and `copy-beside-a-fault`.
 
 **Cost.** Such a call on a file that is open for reading takes the lock once more if other nodes have looked, and keeps it for about a millisecond. And that `EINTR`, only where pages of the file have been read and another node truncates it during the call.

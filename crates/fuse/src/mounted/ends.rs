@@ -56,6 +56,10 @@ impl Mounted {
             if found == len || node.may_give_tail(ino, offset + found as u64) {
                 return Ok(parts);
             }
+            // Reading ahead keeps other pages locked too, which a resizer may wait for. They are asked for as they are needed.
+            if tries > 0 && len > rustix::param::page_size() {
+                break;
+            }
             let lowering = async {
                 if tries > 0
                     && !node.is_truncating(ino)

@@ -166,6 +166,9 @@ impl Node {
         let found = self.core.transact(Effect::Reads, |txn| {
             if is_acl(name) {
                 txn.afterwards(|state, ino| state.promise_acls(ino), ino);
+            } else {
+                // The kernel asks for capabilities under the inode's lock, which a turn may be waiting for.
+                txn.join_turn(ino);
             }
             File::load(txn, ino, Intent::Pass)?.xattr(txn, name)
         });
