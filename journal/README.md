@@ -191,6 +191,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L52](bug-L52-tag-through-a-link.md): `Mount.close` didn't save a tag that a link had led to another mount
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
+- [L40](bug-L40-cleared-after-an-append.md): appended bytes became zeros, after another node's truncation
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process

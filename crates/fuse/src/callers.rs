@@ -275,6 +275,11 @@ pub fn is_idle(thread: u32) -> bool {
     thread != 0 && read(thread, "status").map_or_else(|_| !exists(thread), |status| !is_busy(status))
 }
 
+/// Whether a thread is seen to be waiting for a page's lock or write-back.
+pub fn is_at_page(thread: u32) -> bool {
+    read(thread, "wchan").is_ok_and(|place| place.contains("folio") || place.contains("page"))
+}
+
 /// This takes no descriptor and no right.
 pub fn exists(thread: u32) -> bool {
     // SAFETY: it takes only a number.

@@ -9,6 +9,7 @@ use shoal_format::inode::ACCESS_ACL;
 use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
 
 use super::Mounted;
+use super::clearings::Clearing;
 use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
@@ -32,7 +33,7 @@ impl Mounted {
     /// The same, for `lseek`, which goes by the kernel's size and not by our answer. The kernel disregards that if anything
     /// about the file has changed meanwhile. So unless it can have no other size, it is first seen to take the true one in.
     /// The [`Seek`] must be kept until the answer has been sent.
-    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek)> {
+    pub async fn get_size(&self, asker: Asker, ino: Ino) -> Result<(Attr, Seek, Option<Clearing>)> {
         let _request = self.under_lock(ino);
         // The warden's lapses, from before the size was seen to be in.
         let (seek, mut seen) = (self.revoker.seekers.begin(ino, asker.thread), None);
@@ -48,11 +49,13 @@ impl Mounted {
             if !is_in {
                 Box::pin(self.have_size_taken_in(asker, ino)).await?;
                 seen = Some(lapses);
-            } else if seek.may_answer(attr.size) {
-                return Ok((attr, seek));
-            } else {
-                seen = None;
+                continue;
             }
+            let (shown, clearing) = self.before_showing(asker.thread, attr.clone()).await;
+            if shown.size == attr.size && self.warden.lapses() == Some(lapses) && seek.may_answer(attr.size) {
+                return Ok((attr, seek, clearing));
+            }
+            seen = None;
         }
     }
 

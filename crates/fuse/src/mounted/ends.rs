@@ -89,10 +89,9 @@ impl Mounted {
 
     /// The first try only finds out whether it is too large.
     async fn lower_size(&self, target: Target, tries: u32, turn: Option<Stillness>) {
-        let (node, env, ino) = (self.node.clone(), self.node.env(), target.ino);
+        let (node, env) = (self.node.clone(), self.node.env());
         if tries > 0 {
             // The kernel takes the size in first, but then waits for the pages that are being read.
-            // It goes on to clear the last one from that size, so the file mustn't grow before the look is over.
             let target = target.clone();
             env.detach(Lane::Prompt, async move {
                 show_size(&node, target).await;
@@ -100,6 +99,11 @@ impl Mounted {
             });
             env.sleep(NAP * 2u32.pow(tries.min(10))).await;
         }
+        self.measure_size(target, tries).await;
+    }
+
+    pub(super) async fn measure_size(&self, target: Target, tries: u32) {
+        let (env, ino) = (self.node.env(), target.ino);
         let _alone = self.measuring.lock().await;
         let kept = async {
             self.revoker.drop_attributes(ino);

@@ -1,6 +1,7 @@
 //! What a mount keeps between requests, and the answers that take more than a call on the node.
 
 mod attrs;
+mod clearings;
 mod data;
 mod ends;
 mod modes;

@@ -126,10 +126,16 @@ impl Mounted {
         send: impl Fn(R, &Attr, FileAttr),
     ) -> Result<(), (R, Errno)> {
         loop {
+            let mut clearing = None;
+            // A resizer keeps the file as it is anyway.
+            if !is_resized {
+                (attr, clearing) = self.before_setting(turn.thread(), attr).await;
+            }
             let sending = |reply, mark| send(reply, &attr, marked(&attr, mark));
             let Some(unsent) = turn.answer(|| self.warden.lapses(), (shape, &attr), reply, sending) else {
                 return Ok(());
             };
+            drop(clearing);
             match Box::pin(self.start_over(&mut turn, &attr, is_resized)).await {
                 Ok(found) => (reply, attr) = (unsent, found),
                 Err(error) => return Err((unsent, convert::errno(&error))),

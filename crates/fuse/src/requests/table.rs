@@ -101,8 +101,10 @@ impl Filesystem for Requests {
             return self.mounted.entry_for_probe(reply, file);
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, |fs| unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await,
-            |attr| fs.entry(reply, dir, &name, &attr));
+        answer!(self, reply, |fs| {
+            let attr = unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await?;
+            Ok(fs.before_showing(asker.thread, attr).await)
+        }, |(attr, _clearing)| fs.entry(reply, dir, &name, &attr));
     }
 
     fn forget(&self, _: &Request, file: INodeNo, count: u64) {
@@ -123,9 +125,13 @@ impl Filesystem for Requests {
             return if may_pass { blank::send_attr(reply, file) } else { reply.error(Errno::EPERM) };
         }
         answer!(self, reply, asker, |fs| match by {
-            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await.map(|(attr, seek)| (attr, Some(seek))),
-            None => unless_given_up(asker.thread, fs.get_mode(asker, ino(file))).await.map(|attr| (attr, None)),
-        }, |(attr, _seek)| fs.attr(reply, &attr));
+            Some(_) => Box::pin(fs.get_size(asker, ino(file))).await
+                .map(|(attr, seek, clearing)| ((attr, clearing), Some(seek))),
+            None => {
+                let attr = unless_given_up(asker.thread, fs.get_mode(asker, ino(file))).await?;
+                Ok((fs.before_showing(asker.thread, attr).await, None))
+            }
+        }, |((attr, _clearing), _seek)| fs.attr(reply, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.

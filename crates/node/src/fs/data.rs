@@ -50,7 +50,7 @@ impl Drop for Turn {
 
 /// See [`Node::keep_size`]. Unlike a [`Turn`], it ends as soon as it is dropped.
 pub struct KeptLock {
-    _turn: BusyPages,
+    _uses: Vec<BusyPages>,
 }
 
 impl File {
@@ -176,8 +176,8 @@ impl Node {
                 && txn.state.promises.covers(&Key::first(ino, Kind::Span));
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(&Key::first(ino, Kind::Span));
-            // The kernel may be wrong about where an append lands, and so keep the page.
-            if place != Place::End {
+            // The kernel may be wrong about where an append lands, and so keep the page. But a tail is dropped for it.
+            if place != Place::End || is_tail_kept {
                 txn.overtakes = Some((ino, offset..offset + data.len() as u64));
             }
             Ok(Some(Written { offset, is_tail_kept }))
@@ -221,11 +221,31 @@ impl Node {
             let attr = File::load(txn, ino, Intent::Write)?.attr(txn);
             // A read may be queueing for the lock, behind a node whose recall will now wait for it.
             txn.state.signals.progress.raise();
-            Ok((attr, KeptLock { _turn: txn.state.use_pages(ino, PageUse::Turn) }))
+            Ok((attr, KeptLock { _uses: vec![txn.state.use_pages(ino, PageUse::Turn)] }))
         });
         let (attr, lock) = self.while_truncating(ino, taking).await?;
         self.core.wait(|state| (!state.tails.is_larger_coming(ino, attr.size)).then_some(())).await?;
         Ok((attr, lock))
+    }
+
+    /// Gives a file's attributes, for an answer that may lower the kernel's size. Until the result is dropped no other node
+    /// can change it, nothing here but a truncation can make it longer, and reads of its pages wait for no lock.
+    pub async fn begin_clearing(&self, ino: Ino) -> Result<(Attr, KeptLock)> {
+        let taking = self.core.transact(Effect::Reads, |txn| {
+            txn.join_turn(ino);
+            let attr = File::load(txn, ino, Intent::Write)?.attr(txn);
+            txn.show_size(ino)?;
+            txn.state.signals.progress.raise();
+            let uses = [PageUse::Clearing, PageUse::Turn].map(|how| txn.state.use_pages(ino, how));
+            Ok((attr, KeptLock { _uses: uses.into() }))
+        });
+        taking.await
+    }
+
+    /// Returns once there has been a moment with none of those.
+    pub async fn outwait_clearings(&self, ino: Ino) {
+        let _ =
+            self.core.wait(|state| (!state.promises.pages.has(ino, &PageUse::Clearing)).then_some(())).await;
     }
 
     /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock

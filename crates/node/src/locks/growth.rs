@@ -191,6 +191,7 @@ impl Node {
 
     /// The same, for a truncation that the kernel is waiting for.
     pub async fn truncation_known(&self, ino: Ino) -> Result<()> {
+        let _pages = self.core.use_pages(ino, super::PageUse::AwaitingLooks);
         self.while_truncating(ino, self.core.truncations_known(Some(ino))).await
     }
 }

@@ -10,6 +10,7 @@ use shoal_env::Mark;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange};
 
+use super::PageUse;
 use crate::state::State;
 
 /// How many operations are waiting to read each file. It doesn't grow meanwhile, or they could wait for ever.
@@ -31,7 +32,9 @@ impl State {
     /// If so, the telling is under way.
     pub fn must_wait(&mut self, untold: Untold) -> bool {
         match untold {
-            Untold::Unseen(ino) => self.onlookers.0.contains_key(&ino),
+            Untold::Unseen(ino) => {
+                self.onlookers.0.contains_key(&ino) || self.promises.pages.has(ino, &PageUse::Clearing)
+            }
             Untold::Elsewhere(ino) => self.growth.is_telling(ino),
             // In this order, since our kernel shows whatever size it is given.
             Untold::Anywhere(ino) if self.growth.is_telling(ino) => true,

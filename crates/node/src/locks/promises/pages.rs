@@ -38,6 +38,10 @@ pub enum PageUse {
     Reading(Range<u64>),
     WritingBack,
     Truncating,
+    /// A truncation is waiting for other nodes' looks, which need the lock.
+    AwaitingLooks,
+    /// The kernel may be clearing those beyond the file's end, so the file mustn't grow.
+    Clearing,
     /// Some of them are being dropped (`parts`).
     Dropping,
     /// A fault, or a write that must be made again, has just got the exclusive lock, and recalls leave it a [`TURN`].
@@ -129,6 +133,7 @@ impl BusyPages {
                 state.answer_recalls();
             }
             PageUse::Turn => state.answer_recalls(),
+            PageUse::Clearing => state.signals.progress.raise(),
             _ => {}
         }
     }
@@ -313,6 +318,16 @@ impl Node {
     /// Whether that is under way.
     pub fn is_truncating(&self, ino: Ino) -> bool {
         self.core.with(|state| state.promises.pages.has(ino, &PageUse::Truncating))
+    }
+
+    /// Whether the file's lock is being kept here.
+    pub fn has_turn(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.has_turn(ino))
+    }
+
+    /// Whether a truncation of ours is waiting for other nodes' looks.
+    pub fn awaits_looks(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.pages.has(ino, &PageUse::AwaitingLooks))
     }
 
     /// The attached cache has been cut off, and nothing more can be dropped from it.
