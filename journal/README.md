@@ -192,6 +192,12 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
 - [L40](bug-L40-cleared-after-an-append.md): appended bytes became zeros, after another node's truncation
+- [L36](bug-L36-snapshot-takes-added-disk.md): `shoal up` on a snapshot of its directory ruined the original
+- [L37](bug-L37-commands-on-a-copy.md): commands that were given a copy of a cluster's directory acted on the original
+- [L38](bug-L38-old-disk-of-a-copy.md): an old disk of a volume that had once been taken for a copy was served
+- [L39](bug-L39-give-up-a-mended-block.md): `shoal give-up` destroyed the files of a block that read right again
+- [L41](bug-L41-copy-of-format-7.md): a copy of a volume of format 7 ruined its original
+- [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -253,6 +259,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get
 - [W44](bug-W44-write-overtaken-by-close.md): `Mount.write` made its file in another `Mount`'s directory
 - [W45](bug-W45-values-that-no-range-finds.md): Python stored some numbers and dates as text that no range finds
+- [W50](bug-W50-check-through-an-old-store.md): `shoal check` through a running store called an old disk clean
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -298,6 +305,11 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
 - [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
+- [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
+- [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout`
+- [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced
+- [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever
+- [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -14,7 +14,8 @@
 
 **Fix** (`cluster/seen`).
 
-1. A store that refuses our keys counts as the original's if a server on this machine is using it. Without such a server it may be any volume's.
+1. A store that refuses our keys counts as the original's if a server on this machine is using it. Without such a server it may be any volume's, and the new server exits with one line, having changed nothing.
+   At first it took the original's place then, which an independent tester of the operator's tools found.
 2. A copy gets a note of its own, `store-DISK-N`.
 3. Where two addresses have only notes of format 8, the other is marked as a copy if this disk can't have gone on to become it.
    The first version lacked that condition, and served the disk that a move had left behind. A second developer's review found that before it was merged.
@@ -22,5 +23,5 @@
 **Test.** The trials `restore-beside-original-with-other-keys` and `copy-on-its-originals-machine`, which also require that an old disk is still refused.
 In `e2e/old_disks.rs`, `a_copy_that_format_8_served_still_goes_its_own_way` and `the_disk_that_a_move_in_format_8_left_behind_is_no_copy`.
 
-**Cost.** A store's machine no longer speaks against a copy that it has served, so only servers notice if that is put in its original's place.
+**Cost.** After a real move, a stranger's store at the former address must be stopped for each server's first start. A store's machine no longer speaks against a copy that it has served, so only servers notice if that is put in its original's place.
 After an upgrade from format 8, whichever of a copy and its original has had both more starts and more flushes must be started first. Until then the other looks just like a disk that was left behind.

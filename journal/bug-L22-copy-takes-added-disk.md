@@ -9,7 +9,7 @@ Another name for the same store isn't a move: the leader dials the recorded addr
 
 **Test.** The trial `copy-takes-added-disk`. `e2e/old_disks.rs` has the copy that names its disks, and the other name.
 
-**Cost.** After the first store moves, the added disks must be named once. Two more sectors are in use (format 8). A volume of format 7 gets its home from its first leader, so a copy made before that is still taken for the original.
+**Cost.** After the first store moves, the added disks must be named once. Two more sectors are in use (format 8). A volume of format 7 has no home yet, and [counts as moved](bug-L41-copy-of-format-7.md).
 A copy whose first store has the very address of the original's, on a network that also reaches the original's added disk, can't be told from it.
 
 An independent check moved the first store and dropped all packets to its old address: the leader took over in 4 s. It found that `shoal up` could no longer start a volume that had moved, [which is mended](bug-L32-up-at-a-new-address.md).

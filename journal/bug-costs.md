@@ -61,6 +61,7 @@ What waits longer:
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
 - A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. A warden has one more message (W23).
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
+- When every node is dead, each server leads once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
 - While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. A user's mount stays busy for a moment after the last `munmap`.

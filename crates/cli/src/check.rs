@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use shoal_check::Report;
 use shoal_cluster::Bar;
+use shoal_cluster::seen::default_state_dir;
 
 use crate::reach::Reach;
 use crate::{Exit, print, print_json};
@@ -20,6 +21,9 @@ pub struct Check {
     /// A stopped cluster's directory, as given to `up`; the stores of added disks must be running. Or else name running stores that no server leads
     #[arg(long, conflicts_with_all = Reach::FLAGS)]
     dir: Option<PathBuf>,
+    /// Where this machine's server keeps its notes, which give an old disk away [default: as for `shoal server`]
+    #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
+    state_dir: Option<PathBuf>,
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -28,9 +32,10 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
+        let state_dir = self.state_dir.clone().or_else(|| default_state_dir("server")).unwrap_or_default();
         let report = Bar::checking(|progress| match &self.dir {
             Some(dir) => shoal_cluster::check_with(dir, progress),
-            None => self.reach.config().and_then(|config| config.check(progress)),
+            None => self.reach.config().and_then(|config| config.check(&state_dir, progress)),
         });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;
         let printed = if self.json { print_json(&report) } else { print(&describe(&report)?) };

@@ -98,7 +98,11 @@ pub struct Running {
 impl Running {
     pub fn config(&self) -> Result<Config> {
         match &self.dir {
-            Some(dir) => Ok(Cluster::open(dir)?.access().clone()),
+            Some(dir) => {
+                let cluster = Cluster::open(dir)?;
+                cluster.ensure_own_addresses()?;
+                Ok(cluster.access().clone())
+            }
             None => self.reach.config(),
         }
     }

@@ -120,12 +120,31 @@ impl Server {
 /// Refuses disks that have less than a server on this machine has seen of them.
 async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) -> Result<Option<Arc<Seen>>> {
     let volume = Volume::open(devices, Access::Observer, 0).await?;
+    await_added_disks(env, &volume).await?;
     // First, so that nothing is remembered of a disk that the others give away.
     refuse_old_disks(&volume).await?;
     let dir = dir
         .or_else(|| default_state_dir("server"))
         .context("this user has no home directory; give --state-dir")?;
     seen::servers::recall(env, &dir, &*devices[0], &volume).await
+}
+
+/// A leader may meanwhile record that one has moved, so each attempt reads the signposts anew.
+async fn await_added_disks(env: &Env, observer: &Volume) -> shoal_disk::Result<()> {
+    const ATTEMPT: Duration = Duration::from_secs(5);
+    let follow = async || {
+        let volume = observer.reopen(Access::Observer, 0).await?;
+        while let Some(signpost) = volume.signpost().await? {
+            volume.reach(signpost.label.index).await?;
+        }
+        Ok(())
+    };
+    while observer.signpost().await?.is_some() {
+        if let Ok(followed) = env.timeout(ATTEMPT, follow()).await {
+            return followed;
+        }
+    }
+    Ok(())
 }
 
 /// Puts a real address in place of a wildcard, if a route to a store shows one.

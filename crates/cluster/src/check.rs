@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures::executor::block_on;
 use futures::future::try_join_all;
 use shoal_check::{Damage, Limits, Problem, Progress, Report};
-use shoal_disk::Access;
+use shoal_disk::{Access, Volume};
 use shoal_env::{Keys, RealHost, Threads};
 
 use crate::{Bar, Cluster, Config, Role, seen};
@@ -25,7 +25,7 @@ pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
         cluster.await_death(store)?;
     }
     if cluster.has_outside_disks() {
-        return cluster.access.check(progress);
+        return cluster.access.check(&cluster.dir.join("seen"), progress);
     }
     // Only a disk that was added needs them, and its store will say so.
     let keys = cluster.access.keys.as_deref().and_then(|keys| Keys::load(keys).ok());
@@ -41,21 +41,25 @@ pub fn check_with(dir: &Path, progress: &Progress) -> Result<Report> {
             seen::servers::refuse_rollback(&cluster.dir.join("seen"), &*first, &cluster.access.stores[0])
                 .await;
         let by_store = seen::stores::refuse_rollback(&cluster.dir.join("stores-seen"), &*first).await;
-        let mut report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
-        if let Err(why) = by_servers.and(by_store)
-            && report.problems.iter().all(|problem| problem.kind != Damage::Unrecoverable)
-        {
-            report.problems.insert(0, Problem { kind: Damage::Unrecoverable, what: why.to_string() });
-        }
-        Ok(report)
+        let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
+        Ok(with_verdict_of_notes(report, by_servers.and(by_store)))
     })
 }
 
+fn with_verdict_of_notes(mut report: Report, verdict: Result<()>) -> Report {
+    if let Err(why) = verdict
+        && report.problems.iter().all(|problem| problem.kind != Damage::Unrecoverable)
+    {
+        report.problems.insert(0, Problem { kind: Damage::Unrecoverable, what: why.to_string() });
+    }
+    report
+}
+
 impl Config {
-    /// Runs the checker on disks that are being served, if no server leads them.
+    /// Runs the checker on disks that are being served, if no server leads them. `state_dir` has this machine's servers' notes, if any.
     ///
     /// Nothing keeps a server from taking the lead during the check, so the lead is compared afterwards.
-    pub fn check(&self, progress: &Progress) -> Result<Report> {
+    pub fn check(&self, state_dir: &Path, progress: &Progress) -> Result<Report> {
         const IN_USE: &str = "the volume is in use; stop its servers first";
         let (env, devices) = self.connect(Threads::whole_machine())?;
         block_on(async {
@@ -66,9 +70,15 @@ impl Config {
             let before = leads().await?;
             // If the volume can't be opened, the checker says why.
             ensure!(shoal_check::in_use(&env, &devices, &self.settings).await != Ok(true), IN_USE);
+            let by_notes = match Volume::open(&devices, Access::Observer, 0).await {
+                Ok(volume) => {
+                    seen::servers::refuse_served_rollback(&env, state_dir, &*devices[0], &volume).await
+                }
+                Err(_) => Ok(()),
+            };
             let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
             ensure!(leads().await? == before, IN_USE);
-            Ok(report?)
+            Ok(with_verdict_of_notes(report?, by_notes))
         })
     }
 }

@@ -185,6 +185,16 @@ impl Cluster {
         self.manifest.named(Role::Store).all(runs) && self.manifest.named(Role::Server).any(runs)
     }
 
+    /// Until `up` has moved it, a copy of a cluster's directory has the original's addresses, and would act on the original.
+    pub fn ensure_own_addresses(&self) -> Result<()> {
+        ensure!(
+            self.manifest.site.is_of(&self.dir)? || self.is_running(),
+            "the cluster in {} was copied or moved there, and has no addresses of its own yet; run `shoal up`",
+            self.dir.display()
+        );
+        Ok(())
+    }
+
     fn ensure_formatted(&self) -> Result<()> {
         let dir = self.dir.display();
         ensure!(self.manifest.formatted, "the volume in {dir} is not formatted yet; run `shoal up`");

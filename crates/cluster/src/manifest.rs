@@ -115,28 +115,40 @@ pub struct Watch {
 ///
 /// For metrics, all its processes have one port, each at an address of its own after the cluster's.
 /// A thousand ports in a row would often include one that some program has taken on every address.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     host: Ipv4Addr,
     first_port: u16,
     /// The directory's, so that a copy of a cluster can tell that it must move.
     inode: u64,
+    /// Likewise, since a snapshot has the same inodes. Format 8 didn't record it.
+    path: Option<String>,
 }
 
 impl Site {
+    /// False for a copy of the directory that this was chosen for, and for one that has moved. `dir` is canonical.
+    pub fn is_of(&self, dir: &Path) -> Result<bool> {
+        Ok(self.inode == dir.metadata()?.ino()
+            && self.path.as_ref().is_none_or(|path| *path == dir.to_string_lossy()))
+    }
+
     /// Keeps `old` if it can, since nodes that we didn't start may be waiting there.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
-        let inode = dir.metadata()?.ino();
+        let (inode, path) = (dir.metadata()?.ino(), Some(dir.to_string_lossy().into_owned()));
         let draw = || Site {
             host: Ipv4Addr::from_bits(rand::random_range(0x7f01_0001..0x7ffe_ffff)),
             first_port: rand::random_range(11_000..32_000),
             inode,
+            path: path.clone(),
         };
         let is_free = |site: &Site| {
             let mut ports = (site.first_port..).take(2 * MAX_PER_ROLE + 1);
             ports.all(|port| TcpListener::bind((site.host, port)).is_ok())
         };
-        let old = old.filter(|site| site.inode == inode);
+        let old = match old {
+            Some(old) if old.is_of(dir)? => Some(Site { path: path.clone(), ..old }),
+            _ => None,
+        };
         let found = old.into_iter().chain(std::iter::repeat_with(draw).take(100)).find(is_free);
         found.context("can't listen on any address in 127.0.0.0/8; is the loopback interface up?")
     }

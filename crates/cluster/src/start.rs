@@ -35,6 +35,7 @@ impl Cluster {
         // An `up` may have changed the cluster since it was opened.
         let current = Self::open(&self.dir)?;
         current.ensure_formatted()?;
+        current.ensure_own_addresses()?;
         let found = current.manifest.names().find(|known| known.to_string() == name);
         let name = found.with_context(|| format!("no process is called {name:?}; `shoal ps` lists them"))?;
         let started = current.start(name, None);

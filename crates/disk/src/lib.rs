@@ -115,6 +115,10 @@ pub trait Disk: Send + Sync {
         Ok(false)
     }
 
+    /// Waits while the store takes this process's connections, and yet its data doesn't get through, as with a wrong MTU.
+    /// Small requests, such as those about the lead, don't show that.
+    async fn until_unclogged(&self) {}
+
     /// The furthest that this process has heard the journal to reach.
     fn written(&self) -> Option<Written> {
         None

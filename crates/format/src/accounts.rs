@@ -38,8 +38,8 @@ pub struct Accounts {
     pub checkpoint_areas: [ExtentSet; 2],
     /// See [`Record::Checkpointing`].
     pub checkpointing: bool,
-    /// A leader has stepped aside for lack of nodes, and none has reached them since.
-    pub stepped_aside: bool,
+    /// How many leaders have stepped aside for lack of nodes since one last reached them. It was a flag in format 8, which reads the same.
+    pub stepped_aside: u8,
     /// The union of the members' grants.
     pub granted: ExtentSet,
     /// Kept for ever, since an evicted node may sleep for any time before it asks.
@@ -102,7 +102,7 @@ impl Accounts {
             free_tree_bytes: 0,
             checkpoint_areas: Default::default(),
             checkpointing: false,
-            stepped_aside: false,
+            stepped_aside: 0,
             granted: ExtentSet::default(),
             evicted: BTreeSet::new(),
             longest_lease: Duration::ZERO,
@@ -183,7 +183,10 @@ impl Accounts {
                 self.checkpoint_areas[*area].insert_all(&space.used);
             }
             Record::Checkpointing { under_way } => self.checkpointing = *under_way,
-            Record::SteppedAside { lately } => self.stepped_aside = *lately,
+            Record::SteppedAside { lately: true } => {
+                self.stepped_aside = self.stepped_aside.saturating_add(1)
+            }
+            Record::SteppedAside { lately: false } => self.stepped_aside = 0,
             Record::LongestLease { length } => self.longest_lease = *length,
             Record::IndexFrozen { .. } | Record::OpenFiles { .. } | Record::StillAway { .. } => {}
             Record::WardenListens { who, .. } => _ = self.open(*who)?,

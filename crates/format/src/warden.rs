@@ -20,6 +20,7 @@ pub enum FromWarden {
     /// Where a later leader finds it. This comes first.
     Listens(Option<SocketAddr>),
     /// Since that question arrived, the kernel has been seen to have no page, ACL or end of a file that could go stale.
+    /// Or the node has asked for a lease and got it: from the asker, whose question is then out of date, or from another leader.
     Cleared(u64),
     /// The end of this connection will mean that the kernel has nothing left, and not that the warden was killed.
     Leaving,

@@ -4,6 +4,7 @@
 //! A warden that is stopped or busy therefore needs to do nothing to be waited for.
 //!
 //! Only a node that runs can tell its warden of a new leader. So the warden also listens at a port, where that leader finds it.
+//! So does the leader of a copy of the volume, which the node never joins. It is told not to wait once another leader has renewed the lease.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,7 +19,7 @@ use futures::executor::block_on;
 use futures::future::{select, try_join};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_env::{Env, Keys, Lane, Outbox, RealHost, Side, Stream, Task, Threads};
+use shoal_env::{Env, Instant, Keys, Lane, Outbox, RealHost, Side, Stream, Task, Threads};
 use shoal_format::codec;
 use shoal_format::warden::{FromWarden, ToWarden};
 use shoal_format::wire::{Hello, Invitation};
@@ -59,6 +60,8 @@ struct Desk {
     hello: Mutex<Option<Hello>>,
     /// The latest.
     question: Mutex<Option<Question>>,
+    /// When the node asked for its latest lease.
+    lease_began: Mutex<Instant>,
     port: OnceLock<SocketAddr>,
     listening: Mutex<Option<Job>>,
     /// Each connection that has been welcomed holds a clone.
@@ -110,9 +113,19 @@ pub struct Voucher {
 impl Voucher {
     pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>) -> io::Result<Self> {
         let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
-        let (hello, question, port, listening, welcomed, outboxes) = Default::default();
+        let (hello, question, lease_began, port, listening, welcomed, outboxes) = Default::default();
         Ok(Self {
-            desk: Arc::new(Desk { env, open_files, hello, question, port, listening, welcomed, outboxes }),
+            desk: Arc::new(Desk {
+                env,
+                open_files,
+                hello,
+                question,
+                lease_began,
+                port,
+                listening,
+                welcomed,
+                outboxes,
+            }),
             calling: None,
             called: Default::default(),
         })
@@ -159,6 +172,10 @@ impl Voucher {
         }
     }
 
+    pub fn note_lease(&self, began: Instant) {
+        *self.desk.lease_began.lock() = began;
+    }
+
     pub fn is_awaited(&self) -> bool {
         Arc::strong_count(&self.desk.welcomed) > 1
     }
@@ -203,6 +220,7 @@ impl Desk {
             self.hello.lock().iter().for_each(|hello| outbox.send(hello));
             outbox.send(&FromWarden::Listens(self.port.get().copied()));
             let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);
+            let mut asked = (0, Instant::default());
             loop {
                 match reader.read().await? {
                     ToWarden::Welcome => {
@@ -210,7 +228,17 @@ impl Desk {
                         self.open_files.note_welcome();
                     }
                     ToWarden::Probe => {}
-                    ToWarden::Ask(number) => *self.question.lock() = Some(Question(outbox.clone(), number)),
+                    // A leader that had renewed the lease since would have a new question, and ignore this answer.
+                    ToWarden::Ask(number) if asked.0 == number && asked.1 < *self.lease_began.lock() => {
+                        self.question.lock().take_if(|latest| latest.1 == number);
+                        outbox.send(&FromWarden::Cleared(number));
+                    }
+                    ToWarden::Ask(number) => {
+                        if asked.0 != number {
+                            asked = (number, RealHost::now());
+                        }
+                        *self.question.lock() = Some(Question(outbox.clone(), number));
+                    }
                 }
             }
         };

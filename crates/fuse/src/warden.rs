@@ -92,6 +92,11 @@ impl Lease {
         Self { closes: ends.saturating_sub(length / 4), ends, deadline: ends + length / 16 }
     }
 
+    /// When the node asked for it.
+    fn began(self) -> Instant {
+        Instant::default() + self.ends.saturating_sub(4 * (self.ends - self.closes))
+    }
+
     /// What the warden acknowledges it by. Later leases have greater ones.
     fn word(self) -> u64 {
         self.closes.as_nanos() as u64
@@ -530,6 +535,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                 (lapse, starved) = (Some(renewed.ends), None);
                 behind_anchors.clear();
                 open_files.acknowledge(renewed.word());
+                voucher.note_lease(renewed.began());
             }
             Some(Order::GoOnBehind(ino, from)) => behind_anchors
                 .extend(watched.get(&ino).filter(|end| from < **end).map(|end| (ino, from..*end))),

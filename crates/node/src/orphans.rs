@@ -36,6 +36,8 @@ const SWEEP_STEP: usize = 128;
 const REAPS_AT_ONCE: usize = 4096;
 /// How long a call that lacks space waits for the next step. A file that is open elsewhere brings none.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// In leases, between attempts to free a file that has a damaged page.
+const LONGEST_WAIT_FOR_DAMAGE: u32 = 32;
 
 #[derive(Default)]
 pub struct Orphans {
@@ -166,6 +168,8 @@ pub async fn run(core: Arc<Core>) {
 }
 
 async fn work(core: &Core, job: Job) {
+    use shoal_disk::Error::{BadSector, Lost, Mismatch};
+    let mut leases = 1;
     loop {
         let done = match job {
             Job::Reopen => core.reopen().await,
@@ -174,6 +178,11 @@ async fn work(core: &Core, job: Job) {
         };
         match done {
             Err(Error::NoSpace) => core.env.sleep(core.settings.lease).await,
+            // The block may read right again, and nothing else would then free the space.
+            Err(Error::Disk(Mismatch(_) | BadSector { .. } | Lost)) if job != Job::Reopen => {
+                core.env.sleep(core.settings.lease.saturating_mul(leases)).await;
+                leases = LONGEST_WAIT_FOR_DAMAGE.min(2 * leases);
+            }
             Err(error) if core.with(|state| state.ending.is_none() && !state.leaving) => {
                 return warn!(?job, %error, "gave up");
             }

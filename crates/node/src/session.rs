@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, FrameReader, Mark, Outbox, Side};
 use shoal_format::key::range;
@@ -301,6 +301,7 @@ pub async fn keep_house(core: Arc<Core>) {
                 core.with(|state| state.doubts_disks = true);
                 let _ = volume.reach(core.with(|state| state.news.last_disk)).await;
                 let _ = try_join_all(volume.disks().map(|disk| disk.lead())).await;
+                join_all(volume.disks().map(|disk| disk.until_unclogged())).await;
                 core.with(|state| state.doubts_disks = false);
                 signals.progress.raise();
             }

@@ -332,7 +332,10 @@ impl Leader {
         ];
         duties.extend(TIERS.map(|tier| env.start(Lane::Bulk, compact::run_lane(compactor.clone(), tier))));
         let mut troubles = Troubles::new(env, parts.backlog.clone());
-        let watching = env.start(locks::LANE, members::watch(members.clone(), move || troubles.look()));
+        let workers = parts.hiring.workers.clone();
+        let servers = move || workers.count();
+        let watching =
+            env.start(locks::LANE, members::watch(members.clone(), servers, move || troubles.look()));
         let leases = members.roster.lock().leases;
         let welcoming = async {
             leases.raise_bound(journal).await?;

@@ -132,14 +132,14 @@ impl Server {
             () = &mut stop => return Ok(()),
             opened = open => opened?,
         };
-        let mut patience = std::time::Duration::ZERO;
+        let (mut patience, mut stepped_aside) = (std::time::Duration::ZERO, None);
         loop {
             let elected = async {
                 self.env.sleep(patience).await;
                 let followed = search::Followed::default();
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
@@ -174,11 +174,15 @@ impl Server {
                 }
                 Err(error) => Err(error),
             };
+            let term = *self.leading.0.lock();
             self.announce(None);
             patience = match ending {
                 Ok(Ending::Stopped) => return Ok(()),
                 // Long enough for any other server to get there first.
-                Ok(Ending::SteppedAside) => self.settings.leader_timeout,
+                Ok(Ending::SteppedAside) => {
+                    stepped_aside = term.map(|term| (term, self.env.now()));
+                    self.settings.leader_timeout
+                }
                 Err(Error::Fenced) => {
                     info!(event = "deposed", "another server has taken the lead; standing by");
                     self.settings.heartbeat

@@ -1,22 +1,23 @@
 //! What servers remember of a volume's first disk. That gives any other old one away, so it is enough.
 //!
 //! A disk's id and its store's address make a *place*. Every place of a volume speaks for all the others, since a store may move.
-//! Only a *copy*, which was first served while its original still was, goes its own way.
+//! Only a *copy*, which was first served while its original still was, goes its own way. It begins a *line*, whose places speak for one another likewise.
 //!
 //! | File | Says |
 //! |---|---|
 //! | `DISK-ADDRESS-N` | A note. The number is the first that no running server has locked |
 //! | `volume-VOLUME-ADDRESS-DISK` | That the place is this volume's |
 //! | `DISK-ADDRESS-replaced` | That a rollback was accepted since. The disk lacks all that came after, however far on it is |
-//! | `DISK-ADDRESS-copy` | That it is a copy |
+//! | `DISK-ADDRESS-copy` | That it is a copy, and with which start of its store that line began |
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use shoal_disk::{Access, Device, Disk, Error, Progress, Volume};
 use shoal_env::Env;
@@ -41,6 +42,28 @@ impl Place {
     fn file(&self, ending: impl std::fmt::Display) -> String {
         format!("{:016x}-{}-{ending}", self.disk, self.address)
     }
+}
+
+/// The start of a store with which a copy began to go its own way, and no flushes. `None` for the original.
+type Line = Option<Progress>;
+
+fn line_from(progress: Progress) -> Progress {
+    Progress { boot: progress.boot, boot_id: progress.boot_id, ..Progress::default() }
+}
+
+/// Whether `disk` went through that start. Of one that it has forgotten, a disk says so whatever the id.
+async fn is_on(disk: &dyn Disk, start: Progress) -> Result<bool> {
+    let another = Progress { boot_id: !start.boot_id, ..start };
+    Ok(disk.has_reached(start).await? && !disk.has_reached(another).await?)
+}
+
+/// What a disk is to the places of its line, from the least evidence of a copy to the most.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Kinship {
+    Same,
+    /// The store at this address refuses our keys, and so may be the original's, or any volume's.
+    Unknown(String),
+    Copy,
 }
 
 /// A state directory, as it was when it was listed.
@@ -78,7 +101,16 @@ impl<'a> Memory<'a> {
     }
 
     fn notes(&self, place: &Place) -> Vec<Note> {
-        self.files(place).filter_map(|path| read_note(&path)).collect()
+        let mark = self.dir.join(place.file("copy"));
+        self.files(place).filter(|path| *path != mark).filter_map(|path| read_note(&path)).collect()
+    }
+
+    fn line(&self, place: &Place) -> Line {
+        self.is(place, "copy").then(|| {
+            // A mark that is empty has only the notes to go by.
+            let note = read_note(&self.dir.join(place.file("copy"))).or_else(|| self.notes(place).pop());
+            line_from(note.unwrap_or_default().0)
+        })
     }
 
     /// Whether a server on this machine is running on that place.
@@ -96,7 +128,7 @@ impl<'a> Memory<'a> {
 
     /// Format 8 marked no copies, and let each address go its own way. This gives the marks that it lacks, and takes them as made.
     /// A place that may be where this disk moved on to gets none, so of two copies the one that is further on must start first.
-    async fn part_copies_of_format_8(&mut self, first: &dyn Disk, here: &Place) -> Result<Vec<String>> {
+    async fn part_copies_of_format_8(&mut self, first: &dyn Disk, here: &Place) -> Result<Vec<Place>> {
         let volume = self.places().find(|(_, place)| place == here).map(|(volume, _)| volume);
         let Some(volume) = volume.filter(|_| self.is_of_format_8(here) && !self.is(here, "copy")) else {
             return Ok(Vec::new());
@@ -109,16 +141,15 @@ impl<'a> Memory<'a> {
                 && !may_follow(&theirs, &ours)
                 && !has_reached(first, &theirs).await?
             {
-                marks.push(place.file("copy"));
+                marks.push(place);
             }
         }
-        self.names.extend(marks.clone());
+        self.names.extend(marks.iter().map(|place| place.file("copy")));
         Ok(marks)
     }
 
-    async fn refuse_rollback(&self, first: &dyn Disk, here: &Place, is_copy: bool) -> Result<()> {
-        let speaks =
-            |place: &Place| place.disk == here.disk && (place == here || !is_copy && !self.is(place, "copy"));
+    async fn refuse_rollback(&self, first: &dyn Disk, here: &Place, line: Line) -> Result<()> {
+        let speaks = |place: &Place| place.disk == here.disk && self.line(place) == line;
         for (_, place) in self.places().filter(|(_, place)| speaks(place)) {
             ensure!(
                 !self.is(&place, "replaced"),
@@ -131,44 +162,89 @@ impl<'a> Memory<'a> {
         Ok(())
     }
 
-    /// For a disk that is met at `here` for the first time.
-    async fn is_copy(&self, env: &Env, device: &dyn Device, volume: &Volume, here: &Place) -> bool {
+    /// The line that a disk comes from, when it is met at `here` for the first time.
+    async fn descent(&self, first: &dyn Disk, volume: VolumeId, here: &Place) -> Result<Line> {
+        let mut latest: Line = None;
+        for place in Vec::from_iter(self.places_of(volume)) {
+            let Some(start) = self.line(&place) else { continue };
+            // That copy has been given a new id.
+            let is_in_its_place = place.address == here.address && !self.is(&place, "replaced");
+            if is_in_its_place || is_on(first, start).await? {
+                latest = latest.max(Some(start));
+            }
+        }
+        Ok(latest)
+    }
+
+    /// Whether such a disk has taken over from the places of that line.
+    async fn kinship(
+        &self,
+        env: &Env,
+        device: &dyn Device,
+        volume: &Volume,
+        here: &Place,
+        line: Line,
+    ) -> Kinship {
         let first = &**volume.arbiter();
         let shows = async |place: Place| {
             let notes = self.notes(&place);
-            if self.is(&place, "copy") {
-                // That copy has been given a new id, or has moved.
-                let has_moved = async { has_reached(first, &notes).await == Ok(true) };
-                return place.address == here.address
-                    || place.disk == here.disk && !notes.is_empty() && has_moved.await;
+            if place.address == here.address || self.is(&place, "replaced") {
+                return Kinship::Same;
             }
-            let is_still_served = async {
+            let asking = async {
                 let other = match device.neighbour(&place.address)?.open(Access::Observer).await {
-                    // It has other keys than we have, but a server here is using it.
-                    Err(Error::Volume(_)) => return Some(self.is_in_use(&place)),
+                    Err(Error::Volume(_)) if self.is_in_use(&place) => return Some(Kinship::Copy),
+                    Err(Error::Volume(_)) => return Some(Kinship::Unknown(place.address.clone())),
                     opened => opened.ok()?,
                 };
                 let is_another = other.progress().boot_id != first.progress().boot_id;
-                Some(
-                    is_another
-                        && other.progress().disk == place.disk
-                        && has_reached(&*other, &notes).await.ok()?,
-                )
+                let is_served = is_another
+                    && other.progress().disk == place.disk
+                    && has_reached(&*other, &notes).await.ok()?;
+                is_served.then_some(Kinship::Copy)
             };
-            place.address != here.address
-                && !self.is(&place, "replaced")
-                && env.timeout(PATIENCE, is_still_served).await.is_ok_and(|served| served == Some(true))
+            env.timeout(PATIENCE, asking).await.ok().flatten().unwrap_or(Kinship::Same)
         };
-        join_all(self.places_of(volume.id()).map(shows)).await.contains(&true)
+        let places = self.places_of(volume.id()).filter(|place| self.line(place) == line);
+        join_all(places.map(shows)).await.into_iter().max().unwrap_or(Kinship::Same)
     }
 
-    fn enter(&self, volume: VolumeId, here: &Place, is_copy: bool) -> io::Result<fs::File> {
-        if is_copy {
-            touch(self.dir, &here.file("copy"))?;
+    /// Fails if this machine or the store's has seen the first disk further on.
+    async fn judge(
+        &self,
+        env: &Env,
+        device: &dyn Device,
+        volume: &Volume,
+        here: &Place,
+    ) -> Result<(Line, Kinship)> {
+        let first = &**volume.arbiter();
+        let (mut line, mut kinship) = (self.line(here), Kinship::Same);
+        if line.is_none() && self.places_of(volume.id()).all(|place| place != *here) {
+            line = self.descent(first, volume.id(), here).await?;
+            kinship = self.kinship(env, device, volume, here, line).await;
         }
+        if kinship == Kinship::Copy {
+            line = Some(line_from(first.progress()));
+        }
+        self.refuse_rollback(first, here, line).await?;
+        ensure!(
+            line.is_some() || !first.is_outdated().await?,
+            super::rolled_back(first, "its store's machine")
+        );
+        Ok((line, kinship))
+    }
+
+    fn mark(&self, place: &Place, line: Line) -> io::Result<()> {
+        let Some(start) = line else { return Ok(()) };
+        let note: Note = (start, None);
+        touch(self.dir, &place.file("copy"))?.write_all_at(&superblock::seal(&note), 0)
+    }
+
+    fn enter(&self, volume: VolumeId, here: &Place, line: Line) -> io::Result<fs::File> {
+        self.mark(here, line)?;
         touch(self.dir, &format!("volume-{:016x}-{}-{:016x}", volume.0, here.address, here.disk))?;
         for place in self.places_of(volume).filter(|place| place.disk != here.disk) {
-            if place.address == here.address || !is_copy && !self.is(&place, "copy") {
+            if place.address == here.address || self.line(&place) == line {
                 touch(self.dir, &place.file("replaced"))?;
             }
         }
@@ -191,11 +267,23 @@ fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
 pub async fn refuse_rollback(dir: &Path, first: &dyn Disk, address: &str) -> Result<()> {
     let (mut memory, here) = (Memory::list(dir), Place::of(first, address));
     memory.part_copies_of_format_8(first, &here).await?;
-    memory.refuse_rollback(first, &here, memory.is(&here, "copy")).await
+    memory.refuse_rollback(first, &here, memory.line(&here)).await
 }
 
-/// The same, and if its store's machine has. Then it begins a note, except for an image in Ceph, which has a record of its own.
-/// `device` is any of the volume's.
+/// The same, and if its store's machine has, for a disk that is being served. `device` is any of the volume's.
+pub async fn refuse_served_rollback(
+    env: &Env,
+    dir: &Path,
+    device: &dyn Device,
+    volume: &Volume,
+) -> Result<()> {
+    let first = volume.arbiter();
+    let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
+    memory.part_copies_of_format_8(&**first, &here).await?;
+    memory.judge(env, device, volume, &here).await.map(drop)
+}
+
+/// The same. Then it begins a note, except for an image in Ceph, which has a record of its own.
 pub async fn recall(
     env: &Env,
     dir: &Path,
@@ -208,12 +296,17 @@ pub async fn recall(
     }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
     let marks = memory.part_copies_of_format_8(&**first, &here).await?;
-    let is_new = memory.places_of(volume.id()).all(|place| place != here);
-    let is_copy = memory.is(&here, "copy") || is_new && memory.is_copy(env, device, volume, &here).await;
-    memory.refuse_rollback(&**first, &here, is_copy).await?;
-    ensure!(is_copy || !first.is_outdated().await?, super::rolled_back(&**first, "its store's machine"));
-    let marked = marks.iter().try_for_each(|mark| touch(dir, mark).map(drop));
-    let file = marked.and_then(|()| memory.enter(volume.id(), &here, is_copy)).map_err(|error| {
+    let (line, kinship) = memory.judge(env, device, volume, &here).await?;
+    // Either guess would do harm: to the original, or to the notes that give an old disk away.
+    if let Kinship::Unknown(former) = kinship {
+        bail!(
+            "can't tell whether {} has this volume or a copy, since the store at its former address, {former}, \
+             has other keys; for a copy give a --state-dir of its own, or else stop that store until this server has started",
+            first.name()
+        );
+    }
+    let marked = marks.iter().try_for_each(|place| memory.mark(place, memory.line(place)));
+    let file = marked.and_then(|()| memory.enter(volume.id(), &here, line)).map_err(|error| {
         anyhow!("can't keep the server's state in {}: {error}; give another --state-dir", dir.display())
     })?;
     Ok(Some(Seen::new(env, dir, first, file)))

@@ -119,6 +119,11 @@ impl Calls {
         !self.sent.is_empty()
     }
 
+    /// The cookie of the first that is sent and unanswered.
+    pub fn oldest(&self) -> Option<u64> {
+        self.sent.keys().next().copied()
+    }
+
     pub fn sent(&self, cookie: u64) -> Option<Request> {
         self.sent.get(&cookie).map(|call| call.request)
     }

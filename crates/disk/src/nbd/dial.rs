@@ -17,6 +17,8 @@ use crate::{Access, Error, Result};
 const CONNECT_TIME: Duration = Duration::from_secs(4);
 /// The store itself may have a thousand handshakes to do, on a machine that is overloaded.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(15);
+/// More than a store gives just as it stops or goes on.
+const MANY_ANSWERS: usize = 8;
 /// The pause between attempts doubles from the first to the second. A store that is back is in use
 /// again well within a leader's timeout.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(400)];
@@ -48,9 +50,20 @@ impl Dialler {
 
     /// Gives up only if the store itself refuses us. Whoever else has its port may go away again.
     pub async fn dial(&mut self) -> Result<(Stream, Welcome)> {
+        self.dial_and_watch(|| ()).await
+    }
+
+    /// The same. It calls `on_clog` if a handshake takes all its time while the store keeps answering our other links.
+    pub async fn dial_and_watch(&mut self, mut on_clog: impl FnMut()) -> Result<(Stream, Welcome)> {
         let (mut pause, mut reported) = (PAUSES[0], None);
         loop {
-            match self.attempt().await {
+            let (began, answers) = (self.store.env.now(), self.store.clogs.answers());
+            let attempt = self.attempt().await;
+            let is_late = attempt.is_err() && self.store.env.now() - began >= HANDSHAKE_TIME;
+            if is_late && self.store.clogs.answers() - answers >= MANY_ANSWERS {
+                on_clog();
+            }
+            match attempt {
                 Ok(verdict) => return verdict,
                 Err(error) if reported.replace(error.kind()) != Some(error.kind()) => {
                     tracing::warn!("waiting for the store at {}: {error}", self.store.name);

@@ -3,9 +3,13 @@
 //! A slow answer is no sign of a dead connection, since a flush can take any time. So a link that
 //! has waited a while sends a ping, which the store answers without touching its disk, and only
 //! silence counts. It is counted in ticks, so that a process that was paused doesn't blame the store.
+//!
+//! A link is *clogged* if a new connection falls silent like the last, over the same request. Or if no new one comes
+//! about though the store answers other links, since a handshake has long packets too.
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -14,7 +18,7 @@ use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use shoal_env::{Lane, Mark, Stream, Task, Wire};
+use shoal_env::{Lane, Mark, Signal, Stream, Task, Wire};
 use shoal_format::nbd::{Chunk, chunk, command, error};
 use shoal_format::reservation::{Answer, Welcome};
 use shoal_format::{Malformed, codec};
@@ -34,6 +38,40 @@ pub const CONTROL_PATIENCE: u32 = 2;
 /// a request through in the end.
 const MOST_PATIENCE: u32 = 64;
 
+/// Counts a store's clogged links, and the answers on all of them.
+#[derive(Default)]
+pub struct Clogs {
+    count: AtomicUsize,
+    cleared: Signal,
+    answers: AtomicUsize,
+}
+
+impl Clogs {
+    pub async fn until_none(&self) {
+        self.cleared.when(|| self.count.load(SeqCst) == 0).await;
+    }
+
+    pub fn answers(&self) -> usize {
+        self.answers.load(SeqCst)
+    }
+}
+
+struct Clog(Arc<Clogs>);
+
+impl Clog {
+    fn new(clogs: &Arc<Clogs>) -> Self {
+        clogs.count.fetch_add(1, SeqCst);
+        Self(clogs.clone())
+    }
+}
+
+impl Drop for Clog {
+    fn drop(&mut self) {
+        self.0.count.fetch_sub(1, SeqCst);
+        self.0.cleared.raise();
+    }
+}
+
 pub struct Link {
     inbox: mpsc::UnboundedSender<Call>,
     /// Why the disk can't be used any more. Its links share this.
@@ -51,8 +89,15 @@ impl Link {
     ) -> Self {
         let (sender, inbox) = mpsc::unbounded_channel();
         let (env, ended) = (dialler.store.env.clone(), end.clone());
-        let mut driver =
-            Driver { dialler, inbox, calls: Calls::default(), patience, least_patience: patience };
+        let mut driver = Driver {
+            dialler,
+            inbox,
+            calls: Calls::default(),
+            patience,
+            least_patience: patience,
+            stuck: None,
+            clog: None,
+        };
         let task = env.start(Lane::Prompt, async move {
             let Err(why) = driver.run(first).await else { return };
             if why != Error::Fenced {
@@ -88,6 +133,9 @@ struct Driver {
     calls: Calls,
     patience: u32,
     least_patience: u32,
+    /// The oldest request that was under way when a connection was given up, for as long as it still is.
+    stuck: Option<u64>,
+    clog: Option<Clog>,
 }
 
 struct Connection {
@@ -142,7 +190,13 @@ impl Driver {
             }
             drop(connection);
             let boot = welcome.progress.boot;
-            (stream, welcome) = self.dialler.dial().await?;
+            let (clog, is_stuck) = (&mut self.clog, self.stuck.is_some());
+            let on_clog = || {
+                if is_stuck {
+                    clog.get_or_insert_with(|| Clog::new(&store.clogs));
+                }
+            };
+            (stream, welcome) = self.dialler.dial_and_watch(on_clog).await?;
             self.calls.reconnected();
             if welcome.progress.boot != boot {
                 store.env.marks().add(Mark::WritesResent, self.calls.store_restarted() as u64);
@@ -164,6 +218,9 @@ impl Driver {
         while let Some(call) = self.calls.next() {
             connection.queue(call);
         }
+        if self.stuck.is_some_and(|cookie| self.calls.sent(cookie).is_none()) {
+            (self.stuck, self.clog) = (None, None);
+        }
         let _ = connection.wire.poll_send(context)?;
         Ok(())
     }
@@ -171,6 +228,7 @@ impl Driver {
     fn take_reply(&mut self, header: Chunk, mut body: Bytes) -> Result<(), Break> {
         let store = &self.dialler.store;
         let request = self.calls.sent(header.cookie).ok_or(Malformed("NBD reply: nothing asked for it"))?;
+        store.clogs.answers.fetch_add(1, SeqCst);
         let outcome = match (request.command, header.kind) {
             (command::READ, chunk::DATA) if body.len() == request.len as usize + 8 => Ok(body.slice(8..)),
             (command::WRITE | command::DISCARD, chunk::NONE) => Ok(body),
@@ -215,6 +273,10 @@ impl Driver {
             }
         } else {
             env.mark(Mark::StoreSilent);
+            let oldest = self.calls.oldest();
+            if self.least_patience == DATA_PATIENCE && std::mem::replace(&mut self.stuck, oldest) == oldest {
+                self.clog.get_or_insert_with(|| Clog::new(&self.dialler.store.clogs));
+            }
             self.patience = MOST_PATIENCE.min(self.patience * 2);
             return Err(io::Error::new(io::ErrorKind::TimedOut, "it has fallen silent"));
         }

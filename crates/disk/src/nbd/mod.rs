@@ -24,7 +24,7 @@ use shoal_format::{Incarnation, Term, codec};
 
 use self::calls::Call;
 use self::dial::Dialler;
-use self::link::Link;
+use self::link::{Clogs, Link};
 use crate::address::Neighbours;
 use crate::bounds::Bounds;
 use crate::{Access, Device, Disk, Error, Lead, Result, Traffic};
@@ -53,6 +53,7 @@ pub fn device_over(
         connect: Box::new(connect),
         seen: Mutex::default(),
         written: Mutex::default(),
+        clogs: Arc::default(),
     };
     Arc::new(NbdDevice { store: Arc::new(store), neighbours: Neighbours::default() })
 }
@@ -65,6 +66,7 @@ struct Store {
     /// Kept here so that a node that opens the disk anew doesn't forget what it has seen.
     seen: Mutex<Option<Progress>>,
     written: Mutex<Option<Written>>,
+    clogs: Arc<Clogs>,
 }
 
 impl Store {
@@ -204,6 +206,10 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::IsOutdated).await?.yes)
     }
 
+    async fn until_unclogged(&self) {
+        self.store.clogs.until_none().await;
+    }
+
     fn written(&self) -> Option<Written> {
         *self.store.written.lock()
     }
@@ -239,6 +245,8 @@ impl Disk for NbdDisk {
     }
 
     async fn confirm_lead(&self) -> Result<()> {
+        // A leader that can't write its journal must not keep the standbys from trying.
+        self.until_unclogged().await;
         self.ask(Control::ConfirmLead).await.map(drop)
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use shoal_disk::{Access, Disk, Error, Lead, Result, Volume, read_signpost};
-use shoal_env::{Env, Mark};
+use shoal_env::{Env, Instant, Mark};
 use shoal_format::superblock::Signpost;
 use shoal_format::{Settings, Term};
 
@@ -29,7 +29,16 @@ const LOOKS_PER_SEARCH: u32 = 8;
 const LONGEST_LOOK: Duration = Duration::from_secs(30);
 
 /// Waits until the lead is vacant or abandoned, and takes it on every founder.
-pub async fn win(env: &Env, settings: &Settings, volume: &Volume, address: &str) -> Result<Term> {
+///
+/// `stepped_aside` is the term in which this server last did that, and when. If a successor soon does the same,
+/// the servers that haven't had a turn go first.
+pub async fn win(
+    env: &Env,
+    settings: &Settings,
+    volume: &Volume,
+    address: &str,
+    stepped_aside: Option<(Term, Instant)>,
+) -> Result<Term> {
     let interval = settings.heartbeat / 2;
     let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
     let mut lookout = Lookout::default();
@@ -42,7 +51,10 @@ pub async fn win(env: &Env, settings: &Settings, volume: &Volume, address: &str)
         let first = &lookout.beats[0];
         // Only we can be listening at our address, so a lead in our name is one of our past lives.
         let vacant = first.lead.address.as_ref().is_none_or(|leader| leader == address);
-        let (term, is_silent) = (first.lead.term.next(), vacant || first.still_for >= enough);
+        let yields = stepped_aside.is_some_and(|(ours, when)| {
+            ours != first.lead.term && env.now() - when < settings.absence_timeout
+        });
+        let (term, is_silent) = (first.lead.term.next(), vacant && !yields || first.still_for >= enough);
         if (is_silent || lookout.leader_lacks_a_disk(enough))
             && volume.arbiter().take_lead(term, address, Some(&first.lead)).await?
         {

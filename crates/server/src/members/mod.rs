@@ -161,11 +161,15 @@ enum Verdict {
     Close(Vec<(Accused, Record)>, bool),
 }
 
-/// Runs until this leader should step aside.
-pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Result<()> {
+/// Runs until this leader should step aside. `servers` counts those that it is in touch with, and itself.
+pub async fn watch(
+    members: Arc<Members>,
+    servers: impl Fn() -> usize,
+    mut each_round: impl FnMut(),
+) -> Result<()> {
     let Members { env, settings, journal, .. } = &*members;
-    let has_stepped_aside = || journal.ahead(|accounts| accounts.stepped_aside).0;
-    let mut outages = Outages::new(settings, has_stepped_aside(), env.now());
+    let turns_given = || journal.ahead(|accounts| accounts.stepped_aside).0;
+    let mut outages = Outages::new(settings, turns_given() > 0, env.now());
     let mut retelling = Retelling::default();
     loop {
         let before = env.now();
@@ -173,7 +177,7 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
         each_round();
         try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
         let now = env.now();
-        let stepped_aside = has_stepped_aside();
+        let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
         let silent = members.with_roster(|roster| {
             outages.observe(before, &roster.seats, now);
             let is_silent = |seat: &&Seat| outages.silence(seat.last_heard, now) > 2 * settings.heartbeat;
@@ -184,7 +188,10 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
         let verdict = members.with_roster(|roster| {
             assign_sweeps(&members, roster);
             retelling.go_on(&members, roster, now);
-            judge(&members, roster, &retelling, &outages, &awaited, stepped_aside, now)
+            // A successor that hears no node at all passes the lead on too, until each server has tried.
+            let may_step_aside =
+                turns == 0 || usize::from(turns) + 1 < servers && !outages.has_heard_anyone();
+            judge(&members, roster, &retelling, &outages, &awaited, may_step_aside, now)
         });
         match verdict {
             Verdict::StepAside => {
@@ -204,7 +211,7 @@ pub async fn watch(members: Arc<Members>, mut each_round: impl FnMut()) -> Resul
                     }
                 };
                 join_all(silent.into_iter().map(close)).await;
-                if stepped_aside && in_touch {
+                if turns > 0 && in_touch {
                     let _ = journal.append(Record::SteppedAside { lately: false }).await;
                 }
             }
@@ -218,7 +225,7 @@ fn judge(
     retelling: &Retelling,
     outages: &Outages,
     awaited: &Awaited,
-    stepped_aside: bool,
+    may_step_aside: bool,
     now: Instant,
 ) -> Verdict {
     let settings = &members.settings;
@@ -244,7 +251,7 @@ fn judge(
     if !is_anyone_missed {
         return Verdict::Close(Vec::new(), in_touch);
     }
-    if most_are_silent && !stepped_aside {
+    if most_are_silent && may_step_aside {
         return Verdict::StepAside;
     }
 

@@ -85,6 +85,10 @@ impl Outages {
         self.grace_ends = self.grace_ends.max(ended + outage.min(self.longest_grace));
     }
 
+    pub fn has_heard_anyone(&self) -> bool {
+        self.heard > self.began
+    }
+
     /// For how long a node has been silent while the leader was running and had its disks.
     pub fn silence(&self, last_heard: Instant, now: Instant) -> Duration {
         now - last_heard.max(self.listening_since)

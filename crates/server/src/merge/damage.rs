@@ -45,13 +45,16 @@ impl Merger {
         self.tools.published.read().state.catalog.main.clone()
     }
 
+    async fn reads_right(&self, block: Ptr) -> Result<bool> {
+        let volume = self.tools.links.next();
+        Ok(volume.id().verifies(block, &volume.read_raw(block.addr, block.len as usize).await?))
+    }
+
     /// Asks for a merge of whatever now reads right, and gives the keys that are still blocked.
     async fn probe(&self, shards: &[Arc<Shard>]) -> Result<Vec<KeyRange>> {
-        let (volume, mut blocked) = (self.tools.links.next(), Vec::new());
+        let mut blocked = Vec::new();
         for Damage { block, keys, is_given_up, .. } in all_damage(shards) {
-            if !is_given_up
-                && volume.id().verifies(*block, &volume.read_raw(block.addr, block.len as usize).await?)
-            {
+            if !is_given_up && self.reads_right(*block).await? {
                 let retry = &mut self.requests.lock().retry;
                 retry.extend(Some(*block).filter(|block| !retry.contains(block)));
                 self.requested.raise();
@@ -81,11 +84,31 @@ impl Merger {
     }
 
     /// An operator's order. Returns once it is durable. A block that has come back meanwhile is left alone.
-    pub async fn give_up(&self, listed: &[DamageStatus]) -> Result<(), Objection> {
+    pub async fn give_up(&self, ordered: &[DamageStatus]) -> Result<(), Objection> {
+        let mut listed = ordered.to_vec();
         loop {
+            // The merge that takes such a block back may be held, or lack space, so only a read can tell.
             let main = self.main_tree();
+            let mut still_bad = Vec::new();
+            for damage in listed {
+                let known = all_damage(&main.shards).filter(|it| it.block == damage.block);
+                let is_bad = match known.map(|it| it.is_given_up).min() {
+                    Some(false) => !self
+                        .reads_right(damage.block)
+                        .await
+                        .map_err(|error| Objection { why: error.to_string(), may_pass: true })?,
+                    all_given_up => all_given_up.is_some(),
+                };
+                still_bad.extend(is_bad.then_some(damage));
+            }
+            listed = still_bad;
+            let listed = &listed[..];
             if standing(&main.shards, listed).next().is_none() {
-                return Ok(());
+                let (spared, all) = (ordered.len() - listed.len(), ordered.len());
+                let why = format!(
+                    "{spared} of the {all} blocks read right again, and were left alone; any others are given up"
+                );
+                return if spared == 0 { Ok(()) } else { Err(Objection { why, may_pass: false }) };
             }
             if !is_as_listed(&main.shards, listed) {
                 let why = "the damage has been found to hold up inodes that weren't listed, and those aren't given up; \

@@ -17,7 +17,9 @@ use shoal_format::superblock::{self, HOME_OFFSETS, Home, SIGNPOST_OFFSETS, Signp
 pub async fn has_moved(volume: &Volume, leader: &str) -> Result<bool> {
     match read(volume).await?.into_iter().flatten().next() {
         Some(home) if home != present(volume, leader) => Ok(!is_other_name(volume, &home.address).await?),
-        _ => Ok(false),
+        Some(_) => Ok(false),
+        // Format 7 recorded none, so this may be a copy as well as not.
+        None => Ok(true),
     }
 }
 

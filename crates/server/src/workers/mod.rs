@@ -150,6 +150,11 @@ impl Workers {
         [&self.leader].into_iter().chain(at_work).cloned().collect()
     }
 
+    /// The leader, and the servers that are helping it.
+    pub fn count(&self) -> usize {
+        self.all().len()
+    }
+
     pub fn has_room(&self) -> bool {
         self.all().iter().any(|worker| worker.has_room())
     }

@@ -109,6 +109,22 @@ fn a_leader_that_reaches_the_disk_but_no_nodes_steps_aside_and_fences_nobody() {
     });
 }
 
+/// Either standby may win first, so some of the seeds try the wrong one.
+#[test]
+fn nodes_that_reach_only_one_server_of_three_come_to_be_led_by_it() {
+    let mut shape = Shape { servers: 3, ..small() };
+    shape.settings.absence_timeout = Settings::default().absence_timeout;
+    play(0..10, shape, async |cluster, nodes: [Client; 2]| {
+        tagged_file(&nodes[0], "unsynced").await;
+        let leader = cluster.leader().await.machine;
+        for server in [leader, cluster.servers().find(|server| *server != leader).unwrap()] {
+            sever(cluster, server, nodes.iter().map(|node| node.process.machine));
+        }
+        cluster.promptly("a sync", nodes[0].sync()).await.unwrap();
+        assert_eq!(cluster.world.count(Mark::NodeFenced), 0);
+    });
+}
+
 #[test]
 fn when_most_nodes_die_at_once_the_rest_carry_on() {
     play(0..5, small(), async |cluster, nodes: [Client; 7]| {
