@@ -198,6 +198,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L39](bug-L39-give-up-a-mended-block.md): `shoal give-up` destroyed the files of a block that read right again
 - [L41](bug-L41-copy-of-format-7.md): a copy of a volume of format 7 ruined its original
 - [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
+- [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open, from reading, for values that an earlier build wrote)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process

@@ -11,6 +11,10 @@ Deletions then used up the reserve, and every `rm` gave `ENOSPC`, even after a r
 
 **Tests.** The trial `long-attributes-on-a-full-volume`, which fails without the fix. For the pieces, the trial `long-acl-and-link`, and `fragments::long_attributes_and_links_are_kept_in_single_sectors` in the simulation.
 
-**What is left.** Values that an earlier build wrote stay whole until they are set again, and can still stop merges so. A volume that the trial had left stuck under the earlier build was still stuck under this one. Once a disk was added, it was merged and emptied. The same goes, from reading, for an `inline_data_bytes` and an `inline_xattr_bytes` that together pass 3 KiB.
+**Values that an earlier build wrote** stay whole until they are set again, so the pieces alone freed no volume that was stuck already. Two rules in `server/space/pool.rs` do.
+A merge's page that is longer than a sector may have the reserve's last large extents. And once those are under a quarter of the reserve, pages that can be split take single sectors, and leave the longer holes to those that can't.
+Two volumes that the trial had left stuck were then merged, filled four times more, and emptied. One is kept for the trial `whole-attributes-of-an-earlier-build`, which fails without these rules.
 
-**The cost.** Format 9. A value of 64 KiB is 32 items, and reading it takes one more round trip.
+**What is left.** Those rules keep no account of long extents. So, from reading, whole values could still outlast them all; adding a disk then helps, as it did on one of those volumes before the rules. The same goes for an `inline_data_bytes` and an `inline_xattr_bytes` that together pass 3 KiB.
+
+**The cost.** Format 9. A value of 64 KiB is 32 items, and reading it takes one more round trip. On a full volume with few large extents left, pages are smaller, and so take a little more room.

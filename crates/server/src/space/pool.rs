@@ -112,6 +112,10 @@ impl Pool {
         let longest = |disk: &BTreeSet<(u64, DiskAddr)>| {
             Some(disk.range(..(MIN_LOG_EXTENT, DiskAddr(0))).next_back()?.0)
         };
+        // The few that are longer are better left to pages that can't be split.
+        if self.is_fragmented() && self.large_bytes < self.reserve / 4 {
+            return Some(SECTOR);
+        }
         self.is_fragmented().then(|| self.by_size.iter().filter_map(longest).max())?
     }
 
@@ -130,7 +134,12 @@ impl Pool {
     /// The smallest extent that will do, so that space which was used before goes first.
     pub fn take(&mut self, need: Need, resort: Resort, least: u64, most: u64) -> Option<Extent> {
         let (in_all, in_large) = need.leaves();
-        let in_large = if resort == Resort::Last { in_large } else { 16 };
+        let in_large = match resort {
+            Resort::First => 16,
+            // A page that can't be split holds up every merge, and all who come after can do with fragments.
+            Resort::Last if need == Need::Merging && least > SECTOR => 0,
+            Resort::Last => in_large,
+        };
         let spare =
             |have: u64, sixteenths| have.saturating_sub(self.reserve / 16 * sixteenths) / SECTOR * SECTOR;
         let most = most.min(spare(self.bytes(), in_all));
