@@ -306,6 +306,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
 - [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
+- [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
 - [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout`
 - [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced
