@@ -189,6 +189,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L50](bug-L50-close-after-an-interrupt.md): Python's `close` returned without saving, after one that was interrupted
 - [L51](bug-L51-workers-exit.md): a Python `Node` lost its last writes when a worker exited
 - [L52](bug-L52-tag-through-a-link.md): `Mount.close` didn't save a tag that a link had led to another mount
+- [L53](bug-L53-closed-before-exit-handlers.md): after the fix of L51, a spawned worker's `Node` was closed before its exit handlers
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
 - [L40](bug-L40-cleared-after-an-append.md): appended bytes became zeros, after another node's truncation
@@ -257,9 +258,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W40](bug-W40-paths-of-a-moved-mount.md): `Mount.search` gave another file's path once its directory was renamed
 - [W41](bug-W41-large-file-in-a-moved-directory.md): `Node` put a large file in a directory that had been renamed away
 - [W42](bug-W42-unlink-counted-twice.md): `link` gave `ENOENT` for a file that had a name throughout
-- [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get
+- [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get (open for calls that can't be read)
 - [W44](bug-W44-write-overtaken-by-close.md): `Mount.write` made its file in another `Mount`'s directory
 - [W45](bug-W45-values-that-no-range-finds.md): Python stored some numbers and dates as text that no range finds
+- [W46](bug-W46-replaced-directory-called-missing.md): after a fix of H41, a directory that was being replaced seemed to be missing
 - [W50](bug-W50-check-through-an-old-store.md): `shoal check` through a running store called an old disk clean
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
@@ -302,8 +304,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
 - [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
 - [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run
-- [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing
+- [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing (open for a directory's attributes)
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
+- [H43](bug-H43-plain-program-refused.md): after the fix of W43, making a plain program could give `ESTALE`
+- [H44](bug-H44-closed-search-keeps-a-mount-busy.md): after the fix of W44, a closed Python search kept its mount busy
 - [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)

@@ -1,4 +1,4 @@
-# H41: `ESTALE` for a name that another node kept replacing
+# H41: `ESTALE` for a name that another node kept replacing (open for a directory's attributes)
 
 An independent tester of the clients found both cases. The kernel makes a stale call on a path again, but only once.
 
@@ -6,8 +6,8 @@ An independent tester of the clients found both cases. The kernel makes a stale 
 A file that went while the mount was showing the kernel its new mode gave another. Now every one counts.
 
 **`setxattr` and `removexattr` on a directory** that was being removed and made again. Nothing can hold a directory, so the second try could lose too.
-That one now gives `ENOENT`. Removing an attribute of a directory that is gone gives `ENODATA`, as reading it does.
+That is still so. A fix gave `ENOENT` for that try, and `ENODATA` for removing an attribute of a directory that is gone. It caused [W46](bug-W46-replaced-directory-called-missing.md), which is worse, and was undone.
 
-**Tests.** The trials `open-beside-replacing-and-chmod` and `tag-a-directory-that-comes-and-goes`, both seen to fail.
+**Tests.** The trial `open-beside-replacing-and-chmod`, seen to fail. `tag-a-directory-that-comes-and-goes` is expected to fail.
 
 **Cost.** None.

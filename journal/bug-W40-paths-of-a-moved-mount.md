@@ -9,3 +9,6 @@
 **Test.** `test_a_mounts_absolute_paths_are_those_that_its_files_have_now`, seen to fail.
 
 **Cost.** A `readlink` for each hit, and for each call with an absolute path. The path is the kernel's, so it is as fresh as [that of `getcwd`](bug-W25-getcwd-out-of-step.md).
+
+**A directory that a mount covers.** An independent tester of the fix found that hits then led into that mount, since the kernel's path stays the same and so wasn't tried again.
+A search now tries it for its first hit, and whenever the table of mounts has changed. The trial `python-search-of-a-covered-directory` was seen to fail. It costs a descriptor and two `stat`s for each search, and a `poll` for each hit.

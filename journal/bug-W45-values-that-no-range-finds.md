@@ -9,3 +9,6 @@
 **Test.** `test_every_kind_of_number_and_date_is_found_by_a_range`, seen to fail.
 
 **Cost.** None. Tags that were stored before stay as they are.
+
+**Two more.** An independent tester of the fix found the same for a month in a NumPy array of no dimensions, and for an `Enum` of `Decimal`s. They are stored as their values now.
+`test_a_month_in_an_array_and_a_decimal_in_an_enumeration_are_stored_as_their_values` was seen to fail.

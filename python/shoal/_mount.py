@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import errno
 import os
+import select
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -46,6 +47,23 @@ class _Directory:
                 self._last_path = found = Path(path)
                 return found
         raise OSError(errno.ESTALE, "no path leads to this directory any more; open it again", str(self._last_path))
+
+
+class _Paths:
+    """Makes one search's hits absolute. A mount can cover the directory and leave its path unchanged, so this watches for those."""
+
+    def __init__(self, top: _Directory) -> None:
+        self._top, self._is_tried, self._mounts = top, False, select.poll()
+        table = os.open("/proc/self/mountinfo", os.O_RDONLY)
+        weakref.finalize(self, os.close, table).atexit = False
+        self._mounts.register(table, select.POLLPRI)
+
+    def __call__(self, found: str) -> Path:
+        if self._mounts.poll(0):
+            self._is_tried = False
+        root = self._top.path() if self._is_tried else self._top.tried_path()
+        self._is_tried = True
+        return root / found
 
 
 class Mount(Volume[Path]):
@@ -251,8 +269,7 @@ class Mount(Volume[Path]):
         return found.st_ino
 
     def _paths(self) -> Callable[[str], Path]:
-        top = self._hold()
-        return lambda found: top.path() / found
+        return _Paths(self._hold())
 
 
 def _beginnings(path: str) -> Iterator[str]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import multiprocessing.util
 import os
 import socket
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -38,7 +39,12 @@ class Node(Volume[PurePosixPath]):
 
     def _close_with_worker(self) -> None:
         """A worker of `multiprocessing` may end by `os._exit`, and run no exit handlers but those of that module."""
+        if _is_spawned():
+            return
         multiprocessing.util.Finalize(None, _after_other_threads, (self._last_sync,), exitpriority=-100)
+        # A thread that outlasts the worker's target comes too late for those.
+        if multiprocessing.util.is_exiting():
+            _LastThread(target=self._last_sync, daemon=False).start()
 
     def __repr__(self) -> str:
         return f"shoal.Node({str(self.config)!r})"
@@ -123,6 +129,14 @@ def _after_other_threads(close: weakref.finalize[..., Node]) -> None:
         _LastThread(target=close, daemon=False).start()
     else:
         close()
+
+
+def _is_spawned() -> bool:
+    """Whether this worker ends like any program, and so runs `atexit` handlers, which may still need the node.
+
+    Neither sign is enough alone: a fork inherits the command line, and a worker may set another method for its own children.
+    """
+    return "--multiprocessing-fork" in sys.orig_argv and multiprocessing.get_start_method(allow_none=True) == "spawn"
 
 
 def _umask() -> int:

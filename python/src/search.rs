@@ -90,7 +90,7 @@ impl Index {
         as_path: Py<PyAny>,
     ) -> PyResult<Search> {
         let query = Query { under: under.map(Ino), limit, ..Query::new(filter(query)?) };
-        Ok(Search { batches: self.hits(query, timeout)?, hits: VecDeque::new(), as_path })
+        Ok(Search { batches: self.hits(query, timeout)?, hits: VecDeque::new(), as_path: Some(as_path) })
     }
 
     fn count(&self, query: &Bound<PyAny>, under: Option<u64>, timeout: Option<f64>) -> PyResult<usize> {
@@ -143,7 +143,8 @@ fn filter(query: &Bound<PyAny>) -> PyResult<Filter> {
 pub struct Search {
     batches: Batches<Hit>,
     hits: VecDeque<Hit>,
-    as_path: Py<PyAny>,
+    /// `None` once the search is over, since it keeps a mount busy.
+    as_path: Option<Py<PyAny>>,
 }
 
 #[pymethods]
@@ -156,8 +157,11 @@ impl Search {
         if self.hits.is_empty() {
             self.hits = self.batches.next(py)?.unwrap_or_default().into();
         }
-        let Some(hit) = self.hits.front() else { return Ok(None) };
-        let path = self.as_path.call1(py, (OsStr::from_bytes(&hit.path),))?;
+        let (Some(hit), Some(as_path)) = (self.hits.front(), &self.as_path) else {
+            self.as_path = None;
+            return Ok(None);
+        };
+        let path = as_path.call1(py, (OsStr::from_bytes(&hit.path),))?;
         self.hits.pop_front();
         Ok(Some(path))
     }
@@ -171,6 +175,7 @@ impl Search {
     /// Ends the search early, as dropping it does.
     fn close(&mut self) {
         self.hits.clear();
+        self.as_path = None;
         self.batches.end(Err(value_error("the search is closed")));
     }
 

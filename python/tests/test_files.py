@@ -3,6 +3,7 @@
 import os
 import pickle
 import random
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timezone
 from decimal import Decimal
@@ -85,6 +86,12 @@ def test_every_kind_of_number_and_date_is_found_by_a_range(volume, own):
     dates = [numpy.datetime64("2024"), numpy.datetime64("2024-03")]
     volume.ingest((f"{own}/{n}", b"", {own: value}) for n, value in enumerate(numbers + dates))
     assert [volume.count(f"{own}={span}") for span in ("0..10", "2024-01-01..2024-03-01")] == [4, 2]
+
+
+def test_a_month_in_an_array_and_a_decimal_in_an_enumeration_are_stored_as_their_values(volume, own):
+    step = Enum("Step", {"HALF": "0.50"}, type=Decimal).HALF
+    volume.write(own, b"", {"month": numpy.array(numpy.datetime64("2024-03")), "step": step})
+    assert volume.tags(own) == {"month": "2024-03-01", "step": "0.50"}
 
 
 def test_tags_are_replaced_and_removed(volume, own):
@@ -288,6 +295,15 @@ def test_a_write_that_a_close_overtakes_fails_and_goes_nowhere_else(own, tmp_pat
             volume = shoal.Mount(second)
         pytest.raises(ValueError, writing.result).match("closed")
     assert os.listdir(first) == os.listdir(second) == []
+
+
+@pytest.mark.parametrize("end", [list, shoal.Search.close])
+def test_a_search_that_is_over_holds_no_descriptor(own, end):
+    with shoal.Mount(MOUNT) as volume:
+        volume.write(own, b"", {own: 1})
+        top = weakref.ref(volume._top)
+        end(hits := volume.search(f"{own}=1"))
+    assert top() is None and hits.retries >= 0
 
 
 def test_a_mount_makes_no_directory_where_a_link_leads_off_it(own, tmp_path):

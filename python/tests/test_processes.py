@@ -146,6 +146,38 @@ def test_a_worker_saves_the_node_that_it_leaves_open(own, tmp_path, method):
     assert found_elsewhere(f"{own}=1") == [f"{own}/early", f"{own}/late"]
 
 
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_a_worker_saves_a_node_that_a_thread_makes_after_its_target_has_returned(own, tmp_path, method):
+    (job := tmp_path / "job.py").write_text(f"""if True:
+        import multiprocessing, shoal, threading
+        def write_late():
+            global node
+            threading.main_thread().join()
+            node = shoal.Node({CONFIG!r})
+            node.write("{own}", b"", {{"{own}": 1}})
+        def work():
+            threading.Thread(target=write_late).start()
+        if __name__ == "__main__":
+            worker = multiprocessing.get_context("{method}").Process(target=work)
+            worker.start(), worker.join()
+    """)
+    subprocess.run([sys.executable, job], check=True)
+    assert found_elsewhere(f"{own}=1") == [own]
+
+
+def test_a_spawned_workers_exit_handler_still_has_its_node(own, tmp_path):
+    (job := tmp_path / "job.py").write_text(f"""if True:
+        import atexit, multiprocessing, shoal
+        def work():
+            atexit.register(shoal.Node({CONFIG!r}).write, "{own}", b"", {{"{own}": 1}})
+        if __name__ == "__main__":
+            worker = multiprocessing.get_context("spawn").Process(target=work)
+            worker.start(), worker.join()
+    """)
+    subprocess.run([sys.executable, job], check=True)
+    assert found_elsewhere(f"{own}=1") == [own]
+
+
 def test_an_exit_gives_up_on_a_cluster_that_is_gone_and_says_so(own):
     child = script(f"node = shoal.Node({CONFIG!r}); node.write('{own}', b''); print(); input()")
     child.stdout.readline()

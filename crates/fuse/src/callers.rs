@@ -115,6 +115,18 @@ pub fn truncates(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))
 }
 
+/// The mode that a call gives for a new file, if it is seen to be one that takes that as an argument.
+pub fn mode_to_make(thread: u32) -> Option<u16> {
+    match own_call_of(thread)? {
+        (libc::SYS_openat, [_, _, _, mode, ..]) | (libc::SYS_mknodat, [_, _, mode, ..]) => Some(mode as u16),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_open, [_, _, mode, ..]) | (libc::SYS_creat | libc::SYS_mknod, [_, mode, ..]) => {
+            Some(mode as u16)
+        }
+        _ => None,
+    }
+}
+
 /// False if it is seen to be in some other call.
 pub fn may_be_renaming(thread: u32) -> bool {
     match own_call_of(thread) {

@@ -28,12 +28,8 @@ impl Retries {
         threads.insert(thread, (now + HOLD, LOOKUPS));
     }
 
-    pub fn is_expected(&self, thread: u32, now: Instant) -> bool {
-        self.0.lock().get(&thread).is_some_and(|(until, left)| *left > 0 && now < *until)
-    }
-
     pub async fn lookup(&self, node: &Node, thread: u32, dir: Ino, name: &[u8]) -> Result<Attr> {
-        if !self.is_expected(thread, node.env().now()) {
+        if !self.0.lock().get(&thread).is_some_and(|(until, left)| *left > 0 && node.env().now() < *until) {
             return node.lookup(dir, name).await;
         }
         let found = Box::pin(node.lookup_and_open(dir, name)).await?;

@@ -161,12 +161,6 @@ impl Mounted {
         let _locked = self.locked(ino);
         let actor = self.actor(asker, [ino]);
         let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
-        // The kernel has no third try, and nothing holds a directory for its second. Its path has lost that one twice.
-        if self.retries.is_expected(asker.thread, self.node.env().now())
-            && self.has_only_remains(ino, &outcome).await
-        {
-            return Err(Error::NotFound);
-        }
         self.show_owner_if_stale(asker, ino, outcome).await
     }
 
@@ -176,17 +170,7 @@ impl Mounted {
             return Err(Error::NoAttribute);
         }
         let outcome = self.node.remove_xattr_as(&self.actor(asker, [ino]), ino, name).await;
-        if self.has_only_remains(ino, &outcome).await {
-            return Err(Error::NoAttribute);
-        }
         self.show_owner_if_stale(asker, ino, outcome).await
-    }
-
-    /// Whether a change was stale because its directory or special file is gone.
-    async fn has_only_remains(&self, ino: Ino, outcome: &Result<()>) -> bool {
-        *outcome == Err(Error::Stale)
-            && matches!(Box::pin(self.node.glance(ino)).await, Err(Error::Stale))
-            && self.known.remains(ino, &SetAttr::default(), self.node.env().wall_time()).is_some()
     }
 
     /// Answers from what is left of a file that is stale, if anything is.

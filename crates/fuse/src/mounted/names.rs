@@ -164,6 +164,23 @@ impl Mounted {
         }
     }
 
+    /// Who makes `new` in `dir`. The kernel clears a program's set-group-ID bit before it asks, by what it knows of `dir`.
+    /// Another node may have changed that, and only the system call shows whether there was a bit.
+    pub(super) async fn maker(&self, asker: Asker, dir: Ino, new: &New<'_>) -> Actor {
+        let mut actor = self.actor(asker, [dir]);
+        let has = |mode: u16, bit: u32| u32::from(mode) & bit != 0;
+        let may_be_cleared = new.file_type == FileType::Regular
+            && has(new.mode, libc::S_IXGRP)
+            && !has(new.mode, libc::S_ISGID)
+            && actor.told.iter().any(|told| !told.is_steady || has(told.last.0, libc::S_ISGID));
+        // If its groups are unknown, the kernel may be acting with another's rights, and not for that call.
+        if may_be_cleared && actor.groups.is_some() {
+            let mode = self.node.env().blocking(move || callers::mode_to_make(asker.thread)).await;
+            actor.asks_for_set_gid = mode.is_some_and(|mode| has(mode, libc::S_ISGID));
+        }
+        actor
+    }
+
     /// Makes a file of any type.
     pub async fn make(&self, asker: Asker, dir: Ino, name: &[u8], new: New<'_>) -> Result<Attr> {
         let _locked = self.locked(dir);
@@ -179,7 +196,7 @@ impl Mounted {
     ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
-        let attr = self.node.create_as(&self.actor(asker, [dir]), dir, name, new).await?;
+        let attr = self.node.create_as(&self.maker(asker, dir, &new).await, dir, name, new).await?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
     }

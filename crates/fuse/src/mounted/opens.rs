@@ -96,7 +96,7 @@ impl Mounted {
 
     pub async fn create_unnamed(&self, asker: Asker, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
         self.check_room(asker.account(), None, flags)?;
-        self.node.create_unnamed_as(&self.actor(asker, [dir]), dir, new).await
+        self.node.create_unnamed_as(&self.maker(asker, dir, &new).await, dir, new).await
     }
 
     pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {

@@ -32,6 +32,8 @@ pub struct Actor {
     pub powers: Powers,
     /// What its kernel has been told of the files that it checked for this change.
     pub told: Vec<Told>,
+    /// Its system call is seen to ask for a set-group-ID program, though the request has no such bit.
+    pub asks_for_set_gid: bool,
 }
 
 /// The capabilities that bear on files.
@@ -92,8 +94,14 @@ impl Powers {
 
 impl Actor {
     /// A program that links this library. It holds the keys to the disk anyway.
-    pub const ROOT: &Actor =
-        &Actor { uid: 0, gid: 0, groups: Some(Vec::new()), powers: Powers::ALL, told: Vec::new() };
+    pub const ROOT: &Actor = &Actor {
+        uid: 0,
+        gid: 0,
+        groups: Some(Vec::new()),
+        powers: Powers::ALL,
+        told: Vec::new(),
+        asks_for_set_gid: false,
+    };
 
     /// The kernel has allowed it already. So if its powers are presumed, a refusal is only a doubt.
     fn permit(&self, may: bool) -> Step<()> {
@@ -185,12 +193,10 @@ impl Actor {
         self.keeps_set_gid(txn, dir)
     }
 
-    /// For a new program in `dir` that has no set-group-ID bit. The kernel may have cleared one, for a group that `dir` no longer passes on.
-    pub(super) fn check_nothing_cleared(&self, dir: &File) -> Step<()> {
-        let is_outdated = |&Told { ino, last: (mode, _, gid), .. }: &Told| {
-            ino == dir.ino && mode & SET_GID != 0 && (dir.mode & SET_GID == 0 || gid != dir.gid)
-        };
-        if self.told.iter().any(is_outdated) { Err(Error::Stale.into()) } else { Ok(()) }
+    /// Whether a new program in `dir` is due a set-group-ID bit that the kernel has cleared, for a group that `dir` no longer passes on.
+    pub(super) fn regains_set_gid(&self, dir: &File) -> bool {
+        let is_member = |groups: &Vec<u32>| self.gid == dir.gid || groups.contains(&dir.gid);
+        self.asks_for_set_gid && (dir.mode & SET_GID == 0 || self.groups.as_ref().is_some_and(is_member))
     }
 
     /// By the file's mode and ACL. `None` if that depends on what we can't see.
