@@ -193,12 +193,13 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
 - [L40](bug-L40-cleared-after-an-append.md): appended bytes became zeros, after another node's truncation
-- [L36](bug-L36-snapshot-takes-added-disk.md): `shoal up` on a snapshot of its directory ruined the original
+- [L36](bug-L36-snapshot-takes-added-disk.md): `shoal up` on a snapshot of its directory ruined the original (partly open)
 - [L37](bug-L37-commands-on-a-copy.md): commands that were given a copy of a cluster's directory acted on the original
-- [L38](bug-L38-old-disk-of-a-copy.md): an old disk of a volume that had once been taken for a copy was served
+- [L38](bug-L38-old-disk-of-a-copy.md): an old disk of a volume that had once been taken for a copy was served (partly open)
 - [L39](bug-L39-give-up-a-mended-block.md): `shoal give-up` destroyed the files of a block that read right again
 - [L41](bug-L41-copy-of-format-7.md): a copy of a volume of format 7 ruined its original
 - [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
+- [L43](bug-L43-tried-backup-served.md): after the fix of H38, a backup that had been tried out was served in its original's place
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open, from reading, for values that an earlier build wrote)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
@@ -302,7 +303,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
 - [H36](bug-H36-resizing-beside-sendfile.md): resizing a file of many pages stalled every node that used it
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
-- [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused
+- [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused (partly open)
 - [H40](bug-H40-busy-after-an-exit.md): under `shoal run`, a file whose writer had exited couldn't be run
 - [H41](bug-H41-second-try-lost.md): `ESTALE` for a name that another node kept replacing (open for a directory's attributes)
 - [H42](bug-H42-stale-for-exists.md): an unseen caller's `mkdir` gives `ESTALE` for `EEXIST` (open)
@@ -312,10 +313,12 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
-- [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout`
-- [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced
-- [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever
+- [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout` (partly open)
+- [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced (partly open)
+- [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever (partly open)
 - [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
+- [H55](bug-H55-setting-that-is-gone.md): a cluster's directory that named `kernel_cache_time` couldn't be used
+- [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

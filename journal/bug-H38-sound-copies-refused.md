@@ -16,12 +16,14 @@
 
 1. A store that refuses our keys counts as the original's if a server on this machine is using it. Without such a server it may be any volume's, and the new server exits with one line, having changed nothing.
    At first it took the original's place then, which an independent tester of the operator's tools found.
-2. A copy gets a note of its own, `store-DISK-N`.
+2. A copy gets a note of its own, `store-DISK-ADDRESS-N`. At first that held at any address, which caused [L43](bug-L43-tried-backup-served.md).
 3. Where two addresses have only notes of format 8, the other is marked as a copy if this disk can't have gone on to become it.
    The first version lacked that condition, and served the disk that a move had left behind. A second developer's review found that before it was merged.
 
 **Test.** The trials `restore-beside-original-with-other-keys` and `copy-on-its-originals-machine`, which also require that an old disk is still refused.
 In `e2e/old_disks.rs`, `a_copy_that_format_8_served_still_goes_its_own_way` and `the_disk_that_a_move_in_format_8_left_behind_is_no_copy`.
 
-**Cost.** After a real move, a stranger's store at the former address must be stopped for each server's first start. A store's machine no longer speaks against a copy that it has served, so only servers notice if that is put in its original's place.
+**Cost.** After a real move, a stranger's store at the former address must be stopped for each server's first start.
 After an upgrade from format 8, whichever of a copy and its original has had both more starts and more flushes must be started first. Until then the other looks just like a disk that was left behind.
+
+**Still open.** If that copy has been deleted, the original needs `--accept-rollback`, as an independent tester found. Format 8's notes can't tell the two cases apart, and a wrong guess would serve an old disk. The trial `copy-of-format-8-that-is-further-on` is expected to fail.

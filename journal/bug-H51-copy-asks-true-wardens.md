@@ -9,3 +9,5 @@
 **Test.** The trial `copy-asks-true-wardens`.
 
 **Cost.** None. The copy still waits if the original's mount is stopped or has no lease, or if only one of the two uses TLS. That wait ends at `absence_timeout`, or with `shoal evict` on the copy.
+
+**Still open.** The trial `copy-asks-a-stopped-mounts-warden` shows the first of those waits, and is expected to fail. No fix was tried.

@@ -9,3 +9,5 @@
 **Test.** `nodes_that_reach_only_one_server_of_three_come_to_be_led_by_it` in `sim/failover.rs`.
 
 **Cost.** When every node is dead, a volume with three servers changes its leader once more before it fences them. The flag in the checkpoint is now a count. By reading, the last server keeps the lead even if a cut moves to it afterwards, and a leader with no members never steps aside.
+
+**Still open.** The trial `first-node-cut-off-from-the-leader` shows the latter, and is expected to fail. No fix was tried.

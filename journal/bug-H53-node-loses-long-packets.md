@@ -9,3 +9,5 @@
 **Test.** The trial `node-loses-long-packets`.
 
 **Cost.** It takes about 20 s to notice. A network so slow that one request takes over 8 s counts as clogged until that request is through. Ceph's client has no such sign.
+
+**Still open** on Ceph. The trial `ceph-node-loses-long-packets` is expected to fail. No fix was tried.

@@ -9,3 +9,5 @@
 **Test.** The trial `old-disk-of-a-copy`.
 
 **Cost.** A store remembers 256 starts. A copy that is older than that, and moves, is held to its original's notes instead. The disk that the original left behind still goes its own way, since nothing says that it was meant to end.
+
+**Still open.** That disk is served without what was synced after the move. The trial `disk-left-behind-while-served` is expected to fail. The very same steps try a backup out, after which the original must be served, so no fix is possible without the operator's word.

@@ -71,9 +71,11 @@ impl Store {
             let listener = listen(&env, &self.listen).await?;
             let store = shoal_store::Store::new(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
+            let address = listener.address().to_string();
             let recalling = async {
                 let dir = self.state_dir.clone().or_else(|| default_state_dir("store"));
-                seen::stores::recall(&env, &dir.context("this user has no home directory")?, &store).await
+                let dir = dir.context("this user has no home directory")?;
+                seen::stores::recall(&env, &dir, &store, &address).await
             };
             let seen = recalling.await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "can't keep a note of the disk, so a rollback may go unnoticed; give --state-dir");

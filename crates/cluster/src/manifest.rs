@@ -161,7 +161,12 @@ impl Manifest {
             .try_exists()
             .map_err(Into::into)
             .and_then(|there| there.then(|| read_toml(&path)).transpose());
-        loaded.with_context(|| format!("can't use {}", path.display()))
+        let mut loaded: Option<Self> = loaded.with_context(|| format!("can't use {}", path.display()))?;
+        if let Some(manifest) = &mut loaded {
+            // An earlier build had this setting, and only we write the file.
+            manifest.options.settings.retain(|assignment| !assignment.starts_with("kernel_cache_time="));
+        }
+        Ok(loaded)
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {

@@ -1,7 +1,8 @@
 //! What a store's machine remembers of its disk, in `store-DISK`. That is for servers which have no note of their own.
 //!
 //! A store serves an old disk all the same, since a further disk may lack nothing that its volume needs. It only tells the
-//! servers, and leaves the note as it is. A copy that is served while its original has the note gets its own, `store-DISK-N`.
+//! servers, and leaves the note as it is. A copy that is served while its original has the note gets its own,
+//! `store-DISK-ADDRESS-N`. That excuses it only at that address: anywhere else it may be standing in for its original.
 //!
 //! The note can be a second behind, and so pass a disk that the servers then refuse. It must not turn against the true one
 //! for that, so it changes only once a leader has written.
@@ -27,14 +28,16 @@ pub async fn refuse_rollback(dir: &Path, first: &dyn Disk) -> Result<()> {
     Ok(())
 }
 
-/// For a store that has yet to serve anybody.
-pub async fn recall(env: &Env, dir: &Path, store: &Store) -> Result<Option<Arc<Seen>>> {
+/// For a store that has yet to serve anybody, and listens at `address`.
+pub async fn recall(env: &Env, dir: &Path, store: &Store, address: &str) -> Result<Option<Arc<Seen>>> {
     let disk = store.device().open(Access::Observer).await?;
-    let copies = || (1..).map(|number| format!("{}-{number}", name(&*disk)));
-    for copy in copies().take_while(|copy| dir.join(copy).exists()) {
-        if let Some(note) = read_note(&dir.join(&copy))
+    let place = format!("{}-{}", name(&*disk), address.replace('/', "_"));
+    let copies = || (1..).map(|number| format!("{place}-{number}"));
+    let known = Vec::from_iter(copies().take_while(|copy| dir.join(copy).exists()));
+    for copy in &known {
+        if let Some(note) = read_note(&dir.join(copy))
             && hold_to(&*disk, &[note]).await?
-            && let Some(file) = claim(dir, &copy)?
+            && let Some(file) = claim(dir, copy)?
         {
             return Ok(Some(Seen::new(env, dir, &disk, file)));
         }
@@ -48,6 +51,8 @@ pub async fn recall(env: &Env, dir: &Path, store: &Store) -> Result<Option<Arc<S
         store.set_outdated();
         return Ok(None);
     }
+    // The address is the original's now.
+    known.iter().for_each(|copy| _ = std::fs::remove_file(dir.join(copy)));
     Ok(Some(Seen::new(env, dir, &disk, file)))
 }
 
