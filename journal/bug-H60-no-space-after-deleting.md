@@ -7,7 +7,7 @@ Two more lead to the same error. A large file is freed in steps after `unlink` h
 
 **The fix.** A call that adds, and lacks space, waits for what has been deleted.
 - The leader works out how much deleted items and tags may still take (`server/journal/sizes.rs`). If that is over an eighth of the reserve, it reclaims them now, and the call waits up to ten seconds. Deletions don't wait for that, since they have the reserve.
-- The node waits for the files that it is freeing itself, for as long as that makes progress (`node/orphans.rs`), and asks again if it had uncommitted changes when it first asked.
+- The node waits for the files that it is freeing itself, for ten seconds at most ([H61](bug-H61-write-waits-for-ever-for-space.md)), and asks again if it had uncommitted changes when it first asked.
 
 **Tests.** The test that showed it is unchanged. `deleting::a_write_that_lacks_space_waits_for_that_of_deleted_tags` and `deleting::a_call_that_lacks_space_waits_for_a_file_that_its_node_has_just_deleted` in the simulation both fail without the fix. No test shows the race with a commit.
 

@@ -34,7 +34,7 @@ const SWEEP_STEP: usize = 128;
 /// Each file that is being freed takes kilobytes, here and at the leader, and all may have to wait for a node that is away.
 /// So only so many more are begun in a heartbeat, and none while one is.
 const REAPS_AT_ONCE: usize = 4096;
-/// How long a call that lacks space waits for the next step. A file that is open elsewhere brings none.
+/// How long a call that lacks space waits for deleted files to be freed. One that is open elsewhere won't be.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// In leases, between attempts to free a file that has a damaged page.
 const LONGEST_WAIT_FOR_DAMAGE: u32 = 32;
@@ -193,9 +193,9 @@ async fn work(core: &Core, job: Job) {
 
 impl Core {
     /// For a call that lacked space after so many `steps`: a program that has deleted a file expects to have its space.
-    /// True once more has been freed and committed, and false if no more is coming.
-    pub async fn wait_for_freeing(&self, steps: u64) -> Result<bool> {
-        let until = self.with(|state| state.orphans.hope);
+    /// True once more has been freed and committed, and false if no more is coming by `until`.
+    pub async fn wait_for_freeing(&self, steps: u64, until: Instant) -> Result<bool> {
+        let until = until.min(self.with(|state| state.orphans.hope));
         let look = |state: &mut State| match &state.orphans {
             orphans if orphans.steps != steps => Some(true),
             orphans if state.env.now() < until && orphans.kept.values().any(|at_work| *at_work) => None,

@@ -375,7 +375,7 @@ impl Node {
             && needed > free / 2
             && needed > self.usage().await?.free_bytes
         {
-            if self.core.env.now() > until || !self.core.wait_for_freeing(steps).await? {
+            if self.core.env.now() > until || !self.core.wait_for_freeing(steps, until).await? {
                 return Err(Error::NoSpace);
             }
         }

@@ -229,14 +229,27 @@ impl State {
 
 impl Core {
     /// Gets more space, after which the operation should run again.
-    pub async fn get_space(&self, shortfall: Shortfall, effect: Effect) -> Result<()> {
+    ///
+    /// Other programs may go on deleting for ever, and never free enough. So `until` ends the operation's waiting for
+    /// them. It is set at the first refusal.
+    pub async fn get_space(
+        &self,
+        shortfall: Shortfall,
+        effect: Effect,
+        until: &mut Option<Instant>,
+    ) -> Result<()> {
         let (steps, had_changes) =
             self.with(|state| (state.orphans.steps(), !state.items.is_all_committed()));
         match self.get_space_now(shortfall, effect).await {
-            // They have been committed by now, but perhaps only after the leader refused us.
-            Err(Error::NoSpace) if effect == Effect::Adds && had_changes => Ok(()),
-            Err(Error::NoSpace) if effect == Effect::Adds && self.wait_for_freeing(steps).await? => Ok(()),
             Err(Error::NoSpace) => {
+                let until = *until.get_or_insert(self.env.now() + crate::orphans::PATIENCE);
+                // Those changes have been committed by now, but perhaps only after the leader refused us.
+                if effect == Effect::Adds
+                    && self.env.now() < until
+                    && (had_changes || self.wait_for_freeing(steps, until).await?)
+                {
+                    return Ok(());
+                }
                 self.with(|state| state.meters.out_of_space += 1);
                 Err(Error::NoSpace)
             }
