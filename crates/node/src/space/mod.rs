@@ -227,6 +227,11 @@ impl State {
     }
 }
 
+/// Such an operation has no reserve to fall back on. A read needs space only for the holes of a writable mapping.
+fn takes_new_space(effect: Effect) -> bool {
+    matches!(effect, Effect::Adds | Effect::Reads)
+}
+
 impl Core {
     /// Gets more space, after which the operation should run again.
     ///
@@ -244,7 +249,7 @@ impl Core {
             Err(Error::NoSpace) => {
                 let until = *until.get_or_insert(self.env.now() + crate::orphans::PATIENCE);
                 // Those changes have been committed by now, but perhaps only after the leader refused us.
-                if effect == Effect::Adds
+                if takes_new_space(effect)
                     && self.env.now() < until
                     && (had_changes || self.wait_for_freeing(steps, until).await?)
                 {
@@ -265,7 +270,7 @@ impl Core {
             }
             Shortfall::Room => return self.get_room(effect).await,
         };
-        if self.ask(usual, effect == Effect::Adds).await? {
+        if self.ask(usual, takes_new_space(effect)).await? {
             return Ok(());
         }
         // Committing gives back what the open set frees, and what it holds in hand.
