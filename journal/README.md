@@ -201,6 +201,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
 - [L43](bug-L43-tried-backup-served.md): after the fix of H38, a backup that had been tried out was served in its original's place
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open, from reading, for values that an earlier build wrote)
+- [L70](bug-L70-small-mapped-files-eat-the-reserve.md): stores to small mapped files used up a full volume's reserve
+- [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
+- [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
+- [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, can't be emptied (open)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -314,6 +318,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H62](bug-H62-no-space-for-mappings-after-deleting.md): just after a volume was emptied, a store got `SIGBUS`, and `fallocate` gets `ENOSPC` (partly open)
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)
+- [H72](bug-H72-absurd-settings.md): absurdly large settings crashed a server as it started
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
 - [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout` (partly open)
 - [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced (partly open)

@@ -48,6 +48,7 @@ Nothing was profiled, so we don't know each fix's share. Fixes later than `050a6
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **An attribute or a link's target of more than 2 KiB is in pieces** (L60, format 9): up to 32 items, and one more round trip to read it. **`ENOSPC` can come ten seconds later** just after deletions, and middle levels and the index are then rewritten sooner (H60, protocol 11).
+- **A mapped small file can give `SIGBUS` on a full volume** once the tree has no room to grow, after two seconds, and one that is written back then takes a sector (L70). A shard that is stuck for space reads all its runs once in each lease (L71).
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
 - **Settings and files.** `kernel_cache_time` is gone and `backlog_state_bytes` is new. A server needs a writable `--state-dir`. `D/seen` and `D/lock` are new, and `cluster.toml` has one more optional field.

@@ -24,23 +24,28 @@ impl Cluster {
         wait_until(GRACE, || lock.try_lock().is_ok());
         // An `up` may have added processes since the cluster was opened.
         let all = Self::open(&self.dir)?;
-        let nodes = Vec::from_iter(all.manifest.named(Role::Node).filter(|&name| all.sight(name).is_alive()));
+        let nodes = all.live_nodes(0);
         let stopped = all.stop_all();
         self.reap();
-        stopped.and(all.report_losses(&nodes))
+        stopped.and(all.report_losses("all is stopped", &nodes))
     }
 
-    /// Of nodes that we have stopped.
-    fn report_losses(&self, nodes: &[Name]) -> Result<()> {
+    /// Other than the first `keep`.
+    pub(crate) fn live_nodes(&self, keep: usize) -> Vec<Name> {
+        self.manifest.named(Role::Node).skip(keep).filter(|&name| self.sight(name).is_alive()).collect()
+    }
+
+    /// Of nodes that we have stopped. The error begins with what was `done` all the same.
+    pub(crate) fn report_losses(&self, done: &str, nodes: &[Name]) -> Result<()> {
         let has_lost = |name: &&Name| {
             let record = self.sight(**name).record;
             record.ready && record.saved != Some(true)
         };
         match Vec::from_iter(nodes.iter().filter(has_lost))[..] {
             [] => Ok(()),
-            [name] => bail!("all is stopped, but {name} couldn't save all its changes; see its log"),
+            [name] => bail!("{done}, but {name} couldn't save all its changes; see its log"),
             [name, ref others @ ..] => bail!(
-                "all is stopped, but {name} and {} more couldn't save all their changes; see their logs",
+                "{done}, but {name} and {} more couldn't save all their changes; see their logs",
                 others.len()
             ),
         }

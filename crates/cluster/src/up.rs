@@ -96,7 +96,8 @@ impl Plan {
 
 impl Cluster {
     /// Returns when every process is ready. Formats `dir` only if it is empty or absent. If it fails
-    /// on a cluster that wasn't running, it leaves nothing running.
+    /// on a cluster that wasn't running, it leaves nothing running. It also fails, with the cluster up, if a node
+    /// that the plan has no place for couldn't save its changes.
     pub fn up(dir: &Path, plan: &Plan) -> Result<Self> {
         plan.validate()?;
         let dir = trust::own_directory(dir)?;
@@ -112,13 +113,21 @@ impl Cluster {
         let lock = open_lock(&dir)?;
         lock.lock()?;
 
+        let spare_nodes = match Manifest::load(&dir)? {
+            Some(old) => Self::new(dir.clone(), old)?.live_nodes(plan.nodes),
+            None => Vec::new(),
+        };
         let (manifest, was_running) = Self::make_way(&dir, plan)?;
         let mut cluster = Self::new(dir, manifest)?;
         let launched = cluster.launch(plan);
         if launched.is_err() && !was_running {
             let _ = cluster.stop_all();
         }
-        launched.map(|()| cluster)
+        let done = match &launched {
+            Ok(()) => "the cluster is up".into(),
+            Err(why) => format!("the cluster isn't up ({why:#}): spare nodes are stopped"),
+        };
+        cluster.report_losses(&done, &spare_nodes).and(launched).map(|()| cluster)
     }
 
     /// Stops whatever the plan has no place for. Gives the new manifest, and whether anything still runs.

@@ -30,7 +30,9 @@ impl Weighter<Ptr, Bytes> for BySize {
 
 pub fn new_cache(bytes: u64) -> Arc<BlockCache> {
     let mut options = OptionsBuilder::new();
-    options.estimated_items_capacity((bytes / (16 << 10)).max(1) as usize).weight_capacity(bytes);
+    // Tables for so many are allocated at once. They grow if there are more.
+    let pages = (bytes / (16 << 10)).clamp(1, 1 << 20);
+    options.estimated_items_capacity(pages as usize).weight_capacity(bytes);
     options.shards((bytes >> 24).clamp(1, 64) as usize);
     // The other half is for pages that have yet to be used again. By default they get a thirtieth, and
     // what was read ahead is gone before its turn.

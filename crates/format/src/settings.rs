@@ -16,6 +16,10 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// No setting may be larger, so that sums and multiples of them can't overflow.
+const LARGEST: u64 = 1 << 40;
+const LONGEST: Duration = Duration::from_secs(366 * 24 * 3600);
+
 macro_rules! settings {
     ($($(#[$attribute:meta])* $name:ident: $type:ty = $default:expr,)*) => {
         #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -270,6 +274,12 @@ impl Settings {
             Value::Number(_) => text.parse::<bytesize::ByteSize>().map_err(bad)?.0.into(),
             _ => text.into(),
         };
+        if value.as_u64().is_some_and(|number| number > LARGEST) {
+            return Err(bad("it must be at most 1 TiB, or 2^40".into()));
+        }
+        if humantime_serde::deserialize(&*value).is_ok_and(|time: Duration| time > LONGEST) {
+            return Err(bad("it must be at most a year".into()));
+        }
         let changed: Settings = serde_json::from_value(all).map_err(|error| bad(error.to_string()))?;
         changed.check().map_err(|why| bad(why.into()))?;
         *self = changed;
@@ -307,6 +317,12 @@ impl Settings {
             ),
             ((1..=4 * KIB).contains(&self.list_entries), "a list holds 1 to 4096 inodes"),
             (self.compact_fan_in.min(self.backlog_hard_factor) >= 2, "it must be at least 2"),
+            // These multiply other settings.
+            (
+                self.compact_fan_in.max(self.backlog_hard_factor).max(self.compact_jobs) <= 1_000_000,
+                "it must be at most a million",
+            ),
+            (self.server_threads.max(self.session_threads) <= 1024, "it must be at most 1024"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, why)| Err(why))
     }

@@ -178,6 +178,20 @@ fn down_fails_if_a_node_turns_out_to_be_fenced_with_unsaved_changes() {
 }
 
 #[test]
+fn with_no_server_up_with_fewer_nodes_fails_only_if_something_was_unsaved() {
+    for (last, code) in [("sync D/mnt/1/file", 0), ("true", 1)] {
+        let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {NO_TIMED_COMMITS}"));
+        cluster.ok(&format!("echo data > D/mnt/1/file; {last}"));
+        cluster.signal(&["server-0"], SIGKILL);
+        let up = cluster.run(&format!("shoal up --dir D --nodes 1 --servers 1 {NO_TIMED_COMMITS}"));
+        let said = String::from_utf8_lossy(&up.stderr);
+        assert_eq!((up.status.code(), cluster.mounts()), (Some(code), 1), "{said}");
+        assert_eq!(said.contains("the cluster is up, but node-1 couldn't save"), code == 1, "{said}");
+        cluster.down_and_check();
+    }
+}
+
+#[test]
 fn with_no_store_down_fails_only_if_something_was_unsaved() {
     for (last, code) in [("sync D/mnt/0/file", 0), ("true", 1)] {
         let cluster = Scratch::on_disk().with_cluster(&format!("--nodes 2 --servers 1 {NO_TIMED_COMMITS}"));

@@ -138,3 +138,25 @@ fn a_volume_that_format_7_left_stuck_is_emptied_and_filled_again() {
     assert!(node.stop() && server.stop());
     scratch.ok(&format!("shoal check {flags}"));
 }
+
+/// Two nodes of that build filled it with 3,300 files, each with an attribute of 3 or 30 KB. Its oldest run takes more to
+/// merge than is free, and more than that is owed to the runs together.
+#[test]
+fn a_volume_that_format_7_left_with_no_space_for_any_merge_is_emptied_and_filled_again() {
+    let scratch = Scratch::new();
+    scratch.ok(&format!("tar -xf {VOLUMES}/7-unmerged.tar.xz; mkdir mnt"));
+    let (_store, address) = scratch.store("disk0", "64MiB", "--no-tls");
+    let flags = format!("--no-tls --store {address}");
+    let serve = format!("server --listen 127.0.0.1:0 --set server_threads=2 {flags}");
+    let mut server = scratch.daemon("server", &serve);
+    let mut node = scratch.daemon("node", &format!("mount mnt {flags}"));
+    scratch.ok("until grep -q \"can't be merged\" server.log; do sleep 0.1; done");
+    // What stays must come through the merge that takes all the runs.
+    let describe = "getfattr -n user.header -e hex mnt/d/*/*00 | cksum";
+    let before = scratch.ok(describe);
+    scratch.ok("rm mnt/d/*/*[1-9] mnt/d/*/*[1-9]0; sync mnt");
+    scratch.ok("until head -c 30M /dev/zero > mnt/again; do sleep 0.1; done; sync mnt/again");
+    assert_eq!(scratch.ok(describe), before);
+    assert!(node.stop() && server.stop());
+    scratch.ok(&format!("shoal check {flags}"));
+}

@@ -53,6 +53,12 @@ impl File {
             self.inline[offset as usize..end as usize].copy_from_slice(data);
             return Ok(());
         }
+        self.write_outside_inode(txn, offset, data)
+    }
+
+    /// However small the file, whose size must cover the data.
+    pub fn write_outside_inode(&mut self, txn: &mut Txn, offset: u64, data: &Bytes) -> Step<()> {
+        let end = offset + data.len() as u64;
         let mut inline = std::mem::take(&mut self.inline);
         if !inline.is_empty() && offset < SECTOR {
             inline.resize(inline.len().max(end as usize), 0);

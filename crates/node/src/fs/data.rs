@@ -276,7 +276,12 @@ impl Node {
                 let current = txn.state.overtaken.first_current(ino, from..end.min(file.size));
                 let Some(Range { start, end }) = current else { return Ok(end) };
                 txn.filled = Some((ino, start / SECTOR..end.div_ceil(SECTOR)));
-                file.write(txn, start, &data.slice((start - offset) as usize..(end - offset) as usize))?;
+                let data = data.slice((start - offset) as usize..(end - offset) as usize);
+                if txn.state.must_use_first_sector(ino) {
+                    file.write_outside_inode(txn, start, &data)?;
+                } else {
+                    file.write(txn, start, &data)?;
+                }
                 Ok(end)
             });
             from = writing.await.inspect_err(|why| self.note_lost_store(ino, why))?;

@@ -23,6 +23,9 @@ use crate::state::Core;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
+/// For so many heartbeats the fault of a small file on a full volume waits for merging to give room back.
+const ROOM_TRIES: u32 = 8;
+
 static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
 
 /// What a read found under the lock.
@@ -66,15 +69,11 @@ fn each_sector(txn: &Txn, file: &File, numbers: Range<u64>, mut visit: impl FnMu
     Ok(())
 }
 
-/// The numbers of the sectors that a write to `bytes` would add to the file.
-fn holes_within(txn: &mut Txn, ino: Ino, bytes: &Range<u64>) -> Step<Vec<u64>> {
-    let file = File::load(txn, ino, Intent::Pass)?;
-    if file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes {
-        return Ok(Vec::new());
-    }
+/// The numbers of the sectors that a write to `bytes` could add to the file.
+fn holes_within(txn: &Txn, file: &File, bytes: &Range<u64>) -> Step<Vec<u64>> {
     let numbers = bytes.start / SECTOR..bytes.end.div_ceil(SECTOR);
     let mut holes = BTreeSet::from_iter(numbers.clone());
-    each_sector(txn, &file, numbers, |number, _| _ = holes.remove(&number))?;
+    each_sector(txn, file, numbers, |number, _| _ = holes.remove(&number))?;
     // What is in the inode would move to the first.
     holes.extend((!file.inline.is_empty()).then_some(0));
     Ok(Vec::from_iter(holes))
@@ -207,8 +206,9 @@ impl Node {
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
         let (mut suspect, mut late) = (None, None);
+        let mut refusals = 0;
         loop {
-            let (mut due, mut turn) = (None, None);
+            let (mut due, mut turn, mut is_in_inode) = (None, None, false);
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
                 txn.fills_pages = is_kept;
@@ -227,9 +227,15 @@ impl Node {
                     if !txn.state.make_room_for_pages(ino, len as u64) {
                         return Ok(None);
                     }
-                    if txn.state.promises.needs_exclusive(ino) {
-                        let holes = holes_within(txn, ino, &plan.bytes)?;
-                        txn.state.set_aside_for_holes(ino, &holes)?;
+                    if txn.state.promises.needs_exclusive(ino) && !plan.bytes.is_empty() {
+                        let file = File::load(txn, ino, Intent::Pass)?;
+                        is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
+                        if !is_in_inode || refusals == 0 {
+                            let holes = holes_within(txn, &file, &plan.bytes)?;
+                            txn.state.set_aside_for_holes(ino, &holes)?;
+                        } else if txn.state.news.room.adding == 0 {
+                            return Err(Error::NoSpace.into());
+                        }
                     }
                     pages.end(txn.state);
                     let has_waited = txn.has_waited_for_lock();
@@ -242,6 +248,14 @@ impl Node {
             let mut plan = match (planning.await, std::mem::take(&mut ahead).bytes.is_empty()) {
                 // Damage that nobody asked for must not fail the read.
                 (Err(Error::Disk(_)), false) => continue,
+                // No sector is to be had, but the tree may have room (`space/holes.rs`).
+                (Err(Error::NoSpace), _) if is_in_inode && refusals <= ROOM_TRIES => {
+                    if refusals > 0 {
+                        core.env.sleep(core.settings.heartbeat).await;
+                    }
+                    refusals += 1;
+                    continue;
+                }
                 (Err(error), _) => return Err(error),
                 (Ok(Some(plan)), _) => plan,
                 (Ok(None), _) => {

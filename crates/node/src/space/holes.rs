@@ -4,6 +4,10 @@
 //! could be stored to, and has no sector yet, is given out only with one set aside. Any other page frees a sector for
 //! the one that it takes, and so may borrow from the volume's reserve.
 //!
+//! A file that lives in its inode has no sector to free, and a store can make the tree larger for good: even where it
+//! had bytes, those may have compressed better. So its page counts as a hole, and is written back to the sector once
+//! the tree has no room to grow. If no sector is to be had, the page is given out only while there is such room.
+//!
 //! Invariant: the data space at hand is at least what is set aside.
 
 use std::collections::BTreeMap;
@@ -58,6 +62,11 @@ impl State {
             holes.files.entry(ino).or_default().insert(number..number + 1);
         }
         Ok(())
+    }
+
+    /// Whether a small file must leave its inode, since growing there would take what is kept for deleting.
+    pub fn must_use_first_sector(&self, ino: Ino) -> bool {
+        self.news.room.adding == 0 && self.purse.holes.count_within(ino, &(0..1)) > 0
     }
 
     /// These sectors have been written back.

@@ -53,6 +53,8 @@ pub struct Merger {
 enum Setback {
     /// A smaller one might be.
     Failed(String),
+    /// Likewise, or a larger one in which more cancels.
+    NoSpace,
     /// A helping server returned something wrong, and has been dismissed.
     Rejected,
 }
@@ -91,7 +93,8 @@ impl Merger {
         let (Merged { shards, leaves, mut space, .. }, receipt) = match done {
             Ok(Done { product: Product::Merged(merged), receipt }) => (merged, receipt),
             Ok(_) => unreachable!("a product is of its job's kind"),
-            Err(error @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_))) => {
+            Err(Error::NoSpace) => return Ok(Err(Setback::NoSpace)),
+            Err(error @ (Error::Mismatch(_) | Error::Malformed(_))) => {
                 return Ok(Err(Setback::Failed(error.to_string())));
             }
             Err(error) => return Err(error),

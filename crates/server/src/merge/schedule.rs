@@ -3,6 +3,9 @@
 //! A shard is due when its oldest run has waited `merge_delay`, and the one that has waited longest goes first.
 //! Jobs start whenever a worker has room, so one job's reads overlap another's work and a third's flush. The
 //! busier the cluster, the more each job takes, and the more changes share each rewritten leaf.
+//!
+//! A job that fails is tried with less. If even the oldest run alone finds no space, as on a volume that format 7 filled,
+//! the shard is *stuck*. It then also tries all its runs at once, since later deletions cancel what the oldest adds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +14,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_disk::Result;
+use shoal_disk::{Error, Result};
 use shoal_env::{Instant, Lane, Mark, Task};
 use shoal_format::settings::Deferral;
 use shoal_format::shard::{self, Shard};
@@ -48,6 +51,9 @@ struct Track {
     /// After a failure: how often its budget is halved, and when it may try again.
     halvings: u32,
     not_before: Instant,
+    is_stuck: bool,
+    /// Its next job, or the present one, goes by neither the free space nor the halvings.
+    takes_all: bool,
 }
 
 /// A job's keys, how many runs it took, and how it went.
@@ -91,6 +97,9 @@ impl Scheduler {
         let Tools { env, settings, published, allocator, workers, .. } = &merger.tools;
         let (now, is_short) = (env.now(), allocator.is_short());
         let is_hurried = self.catch_up(now);
+        if !self.tracks.values().any(|track| track.is_stuck) {
+            allocator.set_merging_stuck(false);
+        }
         let arrivals: Vec<_> = {
             let published = published.read();
             self.tracks.values().map(|track| published.arrival(track.oldest?)).collect()
@@ -154,6 +163,8 @@ impl Scheduler {
                     is_busy: false,
                     halvings: before.map_or(0, |(_, track)| track.halvings.saturating_sub(1)),
                     not_before: now,
+                    is_stuck: false,
+                    takes_all: false,
                 },
             };
             track.oldest = track.oldest.or_else(|| backlog.next_for(shard, track.searched));
@@ -290,8 +301,9 @@ impl Scheduler {
             return;
         }
         let retry = merger.requests.lock().retry.clone();
-        let (space, halvings) = (self.affordable(), self.track(place).halvings);
-        let mut budget = (2 * settings.shard_bytes).min(space.run_bytes()) >> halvings;
+        let (space, &Track { halvings, takes_all, .. }) = (self.affordable(), self.track(place));
+        let affordable = (2 * settings.shard_bytes).min(space.run_bytes()) >> halvings;
+        let mut budget = if takes_all { settings.backlog_bytes } else { affordable };
         if settings.merge_bytes_per_s > 0 {
             budget = budget.min(settings.merge_bytes_per_s);
         }
@@ -300,7 +312,8 @@ impl Scheduler {
             let plan = self.backlog.plan(places, budget, settings.page_bytes, &retry)?;
             plan.places.clone().all(|place| self.is_free(place, now)).then_some(plan)
         });
-        let (shard, is_draining) = (&self.backlog.main.shards[place], self.should_drain(place, &space, now));
+        let shard = &self.backlog.main.shards[place];
+        let is_draining = !takes_all && self.should_drain(place, &space, now);
         let draining = || Plan { places: place..place + 1, runs: Vec::new(), upto: shard.through, bytes: 0 };
         let Some(Plan { places, runs, upto, bytes }) = is_draining.then(draining).or(plan) else { return };
         let shards = self.backlog.main.shards[places.clone()].to_vec();
@@ -382,21 +395,31 @@ impl Scheduler {
     }
 
     fn finish(&mut self, (keys, runs, outcome): Ended) -> Result<()> {
-        let Tools { env, settings, .. } = &self.merger.tools;
+        let Tools { env, settings, allocator, .. } = &self.merger.tools;
         self.busy.retain(|busy| *busy != keys);
-        let Err(Setback::Failed(why)) = outcome? else { return Ok(()) };
-        let first = keys.start.ino;
-        let can_do_less =
-            runs > 1 || self.tracks.range(keys.clone()).any(|(_, track)| track.halvings < FEWEST_LEAVES);
+        let (why, lacked_space) = match outcome? {
+            Err(Setback::Failed(why)) => (why, false),
+            Err(Setback::NoSpace) => (Error::NoSpace.to_string(), true),
+            Ok(()) | Err(Setback::Rejected) => return Ok(()),
+        };
+        let (first, tracks) = (keys.start.ino, || self.tracks.range(keys.clone()).map(|(_, track)| track));
+        let took_all = tracks().any(|track| track.takes_all);
+        let can_do_less = !took_all && (runs > 1 || tracks().any(|track| track.halvings < FEWEST_LEAVES));
+        let is_stuck = lacked_space && !can_do_less;
+        if is_stuck {
+            allocator.set_merging_stuck(true);
+        }
         if can_do_less {
             warn!("a merge of {runs} runs into the shard from inode {first} failed: {why}; trying less");
             env.mark(Mark::MergeRoundShrunk);
-        } else {
+        } else if !took_all {
             error!("the shard from inode {first} can't be merged: {why}; the backlog will grow");
         }
         for (_, track) in self.tracks.range_mut(keys) {
             track.halvings = (track.halvings + 2).min(u64::BITS - 1);
-            track.not_before = env.now() + if can_do_less { Duration::ZERO } else { settings.lease };
+            (track.is_stuck, track.takes_all) = (is_stuck, is_stuck && !took_all && track.oldest.is_some());
+            let is_worth_another = can_do_less || track.takes_all;
+            track.not_before = env.now() + if is_worth_another { Duration::ZERO } else { settings.lease };
         }
         Ok(())
     }

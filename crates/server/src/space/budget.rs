@@ -29,6 +29,9 @@ pub struct Budget {
     pub is_stalled: bool,
     /// The part of the reserve that the pool keeps at hand: all, unless `pool_bytes` is small.
     pub reserve_at_hand: u64,
+    /// What was owed to merges when the last of them failed for lack of space, if they are still stuck. Keeping that much
+    /// from deleting would help nobody: only deleting can free it, or cancel the items that need it.
+    pub unpayable: u64,
 }
 
 /// What is kept from files, so that deleting, merging and compacting work on a full volume.
@@ -60,7 +63,7 @@ impl Budget {
         self.sizes.checkpoint_areas.iter().map(|area| area_for(self.sizes.state).saturating_sub(*area)).sum()
     }
 
-    fn owed_to_merges(&self) -> u64 {
+    pub(super) fn owed_to_merges(&self) -> u64 {
         self.in_tree(self.sizes.unmerged + self.sizes.middle)
     }
 
@@ -84,7 +87,10 @@ impl Budget {
         let owed = match need {
             Need::Data | Need::Log | Need::Helping => self.owed(),
             Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
-            Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
+            Need::Compacting => self.owed() - self.sizes.index,
+            Need::DeletingLast => {
+                self.owed_to_checkpoints() + self.owed_to_merges().saturating_sub(self.unpayable)
+            }
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
@@ -138,8 +144,13 @@ mod tests {
         for volume in [1 << 30, 1 << 40] {
             let checkpoint_areas = [area_for(0); 2];
             let sizes = Sizes { volume, free: MIN_RESERVE, members: 2, checkpoint_areas, ..Sizes::default() };
-            let budget =
-                Budget { sizes, page_bytes: 16 << 10, is_stalled: true, reserve_at_hand: MIN_RESERVE };
+            let budget = Budget {
+                sizes,
+                page_bytes: 16 << 10,
+                is_stalled: true,
+                reserve_at_hand: MIN_RESERVE,
+                unpayable: 0,
+            };
             assert!(budget.room().deleting > 0 && budget.spare(budget.need_of_deleting()) > 0);
             assert_eq!((budget.room().adding, budget.spare(Need::Data)), (0, 0));
         }

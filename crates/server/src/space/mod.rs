@@ -84,6 +84,8 @@ struct State {
     pressed_until: Instant,
     /// Until when a call that adds counts as waiting for the space of what was deleted.
     awaited_until: Instant,
+    /// See [`Budget::unpayable`].
+    unpayable: u64,
 }
 
 impl Allocator {
@@ -111,6 +113,7 @@ impl Allocator {
             compacted: now,
             pressed_until: now,
             awaited_until: now,
+            unpayable: 0,
         };
         Self {
             env: env.clone(),
@@ -126,11 +129,21 @@ impl Allocator {
     }
 
     pub fn budget(&self) -> Budget {
-        let (sizes, compacted) = (self.journal.sizes(), self.state.lock().compacted);
+        let sizes = self.journal.sizes();
+        let (compacted, unpayable) = {
+            let state = self.state.lock();
+            (state.compacted, state.unpayable)
+        };
         let can_compact = self.holds_back(Work::Compacting) || self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
-        let is_stalled = !sizes.can_merge && !can_compact;
-        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand }
+        let is_stalled = (!sizes.can_merge || unpayable > 0) && !can_compact;
+        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand, unpayable }
+    }
+
+    /// Says that some shard has just lacked the space for any merge, or that none does any longer.
+    pub fn set_merging_stuck(&self, is_stuck: bool) {
+        let unpayable = if is_stuck { self.budget().owed_to_merges() } else { 0 };
+        self.state.lock().unpayable = unpayable;
     }
 
     /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.

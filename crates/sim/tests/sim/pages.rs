@@ -192,6 +192,70 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
     });
 }
 
+/// Half of them are holes, and half hold zeros, which compress. The model knows nothing of the stores, so the files go.
+#[test]
+fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
+    const BYTES: usize = 4000;
+    const FILES: u64 = 6000;
+    // With such a lease the kernel may keep the pages of them all.
+    let settings = Settings { inline_data_bytes: 4096, lease: 15 * SECOND, ..Settings::default() };
+    play(0..1, Shape { settings, ..small() }, async |cluster, [mapper]| {
+        let ((kernel, _), node, mut files) = (Kernel::with_page(&mapper).await, &mapper.node, Vec::new());
+        for number in 0..FILES {
+            let ino = mapper.create(Ino::ROOT, &hashed(number), FileType::Regular).await.unwrap();
+            if number % 2 == 0 {
+                mapper.write(ino, 0, Blob(vec![0; BYTES].into())).await.unwrap();
+            }
+            mapper.call(Op::Resize { ino, size: BYTES as u64 }).await.unwrap();
+            files.push(ino);
+        }
+        let fault = async |ino| {
+            node.add_writable(ino);
+            node.read_parts(ino, 0, 4096, true).await
+        };
+        // These get their pages while there is space.
+        let (early, late) = files.split_at(1000);
+        for &ino in early {
+            fault(ino).await.unwrap();
+        }
+        let ballast = tagged_file(&mapper, "ballast").await;
+        cluster.judge.model.lock().may_be_full = true;
+        let mut size = 0;
+        for _ in 0..3 {
+            while mapper.write(ballast, size, Blob(vec![7; 64 << 10].into())).await.is_ok() {
+                size += 64 << 10;
+            }
+            cluster.outside.env().sleep(10 * SECOND).await;
+        }
+        cluster.judge.model.lock().may_be_full = false;
+
+        let store = async |ino| {
+            let noise = Blob::noise(&mut cluster.world.random(), BYTES).0;
+            node.write_back(node.accept_write_back(ino).unwrap(), 0, noise.clone()).await.unwrap();
+            assert_eq!(node.read(ino, 0, BYTES).await, Ok(noise));
+        };
+        for &ino in early {
+            store(ino).await;
+        }
+        let mut refused = 0;
+        for &ino in late {
+            match fault(ino).await {
+                Ok(_) => store(ino).await,
+                Err(Error::NoSpace) if refused < 5 => refused += 1,
+                Err(Error::NoSpace) => break,
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert_eq!(refused, 5);
+        mapper.sync().await.unwrap();
+        for number in 0..FILES {
+            mapper.call(Op::Unlink((Ino::ROOT, hashed(number)))).await.unwrap();
+        }
+        mapper.sync().await.unwrap();
+        drop(kernel);
+    });
+}
+
 #[test]
 fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
     play(0..1, small(), async |cluster, [mapper]| {
