@@ -200,6 +200,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L41](bug-L41-copy-of-format-7.md): a copy of a volume of format 7 ruined its original
 - [L42](bug-L42-space-behind-passing-damage.md): a deleted file's space didn't return if one of its pages had read wrongly for a moment
 - [L43](bug-L43-tried-backup-served.md): after the fix of H38, a backup that had been tried out was served in its original's place
+- [L44](bug-L44-old-disk-after-a-move-back.md): an old disk was served after its volume had moved away and back
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open, from reading, for values that an earlier build wrote)
 - [L70](bug-L70-small-mapped-files-eat-the-reserve.md): stores to small mapped files used up a full volume's reserve
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
@@ -326,6 +327,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
 - [H55](bug-H55-setting-that-is-gone.md): a cluster's directory that named `kernel_cache_time` couldn't be used
 - [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build (open)
+- [H57](bug-H57-far-from-added-disks.md): after the fix of H50, a server far from its added disks never started
+- [H58](bug-H58-copied-directory-with-other-keys.md): after the fix of H38, `shoal up` refused a copy of a directory that had other keys
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -4,8 +4,8 @@
 
 **Cause.** A server that is starting read the signpost once, and then waited for the disk.
 
-**Fix.** It reads the signposts anew every five seconds, until it has reached every disk.
+**Fix.** It reads the signposts anew every five seconds, until it has reached every disk. That limit caused [H57](bug-H57-far-from-added-disks.md), and now grows.
 
 **Test.** The trial `standby-before-a-move`.
 
-**Cost.** A warning every five seconds while an added disk is away.
+**Cost.** A warning with each attempt while an added disk is away.

@@ -11,3 +11,4 @@
 **Cost.** When every node is dead, a volume with three servers changes its leader once more before it fences them. The flag in the checkpoint is now a count. By reading, the last server keeps the lead even if a cut moves to it afterwards, and a leader with no members never steps aside.
 
 **Still open.** The trial `first-node-cut-off-from-the-leader` shows the latter, and is expected to fail. No fix was tried.
+An independent tester found that the hang also remains if the nodes' server is cut off from the other two: a leader counts only the servers that are helping it. The count would have to come through the store. The trial `nodes-and-one-server-cut-off` is expected to fail.

@@ -131,18 +131,22 @@ async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) ->
 
 /// A leader may meanwhile record that one has moved, so each attempt reads the signposts anew.
 async fn await_added_disks(env: &Env, observer: &Volume) -> shoal_disk::Result<()> {
-    const ATTEMPT: Duration = Duration::from_secs(5);
-    let follow = async || {
-        let volume = observer.reopen(Access::Observer, 0).await?;
-        while let Some(signpost) = volume.signpost().await? {
-            volume.reach(signpost.label.index).await?;
-        }
-        Ok(())
-    };
+    // For each step. It grows, so that a store that is only slow is reached in the end.
+    let mut patience = Duration::from_secs(5);
     while observer.signpost().await?.is_some() {
-        if let Ok(followed) = env.timeout(ATTEMPT, follow()).await {
-            return followed;
+        if let Ok(volume) = env.timeout(patience, observer.reopen(Access::Observer, 0)).await {
+            let volume = volume?;
+            let has_all = async || -> shoal_disk::Result<bool> {
+                let Some(signpost) = volume.signpost().await? else { return Ok(true) };
+                volume.reach(signpost.label.index).await.map(|_| false)
+            };
+            while let Ok(has_all) = env.timeout(patience, has_all()).await {
+                if has_all? {
+                    return Ok(());
+                }
+            }
         }
+        patience += Duration::from_secs(1);
     }
     Ok(())
 }

@@ -214,7 +214,12 @@ impl Cluster {
         let (env, devices) = self.access.connect(Threads::NODE)?;
         let volume = block_on(Volume::open(&devices, Access::Observer, 0))?;
         // If the store of an added disk isn't running yet, the servers wait for it.
-        block_on(env.timeout(Settings::default().lease, refuse_old_disks(&volume))).unwrap_or(Ok(()))?;
+        let judged = block_on(env.timeout(Settings::default().lease, refuse_old_disks(&volume)));
+        if judged.ok().transpose()?.is_some() && self.manifest.stores > 0 {
+            // What goes wrong here, the servers meet too, and report.
+            let _ =
+                block_on(crate::seen::servers::settle(&env, &self.dir.join("seen"), &*devices[0], &volume));
+        }
 
         self.start_all(Role::Server, None)?;
         self.await_leader()?;

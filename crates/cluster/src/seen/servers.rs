@@ -9,6 +9,7 @@
 //! | `volume-VOLUME-ADDRESS-DISK` | That the place is this volume's |
 //! | `DISK-ADDRESS-replaced` | That a rollback was accepted since. The disk lacks all that came after, however far on it is |
 //! | `DISK-ADDRESS-copy` | That it is a copy, and with which start of its store that line began |
+//! | `DISK-ADDRESS-joined` | That a disk of that line has since come here. The place speaks for both lines |
 
 use std::fs;
 use std::io;
@@ -66,6 +67,14 @@ enum Kinship {
     Copy,
 }
 
+/// On a disk that isn't old.
+struct Verdict {
+    line: Line,
+    kinship: Kinship,
+    /// The disk's own line, if it has come to a known place of another.
+    joined: Line,
+}
+
 /// A state directory, as it was when it was listed.
 struct Memory<'a> {
     dir: &'a Path,
@@ -101,8 +110,8 @@ impl<'a> Memory<'a> {
     }
 
     fn notes(&self, place: &Place) -> Vec<Note> {
-        let mark = self.dir.join(place.file("copy"));
-        self.files(place).filter(|path| *path != mark).filter_map(|path| read_note(&path)).collect()
+        let marks = ["copy", "joined"].map(|mark| self.dir.join(place.file(mark)));
+        self.files(place).filter(|path| !marks.contains(path)).filter_map(|path| read_note(&path)).collect()
     }
 
     fn line(&self, place: &Place) -> Line {
@@ -111,6 +120,11 @@ impl<'a> Memory<'a> {
             let note = read_note(&self.dir.join(place.file("copy"))).or_else(|| self.notes(place).pop());
             line_from(note.unwrap_or_default().0)
         })
+    }
+
+    fn speaks_for(&self, place: &Place, line: Line) -> bool {
+        let joined = || read_note(&self.dir.join(place.file("joined"))).map(|(start, _)| start);
+        self.line(place) == line || line.is_some() && joined() == line
     }
 
     /// Whether a server on this machine is running on that place.
@@ -149,7 +163,7 @@ impl<'a> Memory<'a> {
     }
 
     async fn refuse_rollback(&self, first: &dyn Disk, here: &Place, line: Line) -> Result<()> {
-        let speaks = |place: &Place| place.disk == here.disk && self.line(place) == line;
+        let speaks = |place: &Place| place.disk == here.disk && self.speaks_for(place, line);
         for (_, place) in self.places().filter(|(_, place)| speaks(place)) {
             ensure!(
                 !self.is(&place, "replaced"),
@@ -162,7 +176,7 @@ impl<'a> Memory<'a> {
         Ok(())
     }
 
-    /// The line that a disk comes from, when it is met at `here` for the first time.
+    /// The line that a disk comes from.
     async fn descent(&self, first: &dyn Disk, volume: VolumeId, here: &Place) -> Result<Line> {
         let mut latest: Line = None;
         for place in Vec::from_iter(self.places_of(volume)) {
@@ -210,18 +224,17 @@ impl<'a> Memory<'a> {
     }
 
     /// Fails if this machine or the store's has seen the first disk further on.
-    async fn judge(
-        &self,
-        env: &Env,
-        device: &dyn Device,
-        volume: &Volume,
-        here: &Place,
-    ) -> Result<(Line, Kinship)> {
+    async fn judge(&self, env: &Env, device: &dyn Device, volume: &Volume, here: &Place) -> Result<Verdict> {
         let first = &**volume.arbiter();
         let (mut line, mut kinship) = (self.line(here), Kinship::Same);
+        let descent = self.descent(first, volume.id(), here).await?;
+        let mut joined = None;
         if line.is_none() && self.places_of(volume.id()).all(|place| place != *here) {
-            line = self.descent(first, volume.id(), here).await?;
+            line = descent;
             kinship = self.kinship(env, device, volume, here, line).await;
+        } else if descent > line {
+            joined = descent;
+            self.refuse_rollback(first, here, joined).await?;
         }
         if kinship == Kinship::Copy {
             line = Some(line_from(first.progress()));
@@ -231,17 +244,19 @@ impl<'a> Memory<'a> {
             line.is_some() || !first.is_outdated().await?,
             super::rolled_back(first, "its store's machine")
         );
-        Ok((line, kinship))
+        Ok(Verdict { line, kinship, joined })
     }
 
-    fn mark(&self, place: &Place, line: Line) -> io::Result<()> {
+    fn mark(&self, place: &Place, what: &str, line: Line) -> io::Result<()> {
         let Some(start) = line else { return Ok(()) };
         let note: Note = (start, None);
-        touch(self.dir, &place.file("copy"))?.write_all_at(&superblock::seal(&note), 0)
+        touch(self.dir, &place.file(what))?.write_all_at(&superblock::seal(&note), 0)
     }
 
-    fn enter(&self, volume: VolumeId, here: &Place, line: Line) -> io::Result<fs::File> {
-        self.mark(here, line)?;
+    fn enter(&self, volume: VolumeId, here: &Place, verdict: &Verdict) -> io::Result<fs::File> {
+        let line = verdict.line;
+        self.mark(here, "copy", line)?;
+        self.mark(here, "joined", verdict.joined)?;
         touch(self.dir, &format!("volume-{:016x}-{}-{:016x}", volume.0, here.address, here.disk))?;
         for place in self.places_of(volume).filter(|place| place.disk != here.disk) {
             if place.address == here.address || self.line(&place) == line {
@@ -283,7 +298,22 @@ pub async fn refuse_served_rollback(
     memory.judge(env, device, volume, &here).await.map(drop)
 }
 
-/// The same. Then it begins a note, except for an image in Ceph, which has a record of its own.
+/// For `shoal up`, whose directory is copied along with its disks. No original relies on the notes there,
+/// so where a server couldn't tell a copy from a move, this records a move.
+pub async fn settle(env: &Env, dir: &Path, device: &dyn Device, volume: &Volume) -> Result<()> {
+    let first = volume.arbiter();
+    let (memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
+    if memory.places_of(volume.id()).any(|place| place == here) {
+        return Ok(());
+    }
+    let verdict = memory.judge(env, device, volume, &here).await?;
+    if let Kinship::Unknown(_) = verdict.kinship {
+        memory.enter(volume.id(), &here, &verdict)?;
+    }
+    Ok(())
+}
+
+/// As [`refuse_served_rollback`]. Then it begins a note, except for an image in Ceph, which has a record of its own.
 pub async fn recall(
     env: &Env,
     dir: &Path,
@@ -296,17 +326,17 @@ pub async fn recall(
     }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
     let marks = memory.part_copies_of_format_8(&**first, &here).await?;
-    let (line, kinship) = memory.judge(env, device, volume, &here).await?;
+    let verdict = memory.judge(env, device, volume, &here).await?;
     // Either guess would do harm: to the original, or to the notes that give an old disk away.
-    if let Kinship::Unknown(former) = kinship {
+    if let Kinship::Unknown(former) = &verdict.kinship {
         bail!(
             "can't tell whether {} has this volume or a copy, since the store at its former address, {former}, \
              has other keys; for a copy give a --state-dir of its own, or else stop that store until this server has started",
             first.name()
         );
     }
-    let marked = marks.iter().try_for_each(|place| memory.mark(place, memory.line(place)));
-    let file = marked.and_then(|()| memory.enter(volume.id(), &here, line)).map_err(|error| {
+    let marked = marks.iter().try_for_each(|place| memory.mark(place, "copy", memory.line(place)));
+    let file = marked.and_then(|()| memory.enter(volume.id(), &here, &verdict)).map_err(|error| {
         anyhow!("can't keep the server's state in {}: {error}; give another --state-dir", dir.display())
     })?;
     Ok(Some(Seen::new(env, dir, first, file)))
