@@ -192,6 +192,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L53](bug-L53-closed-before-exit-handlers.md): after the fix of L51, a spawned worker's `Node` was closed before its exit handlers
 - [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
+- [L80](bug-L80-a-cleaned-page-goes-unheard.md): after that, a direct read was lost silently if its page was written back meanwhile
+- [L81](bug-L81-a-drop-between-two-threads.md): and two threads that read into one mapping lost a tenth of it
+- [L82](bug-L82-no-way-to-the-bell.md): `syncfs` after `umount -l` lost stores beside a file lease, or once a first thread had ended
 - [L40](bug-L40-cleared-after-an-append.md): appended bytes became zeros, after another node's truncation
 - [L36](bug-L36-snapshot-takes-added-disk.md): `shoal up` on a snapshot of its directory ruined the original (partly open)
 - [L37](bug-L37-commands-on-a-copy.md): commands that were given a copy of a cluster's directory acted on the original
@@ -269,6 +272,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W45](bug-W45-values-that-no-range-finds.md): Python stored some numbers and dates as text that no range finds
 - [W46](bug-W46-replaced-directory-called-missing.md): after a fix of H41, a directory that was being replaced seemed to be missing
 - [W50](bug-W50-check-through-an-old-store.md): `shoal check` through a running store called an old disk clean
+- [W80](bug-W80-touched-pages.md): another node's read changed the mtime of a file, even a local one
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

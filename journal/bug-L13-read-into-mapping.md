@@ -11,11 +11,12 @@ Never dropping pages that may be pinned was ruled out by reasoning. No daemon ca
 
 **Reads from elsewhere.** We hear nothing of a read from *another* file system or mount, but `/proc` shows it. Before a drop the node looks there, and puts the drop off while such a thread may have pages pinned (`fuse/fillers.rs`).
 The thread may be faulting in its next page, so its faults pass the recall and the bounds meanwhile. It gets no page ahead of need, so its next call begins with a fault. That one is held back, and there it waits with no pin while the pages go.
-A drop can outlast its purpose, asleep at a page that is being read, and then took the next call's pages. So it now keeps within those that were there as it began.
-The flusher can clean a pinned page, and a block device leaves it to a worker to make that dirty again. So before a drop the node makes the last reads' pages dirty itself, changing no byte.
+A drop can outlast its purpose, asleep at a page that is being read, and then took the next call's pages. So it now keeps within those that were there as it began ([L81](bug-L81-a-drop-between-two-threads.md)).
+The flusher can clean a pinned page, and a block device leaves it to a worker to make that dirty again. So a drop waits 100 ms for that ([W80](bug-W80-touched-pages.md)).
 
 A drop waits for a lease at most. The warden's and the kernel's own, as at each `mmap`, can't wait at all. But pinning makes a page dirty, so it is written back before it goes.
 The node looks again then, and fails the write-back if such a read is under way and the page has been unmapped. So the file's sync fails.
+A page that was cleaned during the read is watched instead ([L80](bug-L80-a-cleaned-page-goes-unheard.md)).
 
 **A first fix was undone.** At each write-back it read the same bytes from the thread's source, and wrote those. It lost 6 of 8,192 pages where 3,866 were lost without it, but could write bytes that the program never read
 ([L33](bug-L33-bytes-that-were-never-read.md), [L35](bug-L35-a-second-read-of-the-source.md)).
@@ -30,6 +31,7 @@ The node looks again then, and fails the write-back if such a read is under way 
 So is one that the node can't see: by AIO (the trial `direct-read-by-aio`, which is expected to fail) or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
 A process with very many threads isn't searched every time, and a look gives up if it waits for the caller's own `mmap`. Another FUSE file system counts as a source only with `O_DIRECT`.
 A program that keeps reading into pages that it already has never faults, and one whose buffers share pages never does at a first page. By reading, each can hold a drop up for a lease, and its sync then fails.
+Processes of one node that each map the file while another reads into it lose pages too: in an independent check with four of them, 30 of 32 syncs failed (the trial `direct-read-beside-an-mmap`, which is expected to fail). So can an `open` that crosses the first fault of the mapping, and the sync then fails too.
 
 **Not tried.** The node could keep each dirty page that it drops, by splicing it into a pipe from a cached handle of its own, and later write what has changed in it. That needs no `/proc`, and so would cover AIO.
 But nothing says when a pin has ended, and other nodes would miss those bytes meanwhile. `NOTIFY_RETRIEVE` gives only a copy, and `fuser` discards it.

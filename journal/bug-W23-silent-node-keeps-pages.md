@@ -88,3 +88,7 @@ A follower with a setter that it can't see did not hold a failover up (5.3). Two
 The mends for a notice that outlasts the leader's table and for an unseen setter came from this check. A later one read them and ran their trials, and found no fault.
 
 **Only read:** the systemd units, which keep nobody from the port, and the sweep's test of what a drop waits for.
+
+**Still open: a killed warden, and a node that loses its connection.** An independent check stopped a node, killed its warden, and had the locks move or the node's connection reset. A mapping was stale after a lease, with no change of leader.
+That connection is the leader's only evidence that the node is still there, and a stopped node makes no new one. The trial `killed-warden-and-moved-locks` is expected to fail.
+No fix was tried. A refusal at the warden's port shows that the machine is up, but so it would after every crash of both, which would then cost `absence_timeout`. The leader could keep the old socket for probing, though not across a reset.

@@ -1,16 +1,17 @@
 //! Another thread's direct read from some other file system, as `/proc` shows it, and the pages that it may have pinned.
 //!
-//! It is only a guess, so no byte may be changed on the strength of it. All of this blocks.
+//! It is only a guess, so no byte may be changed and no page touched on the strength of it. All of this blocks.
 
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use rangemap::RangeSet;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use shoal_format::Ino;
 
-use crate::{callers, mount_table, peeker};
+use crate::{callers, mount_table};
 
 /// For a thread to get a processor. Its call shows only while it sleeps.
 pub const PATIENCE: Duration = Duration::from_millis(500);
@@ -71,14 +72,32 @@ impl DirectRead {
         })
     }
 
-    /// For a read that has ended. A page that was written back before its bytes landed is clean, until a worker of the
-    /// kernel's gets round to it. It would be dropped with no other write-back.
-    pub fn make_dirty(&self) {
-        for (part, first) in &self.parts {
-            let pages = first / page()..(first + (part.end - part.start)).div_ceil(page());
-            let mapped = pages.map(|number| number * page()).filter(|address| self.is_mapped(*address));
-            mapped.for_each(|address| peeker::touch(self.thread, address));
-        }
+    /// Those of these bytes that its buffer has.
+    pub fn share_of(&self, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let shares = self.parts.iter().map(|(part, _)| part.start.max(bytes.start)..part.end.min(bytes.end));
+        shares.filter(|share| !share.is_empty())
+    }
+
+    /// Whether a page with some of these bytes has gone from its buffer, though that is still mapped. `witness` has the same memory.
+    pub fn lacks_any(&self, bytes: &RangeSet<u64>, into: Mapped, witness: u32) -> bool {
+        let Ok(map) = File::open(format!("/proc/{witness}/pagemap")) else { return false };
+        let first_gap = |addresses: Range<u64>| {
+            let first = addresses.start / page();
+            let mut entries = vec![[0; 8]; (addresses.end.div_ceil(page()) - first) as usize];
+            map.read_exact_at(entries.as_flattened_mut(), first * 8).ok()?;
+            let index = entries.iter().position(|entry| u64::from_ne_bytes(*entry) & IS_PRESENT == 0)?;
+            Some((first + index as u64) * page())
+        };
+        // This comes second, since `munmap` takes the view away before its pages.
+        let is_in_view = |address: u64| {
+            let maps = callers::read(witness, "maps").unwrap_or_default();
+            maps.lines().filter_map(|line| view(line, into)).any(|(view, _)| view.contains(&address))
+        };
+        self.parts.iter().any(|(part, first)| {
+            let address = |byte: u64| first + (byte.clamp(part.start, part.end) - part.start);
+            let mut gaps = bytes.overlapping(part).map(|it| first_gap(address(it.start)..address(it.end)));
+            gaps.any(|gap| gap.is_some_and(is_in_view))
+        })
     }
 
     fn is_mapped(&self, address: u64) -> bool {

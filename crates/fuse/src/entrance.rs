@@ -67,7 +67,8 @@ impl Entrance {
         if try_way(&self.at) || last().is_some_and(|way| try_way(&way)) {
             return true;
         }
-        let way = processes().flat_map(|process| self.ways_of(process)).find(|way| try_way(way));
+        let way =
+            processes().flat_map(|process| self.ways_of(live_thread_of(process))).find(|way| try_way(way));
         way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
     }
 
@@ -133,6 +134,22 @@ fn open_without_asking(root: &Path, rest: &Path) -> Option<OwnedFd> {
 
 pub fn processes() -> impl Iterator<Item = u32> {
     listed("/proc".into()).filter_map(|it| it.file_name()?.to_str()?.parse().ok())
+}
+
+/// Once a process's first thread has ended, only the others show what it holds.
+fn live_thread_of(process: u32) -> u32 {
+    let has_ended = |thread: u32| {
+        std::fs::read_link(format!("/proc/{thread}/cwd"))
+            .is_err_and(|why| why.kind() == io::ErrorKind::NotFound)
+    };
+    if !has_ended(process) {
+        return process;
+    }
+    let threads = listed(format!("/proc/{process}/task").into());
+    threads
+        .filter_map(|it| it.file_name()?.to_str()?.parse().ok())
+        .find(|it| !has_ended(*it))
+        .unwrap_or(process)
 }
 
 fn listed(dir: PathBuf) -> impl Iterator<Item = PathBuf> {

@@ -10,6 +10,7 @@
 //!
 //! Some drops can't be put off, and a read can begin during one. But pinning makes a page dirty, so it is written back before
 //! it goes. We look again then, and fail that write-back, and so the file's next sync.
+//! An ordinary write-back can make a pinned page clean, and it would then go unheard. So such pages are watched until their read ends.
 //!
 //! Only the kernel's own bytes are ever written. Reading the source for ourselves can give others than the program gets.
 
@@ -21,7 +22,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use shoal_env::{Instant, RealHost};
+use rangemap::RangeSet;
+use shoal_env::{Instant, Lane, RealHost};
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 use tracing::debug;
@@ -34,7 +36,9 @@ use crate::warden::Lease;
 const NAP: Duration = Duration::from_millis(1);
 /// How often a look that hasn't ended is looked at.
 const CHECK: Duration = Duration::from_millis(10);
-/// One that is found asleep this often in a row is waiting for an `mmap`, `munmap` or `execve`, which is waiting for us.
+/// A block device leaves it to a worker of the kernel's to make a clean page dirty, after the read has ended. A drop gives that so long.
+const SETTLING: Duration = Duration::from_millis(100);
+/// A look that is found asleep this often in a row is waiting for an `mmap`, `munmap` or `execve`, which is waiting for us.
 const TIMES_ASLEEP: u32 = 5;
 /// Looking at all of a file's threads may take this long every time. Beyond that it rests for so many times as long.
 const QUICK: Duration = Duration::from_micros(500);
@@ -65,14 +69,42 @@ struct Known {
     fillers: VecDeque<u32>,
     misses: u32,
     has_had_filler: bool,
-    /// The last that were seen with pages pinned, since a drop was last let go ahead.
-    reads: VecDeque<Arc<DirectRead>>,
+    cleaned: Vec<Cleaned>,
+    is_watching: bool,
+    /// Until then a page may be clean though a read has changed it.
+    settles_at: Instant,
+    /// If a clean page has gone during a read into it: the handles whose syncs have failed since.
+    told_of_loss: Option<BTreeSet<u64>>,
     next_census: Instant,
     /// Since when its pages have been waiting to go.
     put_off_since: Option<Instant>,
 }
 
+/// Bytes that were written back during a read into them.
+#[derive(Clone, PartialEq)]
+struct Cleaned {
+    read: DirectRead,
+    /// The thread may end with its read.
+    process: u32,
+    bytes: RangeSet<u64>,
+}
+
 impl Known {
+    fn note_cleaned(&mut self, read: &DirectRead, process: u32, bytes: Range<u64>) {
+        match self.cleaned.iter_mut().find(|it| it.read == *read) {
+            Some(cleaned) => cleaned.bytes.insert(bytes),
+            None => self.cleaned.push(Cleaned {
+                read: read.clone(),
+                process,
+                bytes: RangeSet::from_iter([bytes]),
+            }),
+        }
+    }
+
+    fn note_loss(&mut self) {
+        self.told_of_loss = Some(BTreeSet::new());
+    }
+
     fn note_filler(&mut self, thread: u32) {
         remember(&mut self.fillers, thread);
         self.has_had_filler = true;
@@ -149,6 +181,13 @@ impl Fillers {
 
     /// Comes before a read of pages. After an error the kernel asks for just those that it needs, one at a time.
     pub async fn admit(&self, node: &Node, into: Mapped, thread: u32, bytes: &Range<u64>) -> Result<()> {
+        if let Some(file) = self.file(into.ino) {
+            let known = &mut *file.known.lock();
+            // The kernel asks only for pages that it lacks.
+            if known.cleaned.extract_if(.., |it| it.bytes.overlaps(bytes)).count() > 0 {
+                known.note_loss();
+            }
+        }
         let is_one_page = bytes.end - bytes.start <= rustix::param::page_size() as u64;
         let Some(file) = self.file(into.ino).filter(|file| !is_one_page || file.has_gate()) else {
             return Ok(());
@@ -182,17 +221,93 @@ impl Fillers {
         let Some(file) = self.file(into.ino) else { return Ok(()) };
         let (ours, Range { start, end }) = (node.clone(), bytes.clone());
         let is_losing = move |file: &File| {
-            file.pinners(&ours, into).iter().any(|read| read.is_losing(&bytes, is_dropping))
+            let reads = file.pinners(&ours, into);
+            let is_losing = reads.iter().any(|read| read.is_losing(&bytes, is_dropping));
+            if !is_losing {
+                file.note_write_back(&ours, &reads, &bytes, is_dropping);
+            }
+            is_losing
         };
-        if file.look(node, is_losing).await != Some(true) {
+        let is_losing = file.look(node, is_losing).await;
+        file.watch(node, into);
+        if is_losing != Some(true) {
             return Ok(());
         }
         debug!(ino = into.ino.0, start, end, is_dropping, "pages go during a direct read into them");
         Err(Error::ReadUnfinished)
     }
+
+    /// Fails once for each handle, if a clean page has gone during a read into it.
+    pub async fn check_sync(&self, node: &Node, into: Mapped, handle: u64) -> Result<()> {
+        let Some(file) = self.file(into.ino) else { return Ok(()) };
+        if !file.known.lock().cleaned.is_empty() {
+            let ours = node.clone();
+            file.look(node, move |file| file.review_cleaned(&ours, into)).await;
+        }
+        let is_news = file.known.lock().told_of_loss.as_mut().is_some_and(|told| told.insert(handle));
+        if is_news { Err(Error::ReadUnfinished) } else { Ok(()) }
+    }
 }
 
 impl File {
+    /// For one that leaves the pages of these `reads` in place. It blocks.
+    fn note_write_back(&self, node: &Node, reads: &[DirectRead], bytes: &Range<u64>, is_dropping: bool) {
+        for read in reads {
+            for share in read.share_of(bytes) {
+                let process = callers::process_of(read.thread).unwrap_or(read.thread);
+                self.known.lock().note_cleaned(read, process, share);
+            }
+        }
+        // A read may have ended just before our look.
+        let (now, mut known) = (node.env().now(), self.known.lock());
+        if !is_dropping && !known.fillers.is_empty() {
+            known.settles_at = now + SETTLING;
+        }
+    }
+
+    /// Has the cleaned pages reviewed for as long as there are any.
+    fn watch(self: &Arc<Self>, node: &Node, into: Mapped) {
+        let mut known = self.known.lock();
+        if known.cleaned.is_empty() || std::mem::replace(&mut known.is_watching, true) {
+            return;
+        }
+        drop(known);
+        let (file, ours) = (self.clone(), node.clone());
+        let goes_on = |file: &Self| {
+            let known = &mut *file.known.lock();
+            known.is_watching = !known.cleaned.is_empty();
+            known.is_watching
+        };
+        node.env().detach(Lane::Prompt, async move {
+            while goes_on(&file) {
+                ours.env().sleep(CHECK).await;
+                let node = ours.clone();
+                file.look(&ours, move |file| file.review_cleaned(&node, into)).await;
+            }
+        });
+    }
+
+    /// Notes the cleaned pages that have gone, and forgets those whose read has ended. It blocks.
+    fn review_cleaned(&self, node: &Node, into: Mapped) {
+        let all = self.known.lock().cleaned.clone();
+        for cleaned in all {
+            let Cleaned { read, process, bytes } = &cleaned;
+            // In this order. Pages that are still there after the read were there throughout.
+            let goes_on = DirectRead::of(read.thread, into, PATIENCE).as_ref() == Some(read)
+                && may_have_pins(node, into, read);
+            let is_lost = [*process, read.thread].iter().any(|it| read.lacks_any(bytes, into, *it));
+            let (now, mut known) = (node.env().now(), self.known.lock());
+            // If another review has struck it off, a drop may have gone ahead since.
+            if is_lost && known.cleaned.iter().any(|it| it.read == *read) {
+                known.note_loss();
+            }
+            if is_lost || !goes_on {
+                known.cleaned.retain(|it| *it != cleaned);
+                known.settles_at = now + SETTLING;
+            }
+        }
+    }
+
     fn has_gate(&self) -> bool {
         self.gates.load(Ordering::Relaxed) > 0
     }
@@ -202,7 +317,7 @@ impl File {
         let (since, ours) = (self.known.lock().put_off_since, node.clone());
         since.is_none_or(|since| node.env().now() - since < node.lease().1)
             && !Lease::is_closed(node)
-            && self.look(node, move |file| !file.make_ready(&ours, into)).await == Some(true)
+            && self.look(node, move |file| !file.is_ready(&ours, into)).await == Some(true)
     }
 
     /// Makes the call `look`, which blocks. `None` if that is stuck.
@@ -239,24 +354,17 @@ impl File {
         None
     }
 
-    /// For a drop. False if pages may be pinned. It blocks.
-    fn make_ready(&self, node: &Node, into: Mapped) -> bool {
-        if !self.pinners(node, into).is_empty() {
-            return false;
-        }
-        // They stay listed meanwhile, since another drop may be about to begin.
-        let ended = self.known.lock().reads.clone();
-        ended.iter().for_each(|read| read.make_dirty());
-        self.known.lock().reads.retain(|read| !ended.iter().any(|it| Arc::ptr_eq(it, read)));
-        ended.is_empty() || self.pinners(node, into).is_empty()
+    /// For a drop. False if pages may be pinned, or clean though a read has changed them. It blocks.
+    fn is_ready(&self, node: &Node, into: Mapped) -> bool {
+        let is_settled = |now, known: &Known| known.cleaned.is_empty() && now >= known.settles_at;
+        self.pinners(node, into).is_empty() && is_settled(node.env().now(), &self.known.lock())
     }
 
     /// The reads that may have pages pinned. It blocks.
     fn pinners(&self, node: &Node, into: Mapped) -> Vec<DirectRead> {
         let mut reads = self.direct_reads(into);
         reads.iter().for_each(|read| self.known.lock().note_filler(read.thread));
-        reads.retain(|read| !node.pages_being_read(into.ino).iter().any(|bytes| read.begins_within(bytes)));
-        reads.iter().for_each(|read| remember(&mut self.known.lock().reads, read.clone().into()));
+        reads.retain(|read| may_have_pins(node, into, read));
         reads
     }
 
@@ -280,6 +388,11 @@ impl File {
         }
         reads
     }
+}
+
+/// It has none while it waits for its first page.
+fn may_have_pins(node: &Node, into: Mapped, read: &DirectRead) -> bool {
+    !node.pages_being_read(into.ino).iter().any(|bytes| read.begins_within(bytes))
 }
 
 fn remember<T: PartialEq>(latest: &mut VecDeque<T>, new: T) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 
@@ -26,7 +27,7 @@ pub struct PageReaders(Mutex<Table>);
 struct Table {
     threads: BTreeMap<Ino, BTreeSet<u32>>,
     /// The drops that are under way, by their serials, each with the bytes that it keeps within.
-    drops: BTreeMap<u64, (Ino, Range<u64>)>,
+    drops: BTreeMap<u64, (Ino, RangeSet<u64>)>,
     next_serial: u64,
     is_watching: bool,
 }
@@ -55,7 +56,7 @@ impl PageReaders {
             .lock()
             .drops
             .values()
-            .any(|(dropped, span)| *dropped == ino && span.start <= bytes.start && bytes.end <= span.end)
+            .any(|(dropped, within)| *dropped == ino && within.gaps(bytes).next().is_none())
     }
 
     /// Makes the call `dropping`, which blocks.
@@ -63,13 +64,13 @@ impl PageReaders {
         self: &Arc<Self>,
         env: &Env,
         ino: Ino,
-        span: Range<u64>,
+        within: RangeSet<u64>,
         dropping: impl FnOnce() -> T,
     ) -> T {
         let mut table = self.0.lock();
         let serial = table.next_serial;
         table.next_serial += 1;
-        table.drops.insert(serial, (ino, span));
+        table.drops.insert(serial, (ino, within));
         if !std::mem::replace(&mut table.is_watching, true) {
             env.detach(Lane::Prompt, self.clone().watch(env.clone()));
         }

@@ -74,11 +74,6 @@ pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
     Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
 }
 
-/// Makes a page dirty, as a store would, and changes no byte of it.
-pub fn touch(thread: u32, address: u64) {
-    let _ = write(thread, address, &[]);
-}
-
 pub fn keep_door(number: u64) -> io::Result<UnixStream> {
     let (mut stream, words) = (connect()?, [0, number, 0, KEEPS_DOOR]);
     stream.write_all(words.map(u64::to_ne_bytes).as_flattened()).map(|()| stream)
@@ -126,11 +121,8 @@ impl Access {
             let read = memory.and_then(|memory| memory.read_exact_at(bytes, self.address));
             return read.map_err(|error| error.raw_os_error().map_or(Errno::EIO, Errno::from_raw));
         }
-        // For a touch. The kernel pins the page for writing, and only then finds that there is nothing to copy from.
-        let (from, iov_len) =
-            if bytes.is_empty() { (std::ptr::null(), 1) } else { (bytes.as_ptr(), self.len) };
-        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len };
-        let (ours, theirs) = (vector(from), vector(self.address as *const u8));
+        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len: self.len };
+        let (ours, theirs) = (vector(bytes.as_ptr()), vector(self.address as *const u8));
         // SAFETY: the kernel only reads our own buffer, and checks both addresses.
         let written =
             Errno::result(unsafe { libc::process_vm_writev(self.thread as i32, &ours, 1, &theirs, 1, 0) })?;

@@ -131,11 +131,14 @@ impl Revoker {
         };
         move |is_wanted| {
             let filled = mounted.get().and_then(Weak::upgrade).filter(|it| it.held.fillers.has_had_any(ino));
-            let span = filled.map_or(0..u64::MAX, |mounted| mounted.node.span_of_pages(ino));
-            let parts = parts.iter().map(|part| part.start.max(span.start)..part.end.min(span.end));
-            let drop_all = || parts.filter(|part| !part.is_empty()).all(|part| drop_part(&part));
-            // In this order, lest the span be that of later pages.
-            is_wanted() && readers.while_dropping(&env, ino, span.clone(), drop_all)
+            let everything = || RangeSet::from_iter(std::iter::once(0..u64::MAX));
+            let given = filled.map_or_else(everything, |mounted| mounted.node.pages_given(ino));
+            let mut parts = parts.iter().flat_map(|part| {
+                given.overlapping(part).map(|it| part.start.max(it.start)..part.end.min(it.end))
+            });
+            let drop_all = || parts.all(|part| part.is_empty() || drop_part(&part));
+            // In this order, lest those be later pages.
+            is_wanted() && readers.while_dropping(&env, ino, given.clone(), drop_all)
         }
     }
 

@@ -2,7 +2,7 @@
 
 OTHER is the mapped file on another node, which reads it meanwhile.
 In the case `replaced` the read's descriptor is given to another file. In `late` the source waits for the other node's read, and the sync may fail.
-So it may in `remapped`, where the kernel drops the page for another process's `mmap`. In `aio` the read is made by `io_submit`."""
+So it may in `remapped`, where the kernel drops the page for another process's `mmap`, but not in `remapped-strictly`. In `aio` the read is made by `io_submit`."""
 
 import ctypes, mmap, os, platform, signal, struct, sys, threading, time
 
@@ -35,7 +35,7 @@ def await_request(thread):
 
 due, go = os.pipe()
 if (mapper := os.fork()) == 0:
-    os.close(go), os.read(due, 1), case == "remapped" and mmap.mmap(os.open(mapped, os.O_RDWR), 0), os._exit(0)
+    os.close(go), os.read(due, 1), case.startswith("remapped") and mmap.mmap(os.open(mapped, os.O_RDWR), 0), os._exit(0)
 direct, another, view = make(source, b"x" * SHORT), make(f"{source}.other", b"z" * PAGE), mmap.mmap(make(mapped, b"o" * PAGE), 0)
 # Closing the last descriptor would wait for the node.
 theirs, kept = os.open(other, os.O_RDONLY), os.dup(direct)
@@ -45,7 +45,7 @@ if case == "replaced":
     start(os.dup2, another, direct)
 time.sleep(0.2)
 os.close(go)
-taking = start(os.waitpid, mapper, 0) if case == "remapped" else start(os.pread, theirs, 1, 0)
+taking = start(os.waitpid, mapper, 0) if case.startswith("remapped") else start(os.pread, theirs, 1, 0)
 taking.join(None if may_fail else 0.5)
 os.kill(node, signal.SIGCONT), reading.join(), taking.join()
 try:

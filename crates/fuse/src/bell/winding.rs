@@ -47,7 +47,7 @@ pub fn keep(
     steps: (Sender<Step>, Receiver<Step>),
 ) -> bool {
     let mut bell = None;
-    for open in [open_by_name, open_by_number] {
+    for open in [open_by_name, open_sparing_leases, open_by_number] {
         if entrance.try_ways(|way| {
             bell = open(entrance, way, ino);
             bell.is_some()
@@ -77,6 +77,15 @@ fn open_by_number(entrance: &Entrance, way: &Path, ino: u64) -> Option<OwnedFd> 
     let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
     let file = openat(CWD, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     outside::open_beside(file.as_fd(), Ino(ino), FOR_WINDING).ok()
+}
+
+/// Opening a file with a write lease (`F_SETLEASE`) signals its holder, and waits for that. So such a file is the last resort.
+fn open_sparing_leases(entrance: &Entrance, way: &Path, ino: u64) -> Option<OwnedFd> {
+    let ((major, minor), found) = (entrance.device.get()?, entrance.file_at(way)?);
+    let file = format!(" {major:02x}:{minor:02x}:{} ", found.0);
+    let locks = std::fs::read_to_string("/proc/locks").unwrap_or_default();
+    let is_leased = locks.lines().any(|line| line.contains(" LEASE ") && line.contains(&file));
+    if is_leased { None } else { open_by_number(entrance, way, ino) }
 }
 
 fn read_page(bell: &File, number: u64) {

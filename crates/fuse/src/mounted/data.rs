@@ -185,6 +185,7 @@ impl Mounted {
         self.report_losses(by)
             .and(self.held.check(ino))
             .inspect_err(|_| self.node.note_loss_reported(ino))?;
+        Box::pin(self.held.fillers.check_sync(&self.node, self.mapped(ino), by.0)).await?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
     }

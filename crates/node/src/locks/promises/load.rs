@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use shoal_format::{Ino, Key, Kind};
 
 use super::pages::key_of;
@@ -26,6 +27,8 @@ const FILE_BYTES: u64 = 1 << 20;
 const LEAST_BYTES: u64 = 32 << 20;
 /// Files whose ACLs the kernel may have, for each second of the lease or part of one.
 const ACLS_PER_SECOND: usize = 2048;
+/// Of one file's pages. Each takes memory, and may take a call to drop, so more are joined into one.
+const MOST_RANGES: usize = 1024;
 
 #[derive(Default)]
 pub struct Load {
@@ -40,18 +43,21 @@ struct Counted {
     bytes: u64,
     last_read: u64,
     /// The kernel has no page outside these bytes.
-    span: Range<u64>,
+    given: RangeSet<u64>,
 }
 
 impl Load {
     /// `is_first` says that the kernel has no other pages of the file.
     pub(super) fn add(&mut self, ino: Ino, read: &Range<u64>, is_first: bool) {
-        let kept = self.files.get(&ino).filter(|_| !is_first).map_or(read, |file| &file.span);
-        let span = kept.start.min(read.start)..kept.end.max(read.end);
-        let before = self.files.get(&ino).map(|file| file.bytes);
+        let (before, given) = self.files.remove(&ino).map(|file| (file.bytes, file.given)).unzip();
+        let mut given = given.filter(|_| !is_first).unwrap_or_default();
+        given.extend((!read.is_empty()).then(|| read.clone()));
+        if given.len() > MOST_RANGES {
+            given = given.iter().cloned().reduce(|first, next| first.start..next.end).into_iter().collect();
+        }
         let bytes = read.end - read.start + before.filter(|_| !is_first).unwrap_or(FILE_BYTES);
         (self.total, self.reads) = (self.total - before.unwrap_or(0) + bytes, self.reads + 1);
-        self.files.insert(ino, Counted { bytes, last_read: self.reads, span });
+        self.files.insert(ino, Counted { bytes, last_read: self.reads, given });
     }
 
     pub(super) fn add_acls(&mut self, ino: Ino) {
@@ -145,8 +151,9 @@ impl Core {
 
 impl Node {
     /// Bytes outside which the kernel has been given no page of this file that it may still have.
-    pub fn span_of_pages(&self, ino: Ino) -> Range<u64> {
-        self.core.with(|state| state.promises.load.files.get(&ino).map_or(0..0, |file| file.span.clone()))
+    pub fn pages_given(&self, ino: Ino) -> RangeSet<u64> {
+        let given = |state: &mut State| state.promises.load.files.get(&ino).map(|file| file.given.clone());
+        self.core.with(given).unwrap_or_default()
     }
 
     /// The files that have come to have no pages that a program could reach, each with whether its ACLs are still cached.
