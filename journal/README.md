@@ -333,6 +333,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build (open)
 - [H57](bug-H57-far-from-added-disks.md): after the fix of H50, a server far from its added disks never started
 - [H58](bug-H58-copied-directory-with-other-keys.md): after the fix of H38, `shoal up` refused a copy of a directory that had other keys
+- [H59](bug-H59-leader-on-a-slow-network.md): after the fix of H54, sound servers on a very slow network depose each other (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -8,4 +8,4 @@
 
 **Test.** The trial `leader-loses-long-packets`.
 
-**Cost.** As for H53. A clogged leader with no standby renews no leases, so cached reads wait too.
+**Cost.** As for H53. A clogged leader with no standby renews no leases, so cached reads wait too. It also caused [H59](bug-H59-leader-on-a-slow-network.md).
