@@ -92,3 +92,6 @@ The mends for a notice that outlasts the leader's table and for an unseen setter
 **Still open: a killed warden, and a node that loses its connection.** An independent check stopped a node, killed its warden, and had the locks move or the node's connection reset. A mapping was stale after a lease, with no change of leader.
 That connection is the leader's only evidence that the node is still there, and a stopped node makes no new one. The trial `killed-warden-and-moved-locks` is expected to fail.
 No fix was tried. A refusal at the warden's port shows that the machine is up, but so it would after every crash of both, which would then cost `absence_timeout`. The leader could keep the old socket for probing, though not across a reset.
+
+**Still open, and not tried:** the leader doesn't wait for the last warden, which the sentinel starts. An independent tester killed a node and its warden with 64 MiB mapped 2,500 times, and the mappings were stale in 4 runs of 4 (`many-mappings-and-a-killed-warden`, expected to fail).
+The sentinel could be handed the warden's listening socket, so that the leader finds that port open until the last warden ends.

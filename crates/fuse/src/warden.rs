@@ -461,6 +461,8 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let Handed { connection, open_files, outbox, last_requests } = Handed::take()?;
     // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
     let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, NODE);
+    // SAFETY: likewise. Our threads can be stuck in the kernel too, when we are killed.
+    sentinel::hold(unsafe { io::PipeWriter::from_raw_fd(LIFELINE[1]) })?;
     let mut last_hurry = Instant::default();
     let mut hurry_setters = |patience| {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
