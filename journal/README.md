@@ -190,7 +190,6 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L51](bug-L51-workers-exit.md): a Python `Node` lost its last writes when a worker exited
 - [L52](bug-L52-tag-through-a-link.md): `Mount.close` didn't save a tag that a link had led to another mount
 - [L53](bug-L53-closed-before-exit-handlers.md): after the fix of L51, a spawned worker's `Node` was closed before its exit handlers
-- [L60](bug-L60-long-attributes-stop-merging.md): long attributes on a full volume stopped merging, and then deleting (open for values that an earlier build wrote)
 - [L35](bug-L35-a-second-read-of-the-source.md): it could still do so, and was replaced
 - [L80](bug-L80-a-cleaned-page-goes-unheard.md): after that, a direct read was lost silently if its page was written back meanwhile
 - [L81](bug-L81-a-drop-between-two-threads.md): and two threads that read into one mapping lost a tenth of it
@@ -309,7 +308,6 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H33](bug-H33-stale-for-an-unseen-member.md): `fsetxattr` gives an unseen member of a group one `ESTALE` (open where it crosses the change)
 - [H34](bug-H34-killed-in-a-swap.md): after the fix of L15, a killed program could keep a lock
 - [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers was slow to stop
-- [H35](bug-H35-slow-stop-of-an-unseen-mount.md): a busy mount that can't see its callers is slow to stop (open)
 - [H36](bug-H36-resizing-beside-sendfile.md): resizing a file of many pages stalled every node that used it
 - [H37](bug-H37-reused-pid.md): another's process was taken for a dying daemon
 - [H38](bug-H38-sound-copies-refused.md): after the fix of L21, a sound copy or its original could be refused (partly open)
