@@ -208,6 +208,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
 - [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, can't be emptied (open)
+- [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
+- [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes can become zeros as a file is mapped for the first time (open)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -272,6 +274,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W46](bug-W46-replaced-directory-called-missing.md): after a fix of H41, a directory that was being replaced seemed to be missing
 - [W50](bug-W50-check-through-an-old-store.md): `shoal check` through a running store called an old disk clean
 - [W80](bug-W80-touched-pages.md): another node's read changed the mtime of a file, even a local one
+- [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -333,6 +336,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H57](bug-H57-far-from-added-disks.md): after the fix of H50, a server far from its added disks never started
 - [H58](bug-H58-copied-directory-with-other-keys.md): after the fix of H38, `shoal up` refused a copy of a directory that had other keys
 - [H59](bug-H59-leader-on-a-slow-network.md): after the fix of H54, sound servers on a very slow network depose each other (open)
+- [H90](bug-H90-stat-beside-a-clearing.md): after the fix of L40, a `stat` could stall a mapped file on every node
+- [H91](bug-H91-truncation-beside-tagging.md): tagging, linking or renaming a file beside its truncation stalled it on every node
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

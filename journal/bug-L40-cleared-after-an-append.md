@@ -16,7 +16,8 @@ By reading, that also lets the kernel keep a last page under too large a size, a
 **Ruled out.** A write-back can't tell these zeros from a program's own. And the read can't wait for the caller, which waits for its page.
 
 **What is left,** by reading. The wait has bounds: a lease, or 100 ms for a caller that is outside the node's process namespace. It ends early for a truncation on that node which waits for other nodes, and such a truncation may itself make the file longer.
-And there is none if no page of the file had been read when the answer was sent. In those cases a caller that is held up for long enough can still clear what was appended.
+In those cases a caller that is held up for long enough can still clear what was appended.
+An independent tester showed further gaps, and stalls: see [L90](bug-L90-cleared-before-a-new-mapping.md), [L91](bug-L91-cleared-before-a-first-mapping.md) and [H90](bug-H90-stat-beside-a-clearing.md).
 
 **Test.** The trials `append-beside-a-clearing` and `users-append-beside-a-clearing`. Each failed 3 times of 3 without the fix.
 

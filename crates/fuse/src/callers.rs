@@ -22,7 +22,7 @@ const UNCOUNTED_TIME: Duration = Duration::from_millis(250);
 const PAGE: u64 = 4096;
 
 /// The call's number, six arguments, and the stack and instruction pointers. `None` if it can't be seen.
-fn call_of(thread: u32) -> Option<String> {
+pub fn call_of(thread: u32) -> Option<String> {
     call_while(thread, || true)
 }
 
@@ -37,6 +37,11 @@ fn call_while(thread: u32, mut is_awaited: impl FnMut() -> bool) -> Option<Strin
         std::thread::sleep(NAP);
     }
     None
+}
+
+/// Whether a thread is seen to be asleep outside a call that [`call_of`] gave.
+pub fn has_left(thread: u32, call: &str) -> bool {
+    call_while(thread, || false).is_some_and(|present| present != call)
 }
 
 /// Whether a thread's call can be seen, once it sleeps.

@@ -64,6 +64,7 @@ struct File {
     opens: u32,
     /// How many sizes have been sent in answers.
     offers: u64,
+    has_had_pages: bool,
 }
 
 /// Of the regular files that the kernel has.
@@ -121,6 +122,15 @@ impl KeptSizes {
         let file = files.entry(ino).or_default();
         file.sizes.add((size, size));
         file.offers += 1;
+    }
+
+    pub fn note_pages(&self, ino: Ino) {
+        self.change(ino, |file| file.has_had_pages = true);
+    }
+
+    /// Whether any page has been read since the kernel got the file, even if it has been closed since (`mounted/clearings.rs`).
+    pub fn has_had_pages(&self, ino: Ino) -> bool {
+        self.0.lock().get(&ino).is_some_and(|file| file.has_had_pages)
     }
 
     pub fn offers(&self, ino: Ino) -> u64 {

@@ -22,10 +22,9 @@ const MOST_BUFFERS: u64 = 1024;
 const PAGES_IN_ONE_PIECE: u64 = 255;
 const PAGE: u64 = 4096;
 const WORD: usize = size_of::<u64>();
-/// Of a program's memory, for one request.
+/// Of a program's buffers, and again of its rings, for one request.
 const MOST_READ: u64 = 256 << 20;
-const MOST_OF_RINGS: u64 = 16 << 20;
-/// Of a buffer. A program chooses their sizes, and can have many requests waiting.
+/// Of a buffer or a ring. A program chooses their sizes, and can have many requests waiting.
 const READ_AT_ONCE: u64 = 1 << 20;
 /// Among an entry's own flags: it names its file by a place in the ring's table, which we can't read.
 const REGISTERED_FILE: u8 = 1;
@@ -102,33 +101,40 @@ fn contains(all: &[u8], part: &[u8]) -> bool {
 /// with that flag which could lead to this offset.
 pub fn is_plain(target: &Target, offset: u64, data: &[u8]) -> bool {
     let thread = target.thread;
-    let Some(writes) = writes_of(thread) else { return false };
-    let (flagged, plain): (Vec<_>, Vec<_>) =
-        writes.into_iter().partition(|it| it.flags & libc::RWF_NOAPPEND != 0);
     let may_lead_here = |write: &Write| {
         let len = if write.gathers { u64::MAX } else { write.count };
         write.offset == u64::MAX || (write.offset..write.offset.saturating_add(len)).contains(&offset)
     };
-    let mut allowance = MOST_READ;
-    !flagged.iter().any(may_lead_here)
-        && plain
-            .iter()
-            .any(|write| write.may_be_to(target) && write.has(data, thread, &mut allowance) == Some(true))
+    let (mut allowance, mut is_found) = (MOST_READ, false);
+    let is_flagged = |write: &Write| write.flags & libc::RWF_NOAPPEND != 0;
+    let Some(pieces) = pieces_of_rings(thread) else { return false };
+    for (start, len) in pieces {
+        let Some(words) = callers::words(thread, start, len as usize / WORD) else { return false };
+        for write in words.as_chunks().0.iter().filter_map(Write::of) {
+            if is_flagged(&write) && may_lead_here(&write) {
+                return false;
+            }
+            is_found = is_found
+                || !is_flagged(&write)
+                    && write.may_be_to(target)
+                    && write.has(data, thread, &mut allowance) == Some(true);
+        }
+    }
+    is_found
 }
 
-/// In all the rings that a thread's program has mapped.
-fn writes_of(thread: u32) -> Option<Vec<Write>> {
-    let (maps, mut writes, mut allowance) = (callers::read(thread, "maps").ok()?, Vec::new(), MOST_OF_RINGS);
+/// Of the entries in all the rings that a thread's program has mapped, each with its address and length.
+fn pieces_of_rings(thread: u32) -> Option<Vec<(u64, u64)>> {
+    let (maps, mut pieces, mut allowance) = (callers::read(thread, "maps").ok()?, Vec::new(), MOST_READ);
     for line in maps.lines() {
         let [range, _, ENTRIES, _, _, "anon_inode:[io_uring]"] = Vec::from_iter(line.split_whitespace())[..]
         else {
             continue;
         };
         let [start, end] = <[_; 2]>::from(range.split_once('-')?).map(|it| u64::from_str_radix(it, 16).ok());
-        let len = end?.checked_sub(start?)?;
-        allowance = allowance.checked_sub(len)?;
-        let words = callers::words(thread, start?, len as usize / WORD)?;
-        writes.extend(words.as_chunks().0.iter().filter_map(Write::of));
+        let (start, end) = (start?, end?);
+        allowance = allowance.checked_sub(end.checked_sub(start)?)?;
+        pieces.extend((start..end).step_by(READ_AT_ONCE as usize).map(|at| (at, READ_AT_ONCE.min(end - at))));
     }
-    Some(writes)
+    Some(pieces)
 }

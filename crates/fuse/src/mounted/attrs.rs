@@ -159,6 +159,7 @@ impl Mounted {
         drop_sgid: bool,
     ) -> Result<()> {
         let _locked = self.locked(ino);
+        self.resizers.lock_was_taken(ino);
         let actor = self.actor(asker, [ino]);
         let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
         self.show_owner_if_stale(asker, ino, outcome).await
@@ -166,6 +167,7 @@ impl Mounted {
 
     pub async fn remove_xattr(&self, asker: Asker, ino: Ino, name: &[u8]) -> Result<()> {
         let _locked = self.locked(ino);
+        self.resizers.lock_was_taken(ino);
         if name == NO_ATTRIBUTE && outside::is_calling(asker.thread) {
             return Err(Error::NoAttribute);
         }

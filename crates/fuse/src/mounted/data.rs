@@ -46,6 +46,7 @@ impl Mounted {
             return Ok(parts);
         }
         self.revoker.page_readers.note(ino, asker.thread);
+        self.kept_sizes.note_pages(ino);
         if self.node.is_writable(ino) {
             self.held.fillers.note(ino, asker.thread);
         }

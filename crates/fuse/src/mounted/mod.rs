@@ -79,6 +79,7 @@ pub struct Mounted {
     /// Whoever has this is watching for the next lease.
     watching_lease: futures::lock::Mutex<()>,
     measuring: futures::lock::Mutex<()>,
+    measuring_after_clearing: futures::lock::Mutex<()>,
 }
 
 impl Mounted {
@@ -122,6 +123,7 @@ impl Mounted {
             resizers: Arc::default(),
             watching_lease: Default::default(),
             measuring,
+            measuring_after_clearing: Default::default(),
         }
     }
 

@@ -232,6 +232,8 @@ impl Node {
     /// can change it, nothing here but a truncation can make it longer, and reads of its pages wait for no lock.
     pub async fn begin_clearing(&self, ino: Ino) -> Result<(Attr, KeptLock)> {
         let taking = self.core.transact(Effect::Reads, |txn| {
+            // Another turn may be waiting for a read of pages, and that for this answer. So it mustn't stay in a queue.
+            txn.passes_queue = true;
             txn.join_turn(ino);
             let attr = File::load(txn, ino, Intent::Write)?.attr(txn);
             txn.show_size(ino)?;

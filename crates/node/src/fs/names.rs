@@ -129,11 +129,16 @@ impl Node {
 
     /// A lookup by number, for a file handle.
     pub async fn find(&self, ino: Ino) -> Result<Attr> {
-        let finding = self.core.transact(Effect::Reads, |txn| match File::find(txn, ino, Intent::Pass)? {
-            Some(file) if !file.is_dying() && (file.nlink > 0 || txn.state.opens.contains_key(&ino)) => {
-                Ok(file.looked_up(txn))
+        let finding = self.core.transact(Effect::Reads, |txn| {
+            // Without root a read of pages measures the kernel's size by such a lookup, and a turn may be waiting for that read.
+            txn.passes_queue = true;
+            txn.join_turn(ino);
+            match File::find(txn, ino, Intent::Pass)? {
+                Some(file) if !file.is_dying() && (file.nlink > 0 || txn.state.opens.contains_key(&ino)) => {
+                    Ok(file.looked_up(txn))
+                }
+                _ => Err(Error::NotFound.into()),
             }
-            _ => Err(Error::NotFound.into()),
         });
         finding.await
     }

@@ -126,6 +126,8 @@ impl State {
         }
         let (elsewhere, here) = self.untold_within(keys);
         in_use.extend(ends(elsewhere).chain(ends(here)));
+        // A turn that had lost its lock would hold up the next recall, and what it waits for couldn't join it.
+        in_use.extend(ends(self.promises.pages.turns_within(keys)));
         if keep_shared {
             in_use.extend(ends(self.promises.outdated_within(keys)));
         } else {

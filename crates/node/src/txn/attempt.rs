@@ -34,6 +34,7 @@ impl<'a> Txn<'a> {
             passes_recall,
             reshapes: false,
             fills_pages: false,
+            passes_queue: false,
             resized: None,
             sequels,
             leased: None,

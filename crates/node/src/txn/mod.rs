@@ -65,6 +65,8 @@ pub struct Txn<'a> {
     pub reshapes: bool,
     /// What it reads is for the kernel's cache of pages.
     pub fills_pages: bool,
+    /// It stops queueing for its file's lock if a turn begins, as one that fills pages does. It must join that turn.
+    pub passes_queue: bool,
     /// A file, and its old and new sizes.
     resized: Option<(Ino, u64, u64)>,
     sequels: SmallVec<[(Sequel, Ino); 4]>,

@@ -38,8 +38,8 @@ pub struct Op<'a> {
     pub id: Option<OpId>,
     /// The kernel can't drop this file's dirty pages until the operation is over.
     pub pages_of: Option<Ino>,
-    /// A turn may be waiting for the pages that it reads.
-    fills_pages: bool,
+    /// A turn may be waiting for it, as for the pages that it reads.
+    passes_queue: bool,
     /// The inodes or names that it and the operations after it are for: see [`Core::transact_among`].
     among: &'a [Key],
     pub sectors: Vec<(Ptr, Bytes)>,
@@ -76,7 +76,7 @@ enum Wait {
     Grant(Answer),
     /// Or until this file gets pages that may be dirty: the node ahead of us would then wait for us.
     GrantOrPages(Answer, Ino),
-    /// Likewise for a read of pages, until this file has a turn.
+    /// Likewise for a read of pages, or what that waits for, until this file has a turn.
     GrantOrTurn(Answer, Ino),
     Fill(Box<Fill>),
     Sector(Ptr),
@@ -135,9 +135,10 @@ impl Core {
                     Ok(output) => return Ok(output),
                     Err(Stop::Failed(error)) => return Err(error),
                     Err(Stop::Missed(miss)) => {
-                        let (used, fills_pages) = (std::mem::take(&mut txn.used), txn.fills_pages);
+                        let used = std::mem::take(&mut txn.used);
+                        let passes_queue = txn.fills_pages || txn.passes_queue;
                         drop(txn);
-                        op.fills_pages = fills_pages;
+                        op.passes_queue = passes_queue;
                         (op.prepare(state, *miss, used), state.link.lock_servers.outboxes())
                     }
                 }
@@ -170,7 +171,7 @@ impl<'a> Op<'a> {
             core,
             id: None,
             pages_of,
-            fills_pages: false,
+            passes_queue: false,
             among: &[],
             sectors: Vec::new(),
             damaged: None,
@@ -199,7 +200,7 @@ impl<'a> Op<'a> {
         }
         self.waiting = Some((miss.cause(state), state.env.now()));
         let filled = match &miss {
-            Miss::Locks(wanted) if self.fills_pages => Some(wanted[0].0.start.ino),
+            Miss::Locks(wanted) if self.passes_queue => Some(wanted[0].0.start.ino),
             _ => None,
         };
         let wait = match miss {

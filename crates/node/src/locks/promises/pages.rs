@@ -73,6 +73,13 @@ impl Pages {
         self.uses.get(&ino).is_some_and(|uses| uses.contains(how))
     }
 
+    /// The inodes in `keys` that have a turn, in order.
+    pub fn turns_within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
+        let uses = self.uses.range(keys.start.ino..=keys.end.ino);
+        uses.filter(|(ino, uses)| uses.contains(&PageUse::Turn) && range::overlap(keys, &range::body(**ino)))
+            .map(|(ino, _)| Key::inode(*ino))
+    }
+
     /// In order.
     pub fn being_read(&self, ino: Ino) -> Vec<Range<u64>> {
         let reading =
