@@ -10,3 +10,6 @@ And a `fork` or `forkserver` worker still lost the writes of a `Node` that one o
 **Tests.** `test_a_spawned_workers_exit_handler_still_has_its_node` and `test_a_worker_saves_a_node_that_a_thread_makes_after_its_target_has_returned`, both seen to fail.
 
 **Cost.** None.
+
+**That fix had a hole,** which a second independent tester found. It told a spawned worker by the start method, which a program may change. So the forked child of a spawned worker lost its writes if it chose `spawn` for its own children.
+A worker now counts as forked if its main thread is still inside the call that forked it. The trial `forked-worker-that-chooses-spawn` fails without that.

@@ -134,9 +134,15 @@ def _after_other_threads(close: weakref.finalize[..., Node]) -> None:
 def _is_spawned() -> bool:
     """Whether this worker ends like any program, and so runs `atexit` handlers, which may still need the node.
 
-    Neither sign is enough alone: a fork inherits the command line, and a worker may set another method for its own children.
+    The start method doesn't tell, since a worker may set another for its own children. But a forked one never leaves the call that forked it.
     """
-    return "--multiprocessing-fork" in sys.orig_argv and multiprocessing.get_start_method(allow_none=True) == "spawn"
+    frame, callee = sys._current_frames().get(threading.main_thread().ident or 0), None
+    while frame:
+        call = frame.f_globals.get("__name__"), frame.f_code.co_name
+        if call == ("multiprocessing.forkserver", "_serve_one") or (call[0], callee) == ("multiprocessing.popen_fork", "_bootstrap"):
+            return False
+        frame, callee = frame.f_back, call[1]
+    return "--multiprocessing-fork" in sys.orig_argv
 
 
 def _umask() -> int:
