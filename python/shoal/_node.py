@@ -136,7 +136,7 @@ def _is_spawned() -> bool:
 
     The start method doesn't tell, since a worker may set another for its own children. But a forked one never leaves the call that forked it.
     """
-    frame, callee = sys._current_frames().get(threading.main_thread().ident or 0), None
+    frame, callee = sys._current_frames().get(threading.main_thread().ident or 0), ""
     while frame:
         call = frame.f_globals.get("__name__"), frame.f_code.co_name
         if call == ("multiprocessing.forkserver", "_serve_one") or (call[0], callee) == ("multiprocessing.popen_fork", "_bootstrap"):
