@@ -1,30 +1,30 @@
 # What the fixes cost
 
-**The main job makes about half as many files by mount, and a third as many under `shoal run`. By library it makes as many, but search p99 has doubled.**
+**The main job makes about half as many files by mount, and two fifths as many under `shoal run`. By library it makes as many. Search p99 has more than doubled by mount and by library.**
 
 ## Speed
 
     shoal bench ingest --dir D --nodes 240 --via mount|preload|library --secs 20 --json
 
-Release builds of `7da9bc1` (before) and `050a63a` (after) were run alternately, three times each, on a 32-core virtual machine that ran nothing else. Each run had a new volume and no pacing.
-All 18 runs had no wrong answer, a clean check and exit code 0. Figures are medians, with the range in brackets. A ratio is of the medians, after over before.
+Release builds of `7da9bc1` (before) and `aaa20bc` (after) were run alternately, three times each, on a 32-core virtual machine that ran nothing else. Each run had a new volume and no pacing.
+All 18 runs had no wrong answer, and exit code 0. Figures are medians, with the range in brackets. A ratio is of the medians, after over before.
 
 | | By | Before | After | Ratio |
 |---|---|---|---|---|
-| Files a second | mount | 53,400 (53,200 to 54,000) | 28,100 (25,600 to 29,600) | **0.53** |
-| | `shoal run` | 195,000 (179,000 to 209,000) | 62,500 (62,100 to 65,000) | **0.32** |
-| | library | 513,000 (499,000 to 569,000) | 563,000 (547,000 to 578,000) | 1.10, within the earlier range |
-| Search p99, ms | mount | 100 (69 to 106) | 129 (119 to 159) | **1.29** |
-| | `shoal run` | 211 (170 to 246) | 224 (210 to 237) | 1.06, within the earlier range |
-| | library | 210 (182 to 242) | 464 (433 to 474) | **2.21** |
-| Sync p99, ms | mount | 143 (109 to 147) | 68 (62 to 99) | 0.47 |
-| | `shoal run` | 319 (273 to 399) | 158 (149 to 160) | 0.49 |
-| | library | 815 (729 to 1,404) | 706 (692 to 813) | 0.87, and the ranges overlap |
+| Files a second | mount | 64,600 (57,500 to 71,500) | 34,300 (33,700 to 38,900) | **0.53** |
+| | `shoal run` | 233,000 (225,000 to 276,000) | 90,800 (89,900 to 98,500) | **0.39** |
+| | library | 778,000 (585,000 to 840,000) | 782,000 (751,000 to 842,000) | 1.00, within the earlier range |
+| Search p99, ms | mount | 45 (44 to 85) | 102 (98 to 108) | **2.28** |
+| | `shoal run` | 180 (130 to 182) | 124 (103 to 130) | 0.69 |
+| | library | 173 (155 to 208) | 394 (360 to 430) | **2.28** |
+| Sync p99, ms | mount | 76 (71 to 140) | 55 (52 to 55) | 0.73 |
+| | `shoal run` | 243 (203 to 337) | 76 (67 to 84) | 0.31 |
+| | library | 923 (643 to 1,386) | 778 (760 to 782) | 0.84, within the earlier range |
 
-The shorter syncs come with fewer files in each, so don't count them as a gain. The longest merge lag was 3.2 to 3.5 s in every run but the first by library before the fixes, which had 16 s.
+The shorter syncs come with fewer files in each, so don't count them as a gain. An earlier comparison, with `050a63a`, gave 0.53, 0.32 and 1.10 for the files.
 The earlier build made fewer files here than [on other machines](../docs/performance.md#the-main-job-now), so compare only within this table.
 
-Nothing was profiled, so we don't know each fix's share. Fixes later than `050a63a` weren't timed, nor were users' mounts or separate machines. These add work:
+Nothing was profiled, so we don't know each fix's share. Users' mounts and separate machines weren't timed. These add work:
 
 - The kernel keeps no names or attributes, so each step of a path takes two requests (W6, W7). Each change reads `/proc` to judge its caller (S1). Every close is a request (H18).
 - Each look at a caller's memory is a round trip to one more process beside the mount (S21). A user with over 512 under way waits for a turn.
