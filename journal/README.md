@@ -324,6 +324,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H62](bug-H62-no-space-for-mappings-after-deleting.md): just after a volume was emptied, a store got `SIGBUS`, and `fallocate` gets `ENOSPC` (partly open)
 - [H63](bug-H63-stuck-warden-keeps-the-sentinel-asleep.md): a killed warden with a stuck thread kept the sentinel asleep, and the mount hung
 - [H64](bug-H64-load-from-a-small-file-when-full.md): on a volume with no room for metadata, a load from a small file gives `SIGBUS` (open)
+- [H65](bug-H65-no-space-after-emptying-heavy-tags.md): after a crash, a volume that had been emptied of heavily tagged files refused a write (open)
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)
 - [H72](bug-H72-absurd-settings.md): absurdly large settings crashed a server as it started
