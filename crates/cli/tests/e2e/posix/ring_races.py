@@ -84,7 +84,7 @@ def all_pairs_with_a_change_through_a_ring():
                 os.close(os.open(f"shared/{name}-filler", NEW))
             file = make_file()
             together.wait(), time.sleep(random.random() * 0.003)
-            results.append(outcome(THROUGH_RING[ours], file))
+            results.append((outcome(THROUGH_RING[ours], file), time.monotonic()))
             is_placeholder(file) and leased.add(ours)
             together.wait(), os.close(file)
         same(leased, set(THROUGH_RING))
@@ -98,9 +98,10 @@ def all_pairs_with_a_change_through_a_ring():
             together.wait()
             with user(uid):
                 together.wait()
+                began = time.monotonic()
                 result = outcome(change, FILE)
             together.wait()
-            results.append((result, end_of(top), end_of(f"{M[0]}/{number}")))
+            results.append((result, began, end_of(top), end_of(f"{M[0]}/{number}")))
         return results
 
     os.umask(0)
@@ -110,7 +111,9 @@ def all_pairs_with_a_change_through_a_ring():
     pairs = [pair for pair, ends in allowed.items() for _ in range(1 if ends[0] == ends[1] else 2)]
     together = multiprocessing.get_context("fork").Barrier(2, timeout=100)
     wrongs = []
-    for pair, ours, (theirs, *ends) in zip(pairs, *(child.result() for child in [Child(through_ring), Child(rival)])):
-        if ends[0] != ends[1] or ([ours, theirs], ends[0]) not in allowed[pair]:
-            wrongs.append(f"{pair}: {ours}, {theirs}, {ends}\n  allowed: {allowed[pair]}")
+    for pair, (ours, returned), (theirs, began, *ends) in zip(pairs, *(child.result() for child in [Child(through_ring), Child(rival)])):
+        # A call that began after the rename had returned can't have found the file first.
+        possible = allowed[pair] if began < returned else allowed[pair][:2]
+        if ends[0] != ends[1] or ([ours, theirs], ends[0]) not in possible:
+            wrongs.append(f"{pair}: {ours}, {theirs}, {ends}\n  allowed: {possible}")
     assert not wrongs, f"{len(wrongs)} of {len(pairs)}: {[it.split(':')[0] for it in wrongs]}\n" + "\n".join(wrongs[:8])
