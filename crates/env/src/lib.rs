@@ -114,6 +114,10 @@ pub trait Host: Send + Sync {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     async fn connect(&self, address: &str) -> io::Result<Stream>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+    /// Accepts on a socket that is listening already. Only a real machine can.
+    async fn adopt(&self, _: std::net::TcpListener) -> io::Result<Box<dyn Listener>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Proves to the peer that we belong to the cluster, has it prove the same, and encrypts.
     async fn secure(&self, stream: Stream, side: Side) -> io::Result<Stream>;
     /// Without keys, [`Host::secure`] leaves a stream as it is.

@@ -233,8 +233,14 @@ impl Host for RealHost {
             socket.set_keepalive(true)?;
             socket.bind(address)?;
             // After a failover every node connects at once. The kernel cuts this down to `net.core.somaxconn`.
-            socket.listen(u16::MAX.into())
+            socket.listen(u16::MAX.into())?.into_std()
         });
+        self.adopt(listening.await?).await
+    }
+
+    async fn adopt(&self, socket: std::net::TcpListener) -> io::Result<Box<dyn Listener>> {
+        socket.set_nonblocking(true)?;
+        let listening = self.on_runtime(async { TcpListener::from_std(socket) });
         let threads = self.prompt[..self.first_transfer].iter().map(|thread| thread.1.clone()).collect();
         Ok(Box::new(RealListener { socket: listening.await?, threads, accepted: 0, group: 1 }))
     }

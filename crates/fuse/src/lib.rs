@@ -50,6 +50,7 @@ mod owners;
 mod page_readers;
 mod peeker;
 mod pinned;
+mod port;
 mod probe;
 mod raising;
 mod reach;

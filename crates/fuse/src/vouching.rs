@@ -3,12 +3,12 @@
 //! The leader asks once the node's lease is over, and waits for the answer (`server/members/wardens.rs`).
 //! A warden that is stopped or busy therefore needs to do nothing to be waited for.
 //!
-//! Only a node that runs can tell its warden of a new leader. So the warden also listens at a port, where that leader finds it.
+//! Only a node that runs can tell its warden of a new leader. So the warden also listens at a `port`, where that leader finds it.
 //! So does the leader of a copy of the volume, which the node never joins. It is told not to wait once another leader has renewed the lease.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -26,6 +26,7 @@ use shoal_format::wire::{Hello, Invitation};
 use shoal_node::Node;
 
 use crate::open_files::OpenFiles;
+use crate::port::Port;
 
 /// Between attempts to connect. It doubles while they fail.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
@@ -62,7 +63,8 @@ struct Desk {
     question: Mutex<Option<Question>>,
     /// When the node asked for its latest lease.
     lease_began: Mutex<Instant>,
-    port: OnceLock<SocketAddr>,
+    port: Port,
+    address: OnceLock<SocketAddr>,
     listening: Mutex<Option<Job>>,
     /// Each connection that has been welcomed holds a clone.
     welcomed: Arc<()>,
@@ -111,9 +113,9 @@ pub struct Voucher {
 }
 
 impl Voucher {
-    pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>) -> io::Result<Self> {
+    pub fn new(keys: Option<&Path>, open_files: Arc<OpenFiles>, port: Port) -> io::Result<Self> {
         let env = RealHost::start(THREADS, keys.map(Keys::load).transpose()?)?;
-        let (hello, question, lease_began, port, listening, welcomed, outboxes) = Default::default();
+        let (hello, question, lease_began, address, listening, welcomed, outboxes) = Default::default();
         Ok(Self {
             desk: Arc::new(Desk {
                 env,
@@ -122,6 +124,7 @@ impl Voucher {
                 question,
                 lease_began,
                 port,
+                address,
                 listening,
                 welcomed,
                 outboxes,
@@ -153,7 +156,7 @@ impl Voucher {
         self.calling = Some(Job::start(&self.desk.env, calling));
     }
 
-    /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for a node that is stopped.
+    /// Comes before it ends of its own accord. If a leader doesn't hear this, it waits for as long as the port is open.
     pub fn take_leave(&self) {
         for outbox in self.desk.outboxes.lock().values() {
             outbox.queue(&FromWarden::Leaving);
@@ -161,11 +164,12 @@ impl Voucher {
         }
     }
 
-    /// No leader waits any longer. The end of this process says the same, but only once every drop has ended.
+    /// No leader waits any longer. The end of this process tells the present one the same, but only once every drop has ended.
     pub fn hang_up(self) {
         self.calling.into_iter().for_each(Job::stop);
         let listening = self.desk.listening.lock().take();
         listening.into_iter().for_each(Job::stop);
+        self.desk.port.close();
         // The tasks of the connections that leaders made are still on their way out.
         while Arc::strong_count(&self.desk.welcomed) > 1 {
             std::thread::sleep(Duration::from_millis(1));
@@ -194,15 +198,15 @@ impl Voucher {
 impl Desk {
     async fn dial(self: &Arc<Self>, leader: &str) -> io::Result<()> {
         let stream = self.env.timeout(PATIENCE, self.env.connect(leader)).await??;
-        if let Some(own) = shoal_env::own_address(&stream).filter(|_| self.port.get().is_none()) {
-            let _ = self.listen(SocketAddr::new(own, 0)).await;
+        if let Some(own) = shoal_env::own_address(&stream).filter(|_| self.address.get().is_none()) {
+            let _ = self.listen(own).await;
         }
         self.converse(self.env.timeout(PATIENCE, self.env.secure(stream, Side::Client)).await??).await
     }
 
-    async fn listen(self: &Arc<Self>, at: SocketAddr) -> io::Result<()> {
-        let (mut listener, desk) = (self.env.listen(&at.to_string()).await?, self.clone());
-        let _ = self.port.set(listener.address().parse().map_err(io::Error::other)?);
+    async fn listen(self: &Arc<Self>, at: IpAddr) -> io::Result<()> {
+        let (mut listener, desk) = (self.env.adopt(self.port.open(at)?).await?, self.clone());
+        let _ = self.address.set(listener.address().parse().map_err(io::Error::other)?);
         let greet = async |desk: Arc<Self>, stream| {
             let stream = desk.env.secure(stream, Side::Server).await?;
             Ok(async move { _ = desk.converse(stream).await })
@@ -218,7 +222,7 @@ impl Desk {
         let reading = async {
             let Invitation = self.env.timeout(PATIENCE, reader.read()).await??;
             self.hello.lock().iter().for_each(|hello| outbox.send(hello));
-            outbox.send(&FromWarden::Listens(self.port.get().copied()));
+            outbox.send(&FromWarden::Listens(self.address.get().copied()));
             let (_listed, mut _welcomed) = (Listed::new(self, &outbox), None);
             let mut asked = (0, Instant::default());
             loop {

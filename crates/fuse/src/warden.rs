@@ -49,6 +49,7 @@ use crate::last_requests::LastRequests;
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
 use crate::outside;
+use crate::port::Port;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
@@ -61,13 +62,16 @@ const OPEN_FILES: RawFd = 4;
 const OUTBOX: RawFd = 5;
 /// A `pidfd` of the node.
 const NODE: RawFd = 6;
+const PORT: [RawFd; 2] = [7, 8];
 /// The two ends of the sentinel's pipe. The warden only holds the second.
-const LIFELINE: [RawFd; 2] = [7, 8];
+const LIFELINE: [RawFd; 2] = [9, 10];
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
 const PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
+/// The same, for the sentinel's warden. It doesn't know for how long the leader waits, and this is the default.
+const LAST_PATIENCE: Duration = Duration::from_secs(60);
 /// Sent to it when the node dies. The orders' pipe stays open if the node is stuck.
 const NODE_DIED: Signal = Signal::SIGUSR1;
 
@@ -149,6 +153,7 @@ pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
 
 struct Post {
     process: Child,
+    _port: Port,
     watched: BTreeMap<Ino, u64>,
     /// As last reported.
     lease: Lease,
@@ -226,11 +231,14 @@ impl Warden {
         let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, LIFELINE[1] + 1);
         let (watched_end, held_end) = io::pipe()?;
         let own = pidfd_open(getpid(), PidfdFlags::empty())?;
+        let port = Port::new()?;
         let handed = [
             (above(connection)?, CONNECTION),
             (above(open_files.as_fd())?, OPEN_FILES),
             (above(revoker.setters.outbox.as_fd())?, OUTBOX),
             (above(own.as_fd())?, NODE),
+            (above(port.0[0].as_fd())?, PORT[0]),
+            (above(port.0[1].as_fd())?, PORT[1]),
             (above(watched_end.as_fd())?, LIFELINE[0]),
             (above(held_end.as_fd())?, LIFELINE[1]),
         ];
@@ -253,8 +261,15 @@ impl Warden {
         };
         let (process, (watched, lease, renewed_late, lapses)) = (program.spawn()?, Default::default());
         outside::note_warden(process.id(), true);
-        *self.0.lock() =
-            Some(Post { process, watched, lease, renewed_late, lapses, introduction: Vec::new() });
+        *self.0.lock() = Some(Post {
+            process,
+            _port: port,
+            watched,
+            lease,
+            renewed_late,
+            lapses,
+            introduction: Vec::new(),
+        });
         node.env().detach(Lane::Prompt, Self::report_lease(Arc::downgrade(self), node.clone(), open_files));
         Ok(())
     }
@@ -414,6 +429,7 @@ struct Handed {
     open_files: Arc<OpenFiles>,
     outbox: File,
     last_requests: LastRequests,
+    port: Port,
 }
 
 impl Handed {
@@ -429,6 +445,7 @@ impl Handed {
             open_files: Arc::new(take(OPEN_FILES)?.into()),
             outbox: take(OUTBOX)?,
             last_requests: LastRequests::of(take(NODE)?.into()),
+            port: Port([take(PORT[0])?.into(), take(PORT[1])?.into()]),
         })
     }
 }
@@ -443,12 +460,16 @@ fn sweep_for_good(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool 
 /// The whole life of the warden that a sentinel starts, once the node and the first warden are both dead.
 ///
 /// It has had no orders. But only a file that is open for reading can be mapped, and no ACL is of use on a dead mount.
+/// The leader waits for it, since the port stays open until it and the sentinel have ended.
 pub fn run_last() -> io::Result<()> {
-    let Handed { connection, open_files, outbox, last_requests } = Handed::take()?;
+    let Handed { connection, open_files, outbox, last_requests, port: _port } = Handed::take()?;
     RealHost::put_first(1);
     sweep_for_good(&connection, &open_files.inodes().into_iter().map(|ino| (ino, i64::MAX as u64)).collect());
     send_copy(&outbox, &connection, Instant::default());
-    hurry(&open_files.setters(), PATIENCE);
+    let (began, mut starved) = (RealHost::now(), hurry(&open_files.setters(), PATIENCE));
+    while !starved.is_empty() && RealHost::now() - began < LAST_PATIENCE {
+        starved = make_all_run(starved, MOST_PATIENCE);
+    }
     Endless::default().make(&connection, open_files.inodes());
     let aborted = io::stdout().write_all(b"1\n");
     // That is the sentinel's pipe, which has ended.
@@ -458,9 +479,9 @@ pub fn run_last() -> io::Result<()> {
 
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.
 pub fn run(keys: Option<&Path>) -> io::Result<()> {
-    let Handed { connection, open_files, outbox, last_requests } = Handed::take()?;
+    let Handed { connection, open_files, outbox, last_requests, port } = Handed::take()?;
     // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
-    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, NODE);
+    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, PORT[1]);
     // SAFETY: likewise. Our threads can be stuck in the kernel too, when we are killed.
     sentinel::hold(unsafe { io::PipeWriter::from_raw_fd(LIFELINE[1]) })?;
     let mut last_hurry = Instant::default();
@@ -468,7 +489,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         send_copy(&outbox, &connection, std::mem::replace(&mut last_hurry, RealHost::now()));
         hurry(&open_files.setters(), patience)
     };
-    let (mut voucher, mut absence_timeout) = (Voucher::new(keys, open_files.clone())?, Duration::ZERO);
+    let (mut voucher, mut absence_timeout) = (Voucher::new(keys, open_files.clone(), port)?, Duration::ZERO);
     let appenders = Appenders::as_told();
     RealHost::put_first(1);
     let mut orders = File::from(io::stdin().as_fd().try_clone_to_owned()?);

@@ -6,13 +6,14 @@
 //!
 //! A machine that has lost power must cost no more than a lease. One whose processes are stopped differs from it in this:
 //! its kernel acknowledges what we send. So a node lingers only while that goes on.
-//! A warden that exits closes its connection and its port once its last drop has ended.
-//! It says so beforehand. One that is killed has dropped nothing, so its node then lingers while its own connection is acknowledged,
-//! and for half a lease more, in which the sentinel of a node that is killed too does the work.
+//! A warden that exits closes its connection once its last drop has ended. It says so beforehand.
 //!
 //! A new leader has no such connection with the warden of a silent node, and one can be reset. So the journal has the port of each, and we dial that.
 //! A stopped warden's kernel accepts the connection, which is evidence of the same kind. But any user can take the port of one that has exited,
-//! so we don't dial a warden that has closed its connection.
+//! so we don't dial a warden that has taken its leave.
+//!
+//! One that is killed has dropped nothing. Its port stays open while its node lives, and then until the sentinel has done the work (`fuse/port.rs`).
+//! In case a firewall keeps us from there, such a node also lingers while its own connection is acknowledged, and for half a lease more.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +42,7 @@ pub struct Wardens {
     lines: Mutex<BTreeMap<Incarnation, Arc<Line>>>,
     /// Those of silent nodes, with whether each node lingers even when its warden has no connection.
     sought: Mutex<BTreeMap<Incarnation, bool>>,
-    /// They have closed their latest connection.
+    /// They have said that they are leaving, and then closed their latest connection.
     gone: Mutex<BTreeSet<Incarnation>>,
     /// They have said that they are leaving.
     leaving: Mutex<BTreeSet<Incarnation>>,
@@ -94,9 +95,10 @@ impl<'a> Listed<'a> {
     }
 
     fn note_end(&self, why: &io::Error) {
-        let Self(Wardens { lines, gone, .. }, who, ours) = self;
+        let Self(Wardens { lines, gone, leaving, .. }, who, ours) = self;
         let lines = lines.lock();
         if why.kind() == io::ErrorKind::UnexpectedEof
+            && leaving.lock().contains(who)
             && lines.get(who).is_some_and(|it| Arc::ptr_eq(it, ours))
         {
             gone.lock().insert(*who);
@@ -176,7 +178,7 @@ impl Members {
             if self.wardens.lines.lock().contains_key(&who) {
                 note(true);
             } else if self.wardens.gone.lock().contains(&who) {
-                note(is_unguarded);
+                note(false);
             } else {
                 if let Ok(Ok(stream)) = env.timeout(patience / 2, env.connect(&port.to_string())).await {
                     note(true);
