@@ -77,7 +77,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 
 use fuser::{Config, Filesystem, Session, SessionACL};
 use futures::FutureExt;
@@ -169,6 +169,7 @@ impl Mount {
         if let Err(error) = attach::limit_dirty_pages(identity) {
             debug!(%error, "can't limit the mount's dirty pages");
         }
+        revoker.mounted.get().and_then(Weak::upgrade).inspect(|it| it.keep_way_to_bell());
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device, &revoker));

@@ -7,6 +7,7 @@
 //! Invariant: while the kernel has pages that can be stored to, the bell is dirty or ringing. One flusher serves a mount,
 //! so a `syncfs` that comes during a ring makes the next.
 
+mod spare;
 mod winding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Result};
 use tracing::warn;
 
+use self::spare::Spare;
 use self::winding::{Step, page};
 use crate::entrance::Entrance;
 use crate::outside;
@@ -38,6 +40,7 @@ pub fn is(INodeNo(ino): INodeNo) -> bool {
 pub struct Bell {
     env: Env,
     state: Mutex<State>,
+    pub spare: Spare,
 }
 
 #[derive(Default)]
@@ -61,7 +64,7 @@ struct Keeper {
 
 impl Bell {
     pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), state: Mutex::default() }
+        Self { env: env.clone(), state: Mutex::default(), spare: Spare::default() }
     }
 
     /// It gives false if the sender is dropped. The keeper has none of our descriptors, so it can't wake a task itself.
@@ -88,7 +91,9 @@ impl Bell {
             steps.insert(ino, channel.0.clone());
             let _ = orders.send(wound);
             let keep = move || {
-                if outside::call(|| winding::keep(&entrance, ino, given, channel)) != Some(true) {
+                if outside::call(|| winding::keep(&entrance, bell.spare.way(), ino, given, channel))
+                    != Some(true)
+                {
                     warn!("for now `syncfs` on this mount may not wait for stores to mappings; `msync` does");
                 }
                 bell.state.lock().steps.remove(&ino);

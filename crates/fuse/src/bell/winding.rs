@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
@@ -42,16 +42,19 @@ pub fn page() -> u64 {
 /// Opens the bell, and winds it for each order. False if it couldn't, and has given up.
 pub fn keep(
     entrance: &Entrance,
+    spare: Option<PathBuf>,
     ino: u64,
     orders: Receiver<Sender<()>>,
     steps: (Sender<Step>, Receiver<Step>),
 ) -> bool {
-    let mut bell = None;
+    let mut bell = spare.and_then(|way| open_by_name(entrance, &way, ino));
     for open in [open_by_name, open_sparing_leases, open_by_number] {
-        if entrance.try_ways(|way| {
-            bell = open(entrance, way, ino);
-            bell.is_some()
-        }) {
+        if bell.is_some()
+            || entrance.try_ways(|way| {
+                bell = open(entrance, way, ino);
+                bell.is_some()
+            })
+        {
             break;
         }
     }

@@ -132,6 +132,15 @@ impl Mounted {
         if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
     }
 
+    /// Comes once the mount is in the tree, and has its terms.
+    pub fn keep_way_to_bell(self: &Arc<Self>) {
+        if self.terms.commits_each_change() {
+            let ours = Arc::downgrade(self);
+            let has_handles = move || ours.upgrade().is_some_and(|it| it.shares.has_handles());
+            self.bell.spare.keep(self.revoker.entrance.clone(), has_handles);
+        }
+    }
+
     pub fn share(self) -> Arc<Self> {
         let shared = Arc::new(self);
         shared.revoker.mounted.get_or_init(|| Arc::downgrade(&shared));

@@ -1,0 +1,99 @@
+//! Keeps a way to the bell for after `umount -l`, when no process need have a directory of the mount.
+//!
+//! That is a copy of the mount which isn't in the tree, so `umount` never finds it busy. It does keep the file system from
+//! ending. So we let go of it once the mount has left the tree and nothing is open.
+//!
+//! Only for a mount that commits each change. On any other, `umount` saves only if it takes the last copy.
+
+use std::fs::File;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::CWD;
+use rustix::mount::{OpenTreeFlags, open_tree};
+
+use crate::entrance::Entrance;
+use crate::{mount_table, outside};
+
+/// Between looks at the table of mounts, however often that changes; and at what is open.
+const PAUSE: Duration = Duration::from_millis(20);
+/// For the copy to be made. The path to the mount may lead through a file system that hangs.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Spare(Arc<Mutex<Option<PathBuf>>>);
+
+impl Spare {
+    /// For a mount that has just been made. Returns once it has its copy, or can have none.
+    pub fn keep(&self, entrance: Arc<Entrance>, has_handles: impl Fn() -> bool + Send + 'static) {
+        let (way, (done, awaited)) = (self.0.clone(), mpsc::channel::<()>());
+        outside::start(move || {
+            let Some((_root, path)) = copy(&entrance) else { return };
+            *way.lock() = Some(path);
+            drop(done);
+            wait_until_detached(&entrance);
+            while has_handles() {
+                std::thread::sleep(PAUSE);
+            }
+            *way.lock() = None;
+        });
+        let _ = awaited.recv_timeout(PATIENCE);
+    }
+
+    /// It leads to the top of the mount, unless that has just been let go.
+    pub fn way(&self) -> Option<PathBuf> {
+        self.0.lock().clone()
+    }
+}
+
+/// Its top, and the path by which our other threads get there.
+fn copy(entrance: &Entrance) -> Option<(OwnedFd, PathBuf)> {
+    let at = std::ffi::CString::new(entrance.at.as_os_str().as_bytes()).ok()?;
+    let clone =
+        || open_tree(CWD, &*at, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC).ok();
+    let tree = clone().or_else(|| in_own_namespace(clone))?;
+    let own = Path::new("/proc").join(std::fs::read_link("/proc/thread-self").ok()?).join("fd");
+    // Once `tree` is closed the copy belongs to no namespace, and no other mount can land on it.
+    let (root, ..) = entrance.open_if_ours(&own.join(tree.as_raw_fd().to_string()))?;
+    let path = own.join(root.as_raw_fd().to_string());
+    Some((root, path))
+}
+
+/// There an ordinary user may copy a mount, unless the machine forbids such namespaces. `open` may make only system calls.
+fn in_own_namespace(open: impl FnOnce() -> Option<OwnedFd>) -> Option<OwnedFd> {
+    const FAILED: i32 = 255;
+    // With no signal for its end, it can be waited for even where `SIGCHLD` is ignored.
+    let flags = libc::CLONE_NEWUSER | libc::CLONE_NEWNS | libc::CLONE_FILES;
+    // SAFETY: this is a `fork` whose child shares this thread's table of descriptors, which has only a few.
+    // The child exits with the number of the one that it has opened, and nothing else knows of that.
+    unsafe {
+        match libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) {
+            0 => libc::_exit(open().map_or(FAILED, std::os::fd::IntoRawFd::into_raw_fd)),
+            ..0 => None,
+            child => match waitpid(Pid::from_raw(child as i32), Some(WaitPidFlag::__WALL)) {
+                Ok(WaitStatus::Exited(_, number @ ..FAILED)) => Some(OwnedFd::from_raw_fd(number)),
+                _ => None,
+            },
+        }
+    }
+}
+
+/// Returns once our namespace no longer has the mount, or we can't tell.
+fn wait_until_detached(entrance: &Entrance) {
+    let (Ok(table), Some((major, minor))) = (File::open("/proc/self/mountinfo"), entrance.device.get())
+    else {
+        return;
+    };
+    let device = format!("{major}:{minor}");
+    while mount_table::read("self").is_ok_and(|all| all.iter().any(|it| it.device == device.as_bytes())) {
+        std::thread::sleep(PAUSE);
+        let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
+    }
+}
