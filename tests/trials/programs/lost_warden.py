@@ -1,7 +1,7 @@
 """usage: lost_warden.py OUR_FILE THEIR_FILE NODE WARDEN HOW [LEADER or SENTINEL]
 
 Maps a file, and takes its node and warden away. Exits with 1 if the mapping then holds what another node has overwritten.
-HOW is `stop`, `kill`, `alone` (only the warden is killed), `cut` (they are stopped and cut off) or `failover` (they are stopped, and the leader is killed).
+HOW is `stop`, `kill`, `alone` (the node is stopped, and the others are killed), `cut` (they are stopped and cut off) or `failover` (they are stopped, and the leader is killed).
 """
 
 import ctypes, mmap, os, re, signal, subprocess, sys, threading, time
@@ -28,7 +28,7 @@ def overwrite_and_look():
 if how == "cut":
     firewall.communicate(f"table ip cut {{ chain input {{ type filter hook input priority 0; tcp dport {{ {ports} }} drop; }}; }}")
     assert firewall.returncode == 0
-for pid in {"kill": sys.argv[6:] + pids[::-1], "alone": pids[1:], "failover": sys.argv[6:]}.get(how, []):
+for pid in {"kill": sys.argv[6:] + pids[::-1], "alone": pids[1:] + sys.argv[6:], "failover": sys.argv[6:]}.get(how, []):
     os.kill(int(pid), signal.SIGKILL)
 # To wait for the node is right too.
 (looking := threading.Thread(target=overwrite_and_look)).start(), looking.join(8)

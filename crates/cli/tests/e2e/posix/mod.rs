@@ -193,6 +193,7 @@ scenarios! {
         an_unseen_caller_that_is_long_done_holds_up_nobody: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         an_eviction_ends_the_wait: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
+        a_starved_caller_gives_a_dead_mount_no_false_end_though_its_warden_is_killed_too: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
         a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end: "--nodes 2 --servers 1 --set lease=2s --set absence_timeout=1h --set lock_idle_time=1h",
     }
     untold {

@@ -165,6 +165,17 @@ def a_starved_caller_that_cannot_be_hurried_gives_a_dead_mount_no_false_end():
         same({name: outcome(way) for name, way in ways.items()}, dict.fromkeys(ways, "failed"))
 
 
+def a_starved_caller_gives_a_dead_mount_no_false_end_though_its_warden_is_killed_too():
+    write(f"{A}/log", b"first")
+    with mount_that_lends_no_priority() as (mount, node):
+        ways, warden = ways_to_read(mount), next(int(pid) for pid in os.listdir("/proc") if pid.isdigit() and parent_of(pid) == node)
+        with ThreadPoolExecutor(1) as pool, starved(node, chmod(mount)):
+            os.kill(node, signal.SIGSTOP), os.kill(warden, signal.SIGKILL), os.kill(node, signal.SIGKILL)
+            wait([appending := pool.submit(append, f"{A}/log", b"second")], LONG)
+        appending.result()
+        same({name: outcome(way) for name, way in ways.items()}, dict.fromkeys(ways, "failed"))
+
+
 def a_starved_caller_that_cannot_be_hurried_gives_a_paused_node_no_false_end():
     def prepare():
         own = os.open(f"{mount}/log", os.O_RDONLY | os.O_DIRECT)
