@@ -39,7 +39,7 @@ impl Cluster {
     pub(crate) fn report_losses(&self, done: &str, nodes: &[Name]) -> Result<()> {
         let has_lost = |name: &&Name| {
             let record = self.sight(**name).record;
-            record.ready && record.saved != Some(true)
+            record.ready && record.saved != Some(true) && !self.has_saved_silently(**name)
         };
         match Vec::from_iter(nodes.iter().filter(has_lost))[..] {
             [] => Ok(()),
@@ -49,6 +49,11 @@ impl Cluster {
                 others.len()
             ),
         }
+    }
+
+    /// A node of an earlier build doesn't say so. But it takes its mount away only if it has saved.
+    pub(crate) fn has_saved_silently(&self, name: Name) -> bool {
+        self.sight(name).record.is_of_earlier_build() && self.unmounted.lock().contains(&name)
     }
 
     pub(crate) fn stop_all(&self) -> Result<()> {
@@ -112,6 +117,12 @@ impl Cluster {
             name.role != Role::Node || !seen.is_alive() || !seen.record.ready || seen.record.saved.is_some()
         };
         wait_until(GRACE, || alive.iter().all(has_said));
+        if *role == Role::Node
+            && let Ok(left) = mounts::under(&self.dir.join("mnt"))
+        {
+            let is_unmounted = |name: &&Name| left.iter().all(|mount| mount.at != self.mount(name.index));
+            self.unmounted.lock().extend(names.iter().filter(|it| !alive.contains(it)).filter(is_unmounted));
+        }
         for &name in &alive {
             self.sight(name).signal(Signal::SIGKILL);
         }

@@ -66,6 +66,8 @@ pub struct Cluster {
     /// Those that this process started, which nobody else can reap.
     children: Mutex<Vec<(Name, Child)>>,
     crashes: Mutex<Vec<String>>,
+    /// The nodes that ended when this process asked them to, and took their mounts away.
+    unmounted: Mutex<Vec<Name>>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -98,7 +100,8 @@ impl Cluster {
 
     fn new(dir: PathBuf, manifest: Manifest) -> Result<Self> {
         let access = manifest.config(&dir)?;
-        Ok(Self { dir, manifest, access, children: Mutex::default(), crashes: Mutex::default() })
+        let (children, crashes, unmounted) = Default::default();
+        Ok(Self { dir, manifest, access, children, crashes, unmounted })
     }
 
     /// Stores, then servers, then nodes: the order in which they depend on one another.

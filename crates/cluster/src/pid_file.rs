@@ -36,6 +36,13 @@ pub struct Record {
     began: Option<u64>,
 }
 
+impl Record {
+    /// Its build doesn't say what it has saved. Nor does it say when it began.
+    pub fn is_of_earlier_build(&self) -> bool {
+        self.saved.is_none() && self.began.is_none()
+    }
+}
+
 /// The process's own end. It must not open the file a second time: closing that would unlock it.
 pub struct PidFile {
     file: File,

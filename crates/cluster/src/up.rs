@@ -113,11 +113,10 @@ impl Cluster {
         let lock = open_lock(&dir)?;
         lock.lock()?;
 
-        let spare_nodes = match Manifest::load(&dir)? {
-            Some(old) => Self::new(dir.clone(), old)?.live_nodes(plan.nodes),
-            None => Vec::new(),
-        };
-        let (manifest, was_running) = Self::make_way(&dir, plan)?;
+        let old = Manifest::load(&dir)?.map(|old| Self::new(dir.clone(), old)).transpose()?;
+        let mut spare_nodes = old.as_ref().map_or_else(Vec::new, |old| old.live_nodes(plan.nodes));
+        let (manifest, was_running) = Self::make_way(&dir, old.as_ref(), plan)?;
+        spare_nodes.retain(|&name| !old.as_ref().is_some_and(|old| old.has_saved_silently(name)));
         let mut cluster = Self::new(dir, manifest)?;
         let launched = cluster.launch(plan);
         if launched.is_err() && !was_running {
@@ -131,7 +130,7 @@ impl Cluster {
     }
 
     /// Stops whatever the plan has no place for. Gives the new manifest, and whether anything still runs.
-    fn make_way(dir: &Path, plan: &Plan) -> Result<(Manifest, bool)> {
+    fn make_way(dir: &Path, old: Option<&Self>, plan: &Plan) -> Result<(Manifest, bool)> {
         let new = if plan.outside.is_empty() { (plan.stores, Vec::new()) } else { (0, plan.outside.clone()) };
         let manifest = |formatted, (stores, outside), site| {
             // The processes run in `/`.
@@ -151,10 +150,9 @@ impl Cluster {
                 site,
             }
         };
-        let Some(old) = Manifest::load(dir)? else {
+        let Some(old) = old else {
             return Ok((manifest(false, new, Site::choose(dir, None)?), false));
         };
-        let old = Self::new(dir.to_owned(), old)?;
         let Manifest { formatted, stores, outside, site, .. } = old.manifest.clone();
         if !formatted {
             old.stop_all()?;
