@@ -334,7 +334,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever (partly open)
 - [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
 - [H55](bug-H55-setting-that-is-gone.md): a cluster's directory that named `kernel_cache_time` couldn't be used
-- [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build (open)
+- [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build
 - [H57](bug-H57-far-from-added-disks.md): after the fix of H50, a server far from its added disks never started
 - [H58](bug-H58-copied-directory-with-other-keys.md): after the fix of H38, `shoal up` refused a copy of a directory that had other keys
 - [H59](bug-H59-leader-on-a-slow-network.md): after the fix of H54, sound servers on a very slow network depose each other (open)

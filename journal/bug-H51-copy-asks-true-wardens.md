@@ -10,4 +10,6 @@
 
 **Cost.** None. The copy still waits if the original's mount is stopped or has no lease, or if only one of the two uses TLS. That wait ends at `absence_timeout`, or with `shoal evict` on the copy.
 
-**Still open.** The trial `copy-asks-a-stopped-mounts-warden` shows the first of those waits, and is expected to fail. No fix was tried.
+**Still open.** The trial `copy-asks-a-stopped-mounts-warden` shows the first of those waits, and is expected to fail.
+No safe fix is known. A stopped warden says nothing, so the copy's leader sees just what the original's next leader would: the same journal, and a port that accepts. That one must wait, or [W23](bug-W23-silent-node-keeps-pages.md) is back.
+Only the disk's mark as a copy differs, and [a disk that has merely moved can have that too](bug-L38-old-disk-of-a-copy.md). To go by it would trade this wait for a stale page.

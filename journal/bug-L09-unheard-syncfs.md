@@ -22,8 +22,7 @@ The bell is kept open, since the kernel would complain of a dirty inode that nob
 
 **What is left.** From reading the kernel: since Linux 7, the machine-wide `sync` only wakes FUSE's flusher, and waits for nothing of such a mount. No daemon can hold it. The stores are saved a moment later.
 The bell is opened through a directory of the mount, and after `umount -l` no process may have one. Root's node then opens it by its number, beside any file that some process has: the trial `syncfs-after-lazy-unmount`, which failed before.
-A user may not open by number, and that mount only warns: the trial `users-syncfs-after-lazy-unmount`, which is expected to fail. The node hears neither of `mmap` nor of the detaching in time.
-It could keep the bell from each `open` with `O_RDWR`, but would hear of the last `close` only afterwards, and a `fusermount -u` just behind that would fail. That is not built.
+A user may not open by number, and root can't without breaking a lease if every file in use has one. For those see [the spare](#a-spare-way-to-the-bell).
 If a directory's lock in the kernel keeps the node from the bell for three leases, pages are given out meanwhile without it.
 
 **Tests.** The trials `syncfs-unheard`, `umount-without-loop`, `syncfs-after-unmapping`, `unmapping-behind-a-drop`, `syncfs-of-a-mapping` and `syncfs-of-many-mappings`; `a_users_mount_has_committed_each_kind_of_change_when_it_answers`; `only_fsync_saves_turns_that_off`.
@@ -34,7 +33,7 @@ On such a mount the judge now still holds it to every earlier change, but takes 
 
 **Cost.** On those mounts each change takes as long as an `fsync`, and `shoal run` gains nothing.
 The first fault of a writable mapping takes some milliseconds more, and its pages are dropped at each `syncfs` and each periodic write-back.
-Those wait for a paused node, and before Linux 7 so does `sync`, which can hold up a suspend. A user's mount stays busy for a moment after the last `munmap`.
+Those wait for a paused node, and before Linux 7 so does `sync`, which can hold up a suspend. A user's mount that has no spare stays busy for a moment after the last `munmap`.
 
 An independent check ran `shoal bench faults` with no loop devices, 4 nodes for 50 s, once each way. As built it was clean. With every mount forced to `--only-fsync-saves`, so that `syncfs` lies, the new judge reported 26 losses.
 So it hides no loss. It also read every request for a change that is answered before its commit, and found only the write-backs above.
@@ -42,3 +41,23 @@ So it hides no loss. It also read every request for a change that is answered be
 **An independent check** of the bell ended 130 nodes, a user's and root's without loop devices, while three programs mapped, stored, called `syncfs`, unmapped and renamed.
 Each was killed, paused and then killed, killed with its warden, or asked to stop. Each ended within 2 s and could be restarted, and the kernel gave no warning. The machine-wide `sync` and older kernels weren't tried.
 A second one read the bell's code, and found no way for it to lose or change a byte. A step that fails only leaves the mount as it was without a bell.
+
+## A spare way to the bell
+
+**How it showed.** A program mapped a file, the mount was detached, and only then did it store and call `syncfs`. That returned 0, and the stores were lost with the node: on a user's mount, and on root's if the file had a lease.
+
+**Cause.** The node hears neither of `mmap` nor of the detaching in time, and afterwards had no directory through which to open the bell.
+
+**Fix.** As such a mount begins, its node makes a copy of it that isn't in the tree, and opens the bell through that (`fuse/bell/spare.rs`). A copy never makes `umount` fail. A user's node makes it in a user namespace that lasts for one call.
+The copy would keep the file system from ending, so the node lets go of it once the mount has left its namespace and no file or directory is open. The older ways remain for after that.
+
+**Tests.** The trials `users-syncfs-after-lazy-unmount` and `detached-syncfs-of-a-leased-file`, which failed before. `users-node-ends-with-its-mount` shows that the copy keeps no node alive.
+
+**Cost.** One more thread, which reads the table of mounts when that changes. The node ends up to 20 ms later after `umount`.
+
+**Still open.** In both cases the bell is still found if some process has a directory of the mount at the first fault.
+
+| Trial | Why |
+|---|---|
+| `users-syncfs-of-a-reopened-file` | Nothing was open as the mount was detached, and the file was opened later. The kernel doesn't tell a daemon of `O_PATH` descriptors or working directories, so a node that kept its copy for those could never know that it may end. From a regular file a user can get to no directory |
+| `users-syncfs-with-no-namespaces` | A user can then make no copy, and any descriptor of the mount itself makes it busy |

@@ -43,8 +43,8 @@ It doesn't spread them while there is a stand-in. The trials are `notice-outlast
 A `chmod` that is long done holds nobody up. But a node that is paused amid such calls is waited for: beside a loop of `ftruncate`, an append took 59.8 s, against 4.0. The trial is `unseen-setter-through-a-lapse`.
 
 **Mended: a warden that is killed.** The leader took the end of a warden's connection for a sign that all was dropped. A warden now says so before it ends of its own accord.
-Otherwise its node lingers while its own connection is acknowledged, and for half a lease more. A new leader has no such connection, so a failover still ends that wait, which is known only from reading.
-If the node is killed too, as by `pkill -9 shoal`, the sentinel starts a last warden, which drops the pages of all open files and makes them endless before the abort. Nobody asks that one for its word: it has the rest of the lease.
+Otherwise its node lingers while its own connection is acknowledged, and for half a lease more. A new leader has no such connection, and goes by [the port](#a-killed-wardens-port).
+If the node is killed too, as by `pkill -9 shoal`, the sentinel starts a last warden, which drops the pages of all open files and makes them endless before the abort.
 The trials are `stopped-with-no-warden` and `mapping-with-no-warden`, which failed before.
 
 **Not mended.** Each has a trial that is expected to fail.
@@ -89,9 +89,18 @@ The mends for a notice that outlasts the leader's table and for an unseen setter
 
 **Only read:** the systemd units, which keep nobody from the port, and the sweep's test of what a drop waits for.
 
-**Still open: a killed warden, and a node that loses its connection.** An independent check stopped a node, killed its warden, and had the locks move or the node's connection reset. A mapping was stale after a lease, with no change of leader.
-That connection is the leader's only evidence that the node is still there, and a stopped node makes no new one. The trial `killed-warden-and-moved-locks` is expected to fail.
-No fix was tried. A refusal at the warden's port shows that the machine is up, but so it would after every crash of both, which would then cost `absence_timeout`. The leader could keep the old socket for probing, though not across a reset.
+## A killed warden's port
 
-**Still open, and not tried:** the leader doesn't wait for the last warden, which the sentinel starts. An independent tester killed a node and its warden with 64 MiB mapped 2,500 times, and the mappings were stale in 4 runs of 4 (`many-mappings-and-a-killed-warden`, expected to fail).
-The sentinel could be handed the warden's listening socket, so that the leader finds that port open until the last warden ends.
+**How it showed.** An independent check stopped a node, killed its warden, and had the locks move or the node's connection reset. A mapping was stale after a lease.
+And an independent tester killed a node and its warden with 64 MiB mapped 2,500 times, and the mappings were stale in 4 runs of 4.
+
+**Cause.** Once the warden was dead, the node's own connection was the leader's only sign that the kernel still had pages. A stopped node makes no new one, and a killed one has none while the sentinel's warden works.
+
+**Fix.** The node makes the socket of the warden's port, and it, the warden and the sentinel all hold that (`fuse/port.rs`). So the port is open for as long as any of them lives, unless a warden has finished and closed it.
+The leader now dials every warden that didn't take its leave, and an open port counts as it does for a stopped one. No message has changed.
+Since the sentinel's warden is now waited for, it also waits for a starved setter that it can't hurry, for a minute at most.
+
+**Tests.** The trials `killed-warden-and-moved-locks`, `killed-guards-and-a-failover` and `many-mappings-and-a-killed-warden`, and `a_starved_caller_gives_a_dead_mount_no_false_end_though_its_warden_is_killed_too`. All failed before.
+
+**Cost.** Those waits last until `absence_timeout` at most, where they ended with the lease. A new leader also waits for a stopped node whose warden has had to abort the mount. Any user can take the port after all three have been killed, and be waited for.
+Where a firewall keeps the servers from the port, nothing is gained.

@@ -62,12 +62,12 @@ What waits longer:
 - Renaming or removing a directory that another node may have seen waits for all nodes. The library's writes to a file that has been executable, a truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
 - A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). After a failover or a move of the locks, nobody is granted any lock for that long. Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
-- A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. A warden has one more message (W23).
+- A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. That holds through a failover too, and for a killed node until its sentinel's warden is done. A warden has one more message (W23).
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - When every node is dead, each server leads once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
-- While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. A user's mount stays busy for a moment after the last `munmap`.
+- While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. Where user namespaces are forbidden, a user's mount stays busy for a moment after the last `munmap`. Such a node has one more thread, and ends up to 20 ms later after `umount` (L9).
 - Each write-back of a mapping looks into `/proc`, and waits up to a lease for the source of a direct read into its pages.
 - When most nodes die at once, the others wait one more lease for their locks. After a failover, a dead node's locks come a little later.
 - Deleted files that a dead node may have had open keep their space for `absence_timeout`, and after a failover that is most files (L28). `give-up` reads every inode.
