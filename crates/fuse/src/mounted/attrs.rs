@@ -4,9 +4,10 @@
 //! from its remains (`known`).
 
 use fuser::FileHandle;
+use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_format::inode::ACCESS_ACL;
-use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr};
+use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, SetTime};
 
 use super::Mounted;
 use super::clearings::Clearing;
@@ -80,6 +81,11 @@ impl Mounted {
             if let Some(unchanged) = Box::pin(checking).await? {
                 return Ok(unchanged);
             }
+        }
+        // A later write-back of earlier stores would replace this time. During a truncation the kernel writes nothing back.
+        if matches!((set.mtime, set.size), (Some(SetTime::To(_)), None)) && self.node.may_have_stores(ino) {
+            Box::pin(self.collect_stores(ino)).await;
+            OptionFuture::from(self.held.last()).await;
         }
         let setting = self.set_and_tell(asker, ino, set);
         let outcome = if set.size.is_some() {

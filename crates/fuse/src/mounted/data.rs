@@ -89,14 +89,16 @@ impl Mounted {
 
     /// A page's stores reach us only as it is dropped. If they can't be saved, its write-back fails the `syncfs`.
     pub async fn ring(&self, bell: INodeNo) {
-        let save_one = async |ino| {
-            let gate = self.held.fillers.gate_if_pinned(&self.node, self.mapped(ino)).await;
-            OptionFuture::from(gate.as_ref().map(|gate| gate.wait_until_unpinned(&self.node))).await;
-            self.node.drop_tail(ino, 0).await;
-            self.held.fillers.note_dropped(ino);
-        };
-        let save = |files: BTreeSet<Ino>| join_all(files.into_iter().map(save_one));
+        let save = |files: BTreeSet<Ino>| join_all(files.into_iter().map(|ino| self.collect_stores(ino)));
         self.bell.ring(bell, save).await;
+    }
+
+    /// Has the kernel write back a file's dirty pages, by dropping them all.
+    pub(super) async fn collect_stores(&self, ino: Ino) {
+        let gate = self.held.fillers.gate_if_pinned(&self.node, self.mapped(ino)).await;
+        OptionFuture::from(gate.as_ref().map(|gate| gate.wait_until_unpinned(&self.node))).await;
+        self.node.drop_tail(ino, 0).await;
+        self.held.fillers.note_dropped(ino);
     }
 
     /// For a read of pages that fills a whole request. It is the kernel's reading ahead, which may have locked further

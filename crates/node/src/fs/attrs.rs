@@ -64,9 +64,21 @@ impl File {
         txn.state.note_look_at(self.ino);
         if self.is_joint {
             Attr { mtime: txn.wall_time(), ctime: txn.wall_time(), nlink: 1, ..self.stored_attr() }
+        } else if txn.state.promises.may_be_dirty(self.ino) {
+            self.attr_with_stores(txn.state)
         } else {
             self.stored_attr()
         }
+    }
+
+    /// A mapped hole that could have been stored to counts as used, as it counts as data in `seek`.
+    fn attr_with_stores(&self, state: &State) -> Attr {
+        let (stored, all) = (self.stored_attr(), self.size.div_ceil(SECTOR));
+        // A file that lives in its inode may have no sector set aside.
+        let is_small = self.sectors == 0 && self.size <= state.settings.inline_data_bytes;
+        let holes = if is_small { all } else { state.purse.holes.count_within(self.ino, &(0..all)) };
+        // A `write` may have filled some of them since.
+        Attr { bytes_used: stored.bytes_used.max(all.min(self.sectors + holes) * SECTOR), ..stored }
     }
 
     pub fn stored_attr(&self) -> Attr {

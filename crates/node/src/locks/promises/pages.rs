@@ -304,6 +304,11 @@ impl Node {
         })
     }
 
+    /// Whether the kernel may have stores to this file that it hasn't written back.
+    pub fn may_have_stores(&self, ino: Ino) -> bool {
+        self.core.with(|state| state.promises.may_be_dirty(ino))
+    }
+
     /// For a wait that comes before these pages are read. Revocations go round them meanwhile.
     pub async fn before_reading_pages(&self, ino: Ino, bytes: Range<u64>, wait: impl Future) {
         let _pages = self.core.use_pages(ino, PageUse::Reading(bytes));
