@@ -275,6 +275,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W50](bug-W50-check-through-an-old-store.md): `shoal check` through a running store called an old disk clean
 - [W80](bug-W80-touched-pages.md): another node's read changed the mtime of a file, even a local one
 - [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
+- [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
+- [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

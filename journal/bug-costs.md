@@ -76,6 +76,7 @@ What is now refused:
 
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`, and so does an original whose copy was served by the same machines while it was stopped. After the first store moves, added disks must be named once. A copy that changes its address on its original's machine can need `--accept-rollback` (L43), as can one whose disk has been served in its original's place (L44).
+- **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes back and drops such a file's pages (W141).
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.
