@@ -23,9 +23,11 @@ use crate::reach::Target;
 const PLACE: &str = "SHOAL_MOUNT_PLACE";
 const DEVICE: &str = "SHOAL_MOUNT_DEVICE";
 
-pub struct Appenders(Arc<Entrance>);
+pub struct Appenders(pub Arc<Entrance>);
 
 impl Appenders {
+    pub const TOLD: [&str; 2] = [PLACE, DEVICE];
+
     /// For the node, as it starts its warden.
     pub fn tell(warden: &mut Command, at: &Path, (major, minor): (u32, u32)) {
         warden.env(PLACE, at).env(DEVICE, format!("{major}:{minor}"));

@@ -27,8 +27,8 @@ impl LastRequests {
     }
 
     /// Returns once the warden's exit will end the connection, or the node is there to answer. `death` is readable if it isn't.
-    pub fn fail(&self, mut connection: &File, death: BorrowedFd) {
-        let mut request = vec![0; ROOM];
+    pub fn fail(&self, connection: &File, death: BorrowedFd) {
+        let mut request = room();
         loop {
             let is_dead = is_readable(death, Duration::ZERO);
             let is_stuck = is_dead && !is_readable(self.0.as_fd(), Duration::ZERO);
@@ -38,26 +38,55 @@ impl LastRequests {
                 is_readable(death, NAP);
                 continue;
             }
-            // Each time, since a dying thread may have read one more.
-            let _ = connection.write(&header(NOTIFY_RESEND, &[0; 8]));
-            let _ = fcntl_setfl(connection, OFlags::NONBLOCK);
-            is_readable(connection.as_fd(), NAP);
-            match connection.read(&mut request) {
-                Ok(_) => _ = connection.write(&header(-libc::ENOTCONN, &request[8..16])),
-                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-                // It has been aborted.
-                Err(_) => return,
+            if !answer_next(connection, &mut request, |_| None) {
+                return;
             }
         }
     }
 }
 
-/// A `fuse_out_header` with nothing after it.
-fn header(code: i32, request: &[u8]) -> Vec<u8> {
-    [&16u32.to_ne_bytes(), &code.to_ne_bytes(), request].concat()
+/// Of its `fuse_in_header`.
+pub struct Request {
+    pub opcode: u32,
+    pub node: u64,
+    pub thread: u32,
 }
 
-fn is_readable(file: BorrowedFd, patience: Duration) -> bool {
+pub fn room() -> Vec<u8> {
+    vec![0; ROOM]
+}
+
+pub fn resend(mut connection: &File) -> bool {
+    connection.write(&message(NOTIFY_RESEND, &[0; 8], &[])).is_ok()
+}
+
+/// Waits a moment for a request, and fails it unless there is an `answer`. False if the connection has been aborted.
+pub fn answer_next(
+    mut connection: &File,
+    room: &mut [u8],
+    answer: impl Fn(Request) -> Option<Vec<u8>>,
+) -> bool {
+    // Each time, since a dying thread may have read one more.
+    resend(connection);
+    let _ = fcntl_setfl(connection, OFlags::NONBLOCK);
+    is_readable(connection.as_fd(), NAP);
+    if let Err(error) = connection.read(room) {
+        return matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted);
+    }
+    let word = |place: usize| u32::from_ne_bytes(room.as_chunks().0[place]);
+    let node = u64::from_ne_bytes(room.as_chunks().0[2]);
+    let answer = answer(Request { opcode: word(1), node, thread: word(8) });
+    let (code, body) = answer.map_or((-libc::ENOTCONN, Vec::new()), |body| (0, body));
+    let _ = connection.write(&message(code, &room[8..16], &body));
+    true
+}
+
+/// It begins with a `fuse_out_header`.
+fn message(code: i32, request: &[u8], body: &[u8]) -> Vec<u8> {
+    [&(16 + body.len() as u32).to_ne_bytes(), &code.to_ne_bytes(), request, body].concat()
+}
+
+pub fn is_readable(file: BorrowedFd, patience: Duration) -> bool {
     poll(&mut [PollFd::new(&file, PollFlags::IN)], patience.try_into().ok().as_ref())
         .is_ok_and(|ready| ready > 0)
 }

@@ -32,6 +32,7 @@ mod kept_modes;
 mod kept_sizes;
 mod known;
 mod last_requests;
+mod last_setters;
 mod linger;
 mod listing;
 mod locks;

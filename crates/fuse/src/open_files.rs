@@ -9,8 +9,8 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! two words are the warden's, and the rest are entries of four: an inode's number or zero, its last setter's thread and
-//! request, and zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`).
+//! two words are the warden's, and the rest are entries of five: an inode's number or zero, its last setter's thread,
+//! request and lock, and zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`).
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -28,7 +28,7 @@ use crate::setters::Setter;
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
 const HEAD: usize = 2 * WORD;
-const ENTRY: usize = 4 * WORD;
+const ENTRY: usize = 5 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
 
@@ -106,7 +106,7 @@ impl OpenFiles {
                 *places += 1;
                 HEAD as u64 + (*places - 1) * ENTRY as u64
             });
-            self.write(place, [ino.0, 0, 0, Appended::word(appended.get(&ino))]);
+            self.write(place, [ino.0, 0, 0, 0, Appended::word(appended.get(&ino))]);
             Listed { readers: 0, place }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
@@ -117,7 +117,7 @@ impl OpenFiles {
         let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
         file.readers -= 1;
         if file.readers == 0 {
-            self.write(file.place, [0; 4]);
+            self.write(file.place, [0; 5]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
     }
@@ -144,13 +144,13 @@ impl OpenFiles {
         change(handles);
         let word = Appended::word(handles.appended.get(&ino));
         if let Some(file) = handles.of_files.get(&ino).filter(|_| word != before) {
-            self.write(file.place + 3 * WORD as u64, [word]);
+            self.write(file.place + 4 * WORD as u64, [word]);
         }
     }
 
     /// The listed files that are open for appending too, each with its thread.
     pub fn appenders(&self) -> Vec<(Ino, u32)> {
-        let appended = |[ino, .., word]: [u64; 4]| Some((Ino(ino), word.checked_sub(1)? as u32));
+        let appended = |[ino, .., word]: [u64; 5]| Some((Ino(ino), word.checked_sub(1)? as u32));
         self.entries().into_iter().filter_map(appended).collect()
     }
 
@@ -167,27 +167,28 @@ impl OpenFiles {
     }
 
     /// False if the file isn't open for reading.
-    pub fn list_setter(&self, ino: Ino, Setter { thread, request }: Setter) -> bool {
+    pub fn list_setter(&self, ino: Ino, Setter { thread, request, locked }: Setter) -> bool {
         let handles = self.handles.lock();
         handles
             .of_files
             .get(&ino)
-            .map(|file| self.write(file.place, [ino.0, thread.into(), request]))
+            .map(|file| self.write(file.place, [ino.0, thread.into(), request, locked.0]))
             .is_some()
     }
 
     /// The files whose last setter is outside our process namespace, and hasn't been struck off.
     pub fn with_unseen_setters(&self) -> Vec<Ino> {
-        let is_unseen = |[_, thread, request, _]: &[u64; 4]| *thread == 0 && *request != 0;
+        let is_unseen = |[_, thread, request, ..]: &[u64; 5]| *thread == 0 && *request != 0;
         self.entries().into_iter().filter(is_unseen).map(|[ino, ..]| Ino(ino)).collect()
     }
 
     /// Most of them are long done.
     pub fn setters(&self) -> Vec<Setter> {
-        let setters = self
-            .entries()
-            .into_iter()
-            .map(|[_, thread, request, _]| Setter { thread: thread as u32, request });
+        let setters = self.entries().into_iter().map(|[_, thread, request, locked, _]| Setter {
+            thread: thread as u32,
+            request,
+            locked: Ino(locked),
+        });
         setters.filter(|setter| setter.request != 0).collect()
     }
 
@@ -220,10 +221,10 @@ impl OpenFiles {
         }
     }
 
-    fn entries(&self) -> Vec<[u64; 4]> {
+    fn entries(&self) -> Vec<[u64; 5]> {
         let mut bytes = vec![0; self.list.metadata().map_or(HEAD, |list| list.len() as usize) - HEAD];
         let _ = self.list.read_exact_at(&mut bytes, HEAD as u64);
-        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<4>().0.iter();
+        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<5>().0.iter();
         entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }
 }

@@ -18,6 +18,7 @@ use std::sync::mpsc;
 
 use rustix::fs::Mode;
 
+use crate::appenders::Appenders;
 use crate::attach::{identify, open_abort, resolve};
 use crate::entrance::ONLY_PATH;
 use crate::mount_table;
@@ -57,6 +58,7 @@ impl Sentinel {
         let mut shell = Command::new("/bin/sh");
         // In its arguments the script would make it pass for a warden, with `pkill -f`.
         shell.args(["-c", "eval \"$WORK\"", "sentinel"]).stdin(pipe).env_clear().env("WORK", script);
+        shell.envs(std::env::vars_os().filter(|(name, _)| Appenders::TOLD.iter().any(|told| name == told)));
         // SAFETY: bare system calls are allowed between `fork` and `exec`.
         unsafe {
             shell.pre_exec(move || {

@@ -7,7 +7,7 @@
 //!   We see that in `/proc` (`callers`), or by a mark in the answer if the caller isn't there (`marks`).
 //! - Nobody waits for our looks once the lease is over. So the warden is told of each answer about a file that is open for
 //!   reading, and gets it out of the way before it makes that file endless (`outbox`, `hurry`).
-//!   It can't do that for a caller that isn't in `/proc`. So we strike those off once we see their marks, and until then it doesn't vouch.
+//!   It can't do that for a caller that isn't in `/proc`. So we strike those off once we see their marks, and until then it doesn't vouch. If we die first, it goes by their locks (`last_setters`).
 //!
 //! A file has at most one such answer on its way.
 
@@ -40,11 +40,13 @@ pub const LAST_LOOKS: Duration = Duration::from_secs(2);
 pub struct Setter {
     pub thread: u32,
     pub request: u64,
+    /// Until it has taken the answer in, it has the kernel's lock on this file or directory.
+    pub locked: Ino,
 }
 
 impl Setter {
-    pub fn of(request: &Request) -> Self {
-        Self { thread: request.pid(), request: request.request_id().0 }
+    pub fn of(request: &Request, locked: Ino) -> Self {
+        Self { thread: request.pid(), request: request.request_id().0, locked }
     }
 }
 

@@ -45,15 +45,15 @@ use crate::appenders::Appenders;
 use crate::attach::open_abort;
 use crate::endless::Endless;
 use crate::hurry::{hurry, make_all_run};
-use crate::last_requests::LastRequests;
+use crate::last_requests::{self, LastRequests};
 use crate::open_files::{ENDLESS, OpenFiles};
 use crate::outbox::send_copy;
-use crate::outside;
 use crate::port::Port;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
 use crate::vouching::{Introduction, Voucher};
+use crate::{last_setters, outside};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
@@ -457,6 +457,23 @@ fn sweep_for_good(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool 
     matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
 }
 
+/// Comes just before the abort. `is_patient` must be false if the node is there to answer requests.
+fn make_endless_for_good(
+    connection: &Arc<File>,
+    open_files: &OpenFiles,
+    endless: &mut Endless,
+    is_patient: impl Fn() -> bool,
+) {
+    endless.make(connection, open_files.inodes());
+    if is_patient()
+        && !open_files.with_unseen_setters().is_empty()
+        && let Some(Appenders(entrance)) = Appenders::as_told()
+    {
+        last_setters::wait(connection, entrance, open_files, is_patient);
+        endless.make(connection, open_files.inodes());
+    }
+}
+
 /// The whole life of the warden that a sentinel starts, once the node and the first warden are both dead.
 ///
 /// It has had no orders. But only a file that is open for reading can be mapped, and no ACL is of use on a dead mount.
@@ -470,7 +487,9 @@ pub fn run_last() -> io::Result<()> {
     while !starved.is_empty() && RealHost::now() - began < LAST_PATIENCE {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
-    Endless::default().make(&connection, open_files.inodes());
+    make_endless_for_good(&connection, &open_files, &mut Endless::default(), || {
+        RealHost::now() - began < LAST_PATIENCE
+    });
     let aborted = io::stdout().write_all(b"1\n");
     // That is the sentinel's pipe, which has ended.
     last_requests.fail(&connection, io::stdin().as_fd());
@@ -581,7 +600,9 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     while !starved.is_empty() && may_wait() && RealHost::now() - began < absence_timeout {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
-    endless.make(&connection, open_files.inodes());
+    let is_dead = last_requests::is_readable(death.as_fd(), Duration::ZERO);
+    let is_patient = || is_dead && voucher.is_awaited() && RealHost::now() - began < absence_timeout;
+    make_endless_for_good(&connection, &open_files, &mut endless, is_patient);
     voucher.take_leave();
     if is_swept {
         voucher.hang_up();

@@ -58,7 +58,7 @@ impl Requests {
 
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        let setter = Setter::of(request);
+        let setter = Setter::of(request, dir);
         let allowed = if new.file_type == shoal_node::FileType::Regular {
             self.mounted.check_setter(setter)
         } else {
@@ -152,7 +152,7 @@ impl Filesystem for Requests {
         if is_probing(request.pid()) {
             return reply.error(Errno::EPERM);
         }
-        let (asker, setter, set) = (Asker::of(request), Setter::of(request), convert::set_attr(set, drop_privileges));
+        let (asker, setter, set) = (Asker::of(request), Setter::of(request, ino(file)), convert::set_attr(set, drop_privileges));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| { fs.check_setter(setter)?; fs.set_attr(asker, ino(file), &set, by).await },
             |attr| fs.changed_attr(reply, turn, attr, set.size.is_some()).await);
@@ -193,7 +193,7 @@ impl Filesystem for Requests {
     ) {
         let (dir, name) = (ino(dir), own(name));
         let new = New { open: true, ..convert::new(FileType::RegularFile, mode, umask, owner) };
-        let (asker, setter) = (Asker::of(request), Setter::of(request));
+        let (asker, setter) = (Asker::of(request), Setter::of(request, dir));
         change!(self, reply, |fs| { fs.check_setter(setter)?; fs.create(asker, dir, &name, new, flags).await },
             |(attr, _using)| fs.created(reply, setter, asker.account(), attr, flags).await);
     }
@@ -210,7 +210,7 @@ impl Filesystem for Requests {
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        let setter = Setter::of(request);
+        let setter = Setter::of(request, ino(file));
         let turn = self.mounted.take_turn(ino(file), setter, Proof::Lock);
         change!(self, reply, asker, |fs| {
             fs.check_setter(setter)?;

@@ -1,0 +1,56 @@
+//! Waits, on a mount whose node is dead, for setters that we can't see in `/proc` (`setters`).
+//!
+//! One that runs after the abort gives its file an old end for good. Each holds a lock in the kernel until it has
+//! taken its answer in, so we take that lock after it. A node can't, since the next holder may be waiting for another node (`marks`).
+//! Here nothing waits: we fail every request meanwhile, except for the one that lets our own thread into the mount.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, mpsc};
+
+use crate::entrance::Entrance;
+use crate::last_requests::{self, Request};
+use crate::open_files::OpenFiles;
+use crate::outside;
+
+const GETATTR: u32 = 3;
+
+/// Returns once they have all run, or we find no way to their locks, or `is_patient` says no.
+pub fn wait(
+    connection: &File,
+    entrance: Arc<Entrance>,
+    open_files: &OpenFiles,
+    is_patient: impl Fn() -> bool,
+) {
+    let unseen = open_files.setters().into_iter().filter(|setter| setter.thread == 0);
+    let locked = Vec::from_iter(unseen.map(|setter| setter.locked));
+    // Unless the requests that the node has read can be failed, their callers keep their locks.
+    if !outside::can_look() || !last_requests::resend(connection) {
+        return;
+    }
+    let (own, (running, ended)) = (Arc::new(AtomicU32::new(u32::MAX)), mpsc::channel::<()>());
+    let theirs = own.clone();
+    outside::start(move || {
+        theirs.store(nix::unistd::gettid().as_raw() as u32, Ordering::SeqCst);
+        entrance.open_each(&locked, |file| _ = outside::set_no_time(file));
+        drop(running);
+    });
+    let let_in = |Request { opcode, node, thread }| {
+        (opcode == GETATTR && thread == own.load(Ordering::SeqCst)).then(|| directory(node))
+    };
+    let mut room = last_requests::room();
+    while ended.try_recv() == Err(mpsc::TryRecvError::Empty)
+        && is_patient()
+        && last_requests::answer_next(connection, &mut room, let_in)
+    {}
+}
+
+/// A `fuse_attr_out` with no timeout, of a directory that only root may enter.
+fn directory(node: u64) -> Vec<u8> {
+    const INO: usize = 16;
+    const MODE: usize = 76;
+    let mut answer = vec![0; 104];
+    answer[INO..][..8].copy_from_slice(&node.to_ne_bytes());
+    answer[MODE..][..8].copy_from_slice([libc::S_IFDIR | 0o100, 1].map(u32::to_ne_bytes).as_flattened());
+    answer
+}
