@@ -54,7 +54,6 @@ The trials are `stopped-with-no-warden` and `mapping-with-no-warden`, which fail
 | `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other. We built that too: the trial was then right, but a write to a file that a machine without power had mapped took 60.0 s, against 3.9 now and 4.1 before. The documents promise a lease, and the page still goes stale after those 60 s |
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
 | `mapping-with-no-guard` | Only a holder of the mount's connection can drop its pages, and none is left. However many we add, one signal to their cgroup kills them all. The pages stay for as long as the program likes, so no wait would do |
-| `unseen-setter-on-a-dead-mount` | The warden can't see a thread outside its process namespace. The node goes by a mark, but to read that takes a request to the node. After the abort no size can be given, and until then every call hangs |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
 
@@ -104,3 +103,16 @@ Since the sentinel's warden is now waited for, it also waits for a starved sette
 
 **Cost.** Those waits last until `absence_timeout` at most, where they ended with the lease. A new leader also waits for a stopped node whose warden has had to abort the mount. Any user can take the port after all three have been killed, and be waited for.
 Where a firewall keeps the servers from the port, nothing is gained.
+
+## An unseen setter on a dead mount
+
+**How it showed.** A thread outside the node's process namespace starved in `fchmod`, and the node was killed. When the thread ran, it put the old size back, and reads stopped there for good though another node had appended.
+
+**Cause.** The warden can't see such a thread, and so aborted the mount and let the locks go. We had argued that it has no choice, since to read the mark takes a request that nobody would answer. But the warden can answer that itself.
+
+**Fix.** Every setter holds a lock in the kernel until its answer is in: the file's, or its directory's if it makes the file. The list of open files now says which. If an unseen setter is listed when the node dies, the warden puts the abort off and takes that lock after it (`fuse/last_setters.rs`).
+Meanwhile it fails every request, so no call hangs, except that it lets its own thread into the mount. It then makes the files endless again. The sentinel's warden does the same.
+
+**Tests.** The trials `unseen-setter-on-a-dead-mount` and `unseen-setter-and-a-killed-warden`, which failed before. The second also kills a node amid calls that don't starve. No trial starves an unseen creator: its `open` fails on a dead mount anyway.
+
+**Cost.** Such a node's locks stay until the thread has run, or `absence_timeout`. It takes root, a way into the mount, and Linux 6.9.

@@ -62,7 +62,7 @@ What waits longer:
 - Renaming or removing a directory that another node may have seen waits for all nodes. The library's writes to a file that has been executable, a truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
 - A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). After a failover or a move of the locks, nobody is granted any lock for that long. Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
-- A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. That holds through a failover too, and for a killed node until its sentinel's warden is done. A warden has one more message (W23).
+- A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. That holds through a failover too, and for a killed node until its sentinel's warden is done. So does a killed node while a caller outside its PID namespace starves. A warden has one more message (W23).
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
 - When every node is dead, each server leads once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.

@@ -52,6 +52,42 @@ def unseen_setter_of_the_dead():
     return is_wrong
 
 
+def unseen_setter_of_two_dead():
+    """The same, and the warden is killed too. Another node is then killed amid such calls that don't starve, which must hold nobody up."""
+
+    def children(pid):
+        return [int(it) for task in os.listdir(f"/proc/{pid}/task") for it in read(f"/proc/{pid}/task/{task}/children").split()]
+
+    def start():
+        mount, shell = (mounting := mount_that_sees_nobody()).__enter__()
+        # Once the mount answers, it has its warden.
+        os.listdir(mount)
+        return mounting, mount, shell, children(shell)[0]
+
+    def keep_changing(number):
+        own = opened(mount)
+        calls = lambda: os.fchmod(own, 0o644), lambda: os.close(os.open(f"{mount}/{time.time_ns()}", os.O_RDWR | os.O_CREAT))
+        while outcome(calls[number % 2]) != "failed":
+            has_begun[0] = 1
+
+    os.mkdir("bin"), write("bin/shoal", f'#!/bin/sh\n{shutil.which("shoal")} "$@"; sleep 100'.encode()), os.chmod("bin/shoal", 0o755)
+    os.environ["PATH"], has_begun = f"{os.path.abspath('bin')}:{os.environ['PATH']}", mmap.mmap(-1, 1)
+    _first, mount, shell, node = start()
+    file, [warden] = opened(mount), children(node)
+    with starved(node, chmod(mount)):
+        os.kill(node, signal.SIGSTOP), os.kill(warden, signal.SIGKILL), os.kill(node, signal.SIGKILL)
+        wait([appending := pool.submit(append, log, b"second")], 5)
+    appending.result()
+    is_wrong = outcome(lambda: aio.read(file, 100, 5)) == b""
+    os.kill(shell, signal.SIGKILL), os.mkdir("again"), os.chdir("again"), os.symlink("../D", "D")
+    _second, mount, shell, node = start()
+    changers = [Child(keep_changing, number) for number in range(4)]
+    eventually(lambda: has_begun[0]), time.sleep(0.2), os.kill(node, signal.SIGKILL)
+    assert wait([pool.submit(append, log, b"third")], 40).done, "a killed node held an append up"
+    [it.result() for it in changers], os.kill(shell, signal.SIGKILL)
+    return is_wrong
+
+
 def detached_setter():
     with mount_that_sees_nobody() as (mount, node):
         file = opened(mount)
