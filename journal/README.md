@@ -209,7 +209,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
 - [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, can't be emptied (open)
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
-- [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes can become zeros as a file is mapped for the first time (open)
+- [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -277,6 +277,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
 - [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
 - [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time
+- [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -328,7 +329,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H64](bug-H64-load-from-a-small-file-when-full.md): on a volume with no room for metadata, a load from a small file gives `SIGBUS` (open)
 - [H65](bug-H65-no-space-after-emptying-heavy-tags.md): after a crash, a volume that had been emptied of heavily tagged files refused a write (open)
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
-- [H71](bug-H71-truncation-starves.md): a truncation can wait for as long as another node appends and stores (open)
+- [H71](bug-H71-truncation-starves.md): a truncation waited for as long as another node appended
 - [H72](bug-H72-absurd-settings.md): absurdly large settings crashed a server as it started
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
 - [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout` (partly open)

@@ -13,8 +13,9 @@ On root's, so did a program that called `fstat` and `mmap` beside copies and tru
 **Fix.** Lookups by number and clearings join a turn, even from the queue. A file with a turn counts as in use (`node/locks/recall.rs`). One measurement at most follows the clearings, and a clearing ends when its caller is seen in another call.
 With only the first of those the user's mount still stalled in 4 runs of 6, and with the first two in 2 of 6.
 
-**What is left,** by reading: the fourth way, for a caller whose call the node may not see.
+The fourth way remained, by reading, for a caller whose call the node may not see. No trial showed it: one with such callers passed.
+It went with the second fix of L40, after which the node never waits for a program's `stat`.
 
 **Test.** The trials `users-stat-beside-a-clearing` and `mapping-after-a-clearing`. Both are races: without the fix, the first one's load stalled in 1 run of 2, and the second failed in 1 of 3.
 
-**Cost.** An answer that takes the lock for a clearing also reads its caller's call from `/proc`.
+**Cost.** None remains.

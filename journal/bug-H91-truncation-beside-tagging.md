@@ -6,8 +6,8 @@
 
 **Fix.** Setting or removing an attribute, `link`, `unlink` and `rename` end that turn (`fuse/resizers.rs`).
 
-**What is left,** by reading: an `unlink` or `rename` by a caller outside the node's process namespace, when it is in doubt which file the kernel has locked.
+That left an `unlink` or `rename` by a caller outside the node's process namespace, when it is in doubt which file the kernel has locked. It now ends the turn of each file that it may be.
 
-**Test.** The trial `truncation-beside-tagging`, which was seen to fail without the fix for tags, links and renames.
+**Test.** The trial `truncation-beside-tagging`, which was seen to fail without the fix for tags, links and renames. `unseen-rename-beside-a-truncation` fails without the second part.
 
-**Cost.** None is known.
+**Cost.** In that doubt, the turn of a file that is being truncated just then can end early. By reading, [H27](bug-H27-truncation-beside-a-fault.md) could then recur, if another node truncates it too and its last page is being read.

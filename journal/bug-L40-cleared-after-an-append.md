@@ -15,10 +15,19 @@ By reading, that also lets the kernel keep a last page under too large a size, a
 
 **Ruled out.** A write-back can't tell these zeros from a program's own. And the read can't wait for the caller, which waits for its page.
 
-**What is left,** by reading. The wait has bounds: a lease, or 100 ms for a caller that is outside the node's process namespace. It ends early for a truncation on that node which waits for other nodes, and such a truncation may itself make the file longer.
-In those cases a caller that is held up for long enough can still clear what was appended.
-An independent tester showed further gaps, and stalls: see [L90](bug-L90-cleared-before-a-new-mapping.md), [L91](bug-L91-cleared-before-a-first-mapping.md) and [H90](bug-H90-stat-beside-a-clearing.md).
+**That wasn't enough.** It judged from `/proc` when a program's thread was through, and took a millisecond on a processor for proof. A file with 200,000 mappings keeps the thread in the kernel for far longer,
+and then every run lost its append. An independent tester had shown further gaps, and stalls: [L90](bug-L90-cleared-before-a-new-mapping.md), [L91](bug-L91-cleared-before-a-first-mapping.md) and [H90](bug-H90-stat-beside-a-clearing.md).
 
-**Test.** The trials `append-beside-a-clearing` and `users-append-beside-a-clearing`. Each failed 3 times of 3 without the fix.
+**Second fix. Only a look of the node's own changes the kernel's size.** The node can tell when its own thread is through, and waits for as long as that can run.
+An answer to a program has the size that the kernel surely has (`fuse/sure_size.rs`), or comes after such a look, which makes the kernel disregard it.
+An answer that it never disregards, as to `chmod`, comes after a look under the same lock, and so changes nothing.
 
-**Cost.** Once a mapped file may be shorter than its kernel thinks, a `stat` or lookup takes a thread to find out. If it is, or the mount is a user's, it takes the exclusive lock for about a millisecond, or 100 ms for a caller that can't be seen.
+**What is left,** by reading. The node stops waiting for a look that is *asleep at a page*, after a lease, or if a truncation on that node is waiting for other nodes. And a fence takes the lock away.
+If another node appends before that page is given, the look can still clear those bytes. To wait on would deadlock: the page can need that truncation, which needs other nodes' looks, which need the lock.
+No trial reaches that: nothing that we know of keeps a page locked at will while the lock moves.
+
+**Test.** The trials `append-beside-a-clearing` and `users-append-beside-a-clearing`. Each failed 3 times of 3 without the first fix.
+`append-beside-a-slow-clearing` and `users-append-beside-a-slow-clearing` fail without the second.
+
+**Cost.** The first `stat` or lookup after another node has resized a file takes a look, on another thread. So does the first after an outage, or after a write by another thread or an unseen one.
+If the file is open for reading, such a look takes its exclusive lock for about a millisecond, unless the kernel is found to have the size already.

@@ -39,11 +39,6 @@ fn call_while(thread: u32, mut is_awaited: impl FnMut() -> bool) -> Option<Strin
     None
 }
 
-/// Whether a thread is seen to be asleep outside a call that [`call_of`] gave.
-pub fn has_left(thread: u32, call: &str) -> bool {
-    call_while(thread, || false).is_some_and(|present| present != call)
-}
-
 /// Whether a thread's call can be seen, once it sleeps.
 pub fn may_trace(thread: u32) -> bool {
     std::fs::read(format!("/proc/{thread}/syscall")).is_ok()
@@ -292,9 +287,9 @@ pub fn is_idle(thread: u32) -> bool {
     thread != 0 && read(thread, "status").map_or_else(|_| !exists(thread), |status| !is_busy(status))
 }
 
-/// Whether a thread is seen to be waiting for a page's lock or write-back.
+/// Whether a thread is seen to be waiting for a page's lock or write-back, or for the list of a file's mappings.
 pub fn is_at_page(thread: u32) -> bool {
-    read(thread, "wchan").is_ok_and(|place| place.contains("folio") || place.contains("page"))
+    read(thread, "wchan").is_ok_and(|place| ["folio", "page", "mapping"].iter().any(|it| place.contains(it)))
 }
 
 /// This takes no descriptor and no right.

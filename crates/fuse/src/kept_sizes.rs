@@ -21,6 +21,7 @@ use shoal_format::Ino;
 use smallvec::{SmallVec, smallvec};
 
 use crate::open_files::ENDLESS;
+use crate::sure_size::SureSize;
 
 /// With more sizes than this, all that lie between them are in doubt too.
 const MOST_LISTED: usize = 16;
@@ -64,7 +65,10 @@ struct File {
     opens: u32,
     /// How many sizes have been sent in answers.
     offers: u64,
-    has_had_pages: bool,
+    /// `None` until its first answer.
+    sure: Option<SureSize>,
+    /// The warden's lapses, from when that last held for a file that it could make endless.
+    lapses: Option<u64>,
 }
 
 /// Of the regular files that the kernel has.
@@ -93,6 +97,7 @@ impl Drop for Coming<'_> {
             file.coming.iter().position(|coming| *coming == size).map(|at| file.coming.swap_remove(at));
             file.sizes.add((size, size));
         });
+        kept.with_sure(ino, |sure| sure.landed(size));
     }
 }
 
@@ -122,15 +127,30 @@ impl KeptSizes {
         let file = files.entry(ino).or_default();
         file.sizes.add((size, size));
         file.offers += 1;
+        file.sure.get_or_insert(SureSize::new(size)).offer(size);
     }
 
-    pub fn note_pages(&self, ino: Ino) {
-        self.change(ino, |file| file.has_had_pages = true);
+    /// `None` if the kernel has had no answer about this file.
+    pub fn with_sure<T>(&self, ino: Ino, with: impl FnOnce(&mut SureSize) -> T) -> Option<T> {
+        self.0.lock().get_mut(&ino)?.sure.as_mut().map(with)
     }
 
-    /// Whether any page has been read since the kernel got the file, even if it has been closed since (`mounted/clearings.rs`).
-    pub fn has_had_pages(&self, ino: Ino) -> bool {
-        self.0.lock().get(&ino).is_some_and(|file| file.has_had_pages)
+    /// The file is being opened for reading, so from now on the warden's `lapses` count. They are `None` during one.
+    pub fn note_reader(&self, ino: Ino, lapses: Option<u64>) {
+        self.0.lock().entry(ino).or_default().lapses.get_or_insert(lapses.unwrap_or(u64::MAX));
+    }
+
+    pub fn may_be_endless(&self, ino: Ino, lapses: Option<u64>) -> bool {
+        self.0.lock().get(&ino).is_some_and(|file| file.lapses.is_some() && file.lapses != lapses)
+    }
+
+    /// [`SureSize::confirm`], for a look that saw no lapse after these.
+    pub fn confirm(&self, ino: Ino, size: u64, changes: u64, lapses: u64) {
+        self.change(ino, |file| {
+            if file.sure.as_mut().is_some_and(|sure| sure.confirm(size, changes)) {
+                file.lapses = file.lapses.and(Some(lapses));
+            }
+        });
     }
 
     pub fn offers(&self, ino: Ino) -> u64 {
@@ -154,6 +174,7 @@ impl KeptSizes {
             file.sizes.add((size, size));
             file.coming.push(size);
         });
+        self.with_sure(ino, |sure| sure.expect(size));
         Coming(self, ino, size)
     }
 
@@ -171,7 +192,8 @@ impl KeptSizes {
     }
 
     /// For the answer to a call that succeeded, and that the kernel takes to have written up to `end`. It has waited likewise.
-    pub fn raise(&self, ino: Ino, end: u64) {
+    pub fn raise(&self, ino: Ino, thread: u32, end: u64) {
+        self.with_sure(ino, |sure| sure.begin_write(thread, end));
         self.change(ino, |file| {
             file.last_end = end;
             file.created.iter_mut().for_each(|(_, size)| *size = end.max(*size));
@@ -197,7 +219,10 @@ impl KeptSizes {
     }
 
     pub fn remove_writer(&self, ino: Ino) {
-        self.change(ino, |file| file.writers = file.writers.saturating_sub(1));
+        self.change(ino, |file| {
+            file.writers = file.writers.saturating_sub(1);
+            file.sure.iter_mut().filter(|_| file.writers == 0).for_each(SureSize::end_write);
+        });
     }
 
     /// Only while no other write or truncation through a handle can be under way: it might have read a size that

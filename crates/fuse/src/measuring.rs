@@ -18,8 +18,13 @@ impl Target {
 
     /// Looks once, and says whether the kernel then has the size that it found. This can wait for a page, once it has.
     pub fn show_size(&self) -> Option<bool> {
+        self.look_at_size().map(|(found, kept)| found == kept)
+    }
+
+    /// The same, and gives both sizes.
+    pub fn look_at_size(&self) -> Option<(u64, u64)> {
         self.with_file(|file| {
-            Some(size(file, AtFlags::STATX_FORCE_SYNC)? == size(file, AtFlags::STATX_DONT_SYNC)?)
+            Some((size(file, AtFlags::STATX_FORCE_SYNC)?, size(file, AtFlags::STATX_DONT_SYNC)?))
         })
     }
 

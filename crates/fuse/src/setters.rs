@@ -228,6 +228,11 @@ impl Setters {
         self.files.lock().get(&ino).is_some_and(|file| file.turns > 0 || file.on_its_way.is_some())
     }
 
+    /// If not, every answer that has been sent is in.
+    pub fn is_on_its_way(&self, ino: Ino) -> bool {
+        self.files.lock().get(&ino).is_some_and(|file| file.on_its_way.is_some())
+    }
+
     /// If so, no other attributes may be sent before [`Self::wait_for`] has returned. They could wipe the mark out.
     pub fn is_marked(&self, ino: Ino) -> bool {
         self.files.lock().get(&ino).and_then(|file| file.on_its_way?.mark).is_some()

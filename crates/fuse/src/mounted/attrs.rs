@@ -10,7 +10,7 @@ use shoal_format::inode::ACCESS_ACL;
 use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, SetTime};
 
 use super::Mounted;
-use super::clearings::Clearing;
+use crate::clearers::Clearing;
 use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;

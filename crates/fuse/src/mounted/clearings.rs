@@ -1,134 +1,177 @@
 //! Keeps a file from growing while the kernel clears its pages beyond a size that it has been given.
 //!
-//! Any answer with attributes can change the kernel's size. Its caller takes that in at once, but clears the pages beyond it
-//! only when it has their locks. What had been appended and read by then would become zeros, and be written back so.
-//! So such an answer is read under the exclusive lock, and until its caller is through, no node makes the file longer.
-//! Reads of pages use the lock meanwhile, so the caller has nothing else to wait for.
+//! Any answer with attributes can change the kernel's size. Its caller takes that in at once, but may be held up for any time
+//! before it clears the pages beyond. What had been appended and read by then would become zeros, and be written back so.
+//!
+//! Nothing says when a program's thread is through. So **only a look of our own changes the kernel's size.** An answer to a program
+//! has the size that the kernel surely has (`sure_size`), or comes after such a look, which makes the kernel disregard it.
+//!
+//! If the file is open for reading, the look's answer is read under the file's lock, and until its thread is through, no node
+//! makes the file longer. Reads of pages use the lock meanwhile, so the thread has nothing else to wait for.
+//! Otherwise the look is *unguarded*, and it is an `open` for reading that waits for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use shoal_env::{Lane, RealHost};
+use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, KeptLock, Node};
+use shoal_node::{Attr, FileType, Result};
 
 use super::Mounted;
+use crate::clearers::Clearing;
+use crate::outside;
+use crate::owners::Asker;
 use crate::reach::Target;
-use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_micros(250);
-/// For a caller that is hidden, or sleeps at something other than a page. That may be the lock of an append that we hold up.
-const BLIND_WAIT: Duration = Duration::from_millis(100);
+/// How long a program waits for our look. Without root that may need a directory's lock which the program holds.
+const LONGEST_LOOK: Duration = Duration::from_millis(100);
+/// The kernel disregards a look that crosses a change.
+const LOOKS: usize = 3;
 
-/// Must be kept until the answer has been sent. Until then its caller sleeps, and would seem to be through.
-pub struct Clearing(Option<(Arc<Mounted>, Target, Call, KeptLock)>);
-
-/// The one that is being answered, if it can be seen.
-type Call = Option<String>;
+/// The unguarded looks, and some that are through.
+pub type Unguarded = Mutex<Vec<(Ino, Weak<()>)>>;
 
 impl Mounted {
     /// Comes last before a lookup's or a look's answer, and gives what that is to be.
     pub async fn before_showing(&self, thread: u32, attr: Attr) -> (Attr, Option<Clearing>) {
-        // The kernel disregards the answer if its size changes from now on, or a truncation is under way.
-        if !self.may_clear(&attr) || self.node.awaits_looks(attr.ino) {
+        if !self.may_clear_now(thread, &attr) {
             return (attr, None);
         }
         let showing = async {
-            // Our own looks can't wait, since a clearing may be waiting for them. Programs could keep appends out for ever.
             if !outside::is_calling(thread) {
-                self.node.outwait_clearings(attr.ino).await;
-            } else if self.node.has_turn(attr.ino) || !self.revoker.open_files.has_readers(attr.ino) {
-                // With a turn there is nothing to save, and a look that is slow may be disregarded.
-                // A closed file may have left the kernel, and then finding out would take a lookup like this one.
-                return self.before_setting(thread, attr).await;
-            }
-            // Without root, finding out could take a lookup like this one.
-            let is_harmless = |kept| kept == attr.size || kept < attr.size && !self.may_be_behind(attr.ino);
-            if outside::can_look() && self.kept_size(attr.ino).await.is_some_and(is_harmless) {
+                self.overtake(thread, attr.ino).await;
                 return (attr, None);
             }
-            self.before_setting(thread, attr).await
+            // With a turn there is nothing to save, and a look that is slow may be disregarded.
+            // Without root, or if the file may have left the kernel, finding out could take a lookup like this one.
+            let may_ask = outside::can_look()
+                && !self.node.has_turn(attr.ino)
+                && self.has_readers(attr.ino)
+                && self.needs_exclusive(&attr);
+            if may_ask && self.kept_size(attr.ino).await == Some(attr.size) {
+                return (attr, None);
+            }
+            self.guard(thread, attr).await
         };
         Box::pin(showing).await
     }
 
-    /// The same, for an answer that the kernel never disregards (`setters`).
+    /// [`Self::get_mode`], and then the same.
+    pub async fn show_attr(&self, asker: Asker, ino: Ino) -> Result<(Attr, Option<Clearing>)> {
+        let attr = outside::unless_given_up(asker.thread, self.get_mode(asker, ino)).await?;
+        if !self.may_clear_now(asker.thread, &attr) {
+            return Ok((attr, None));
+        } else if outside::is_calling(asker.thread) {
+            return Ok(self.before_showing(asker.thread, attr).await);
+        }
+        Box::pin(self.overtake(asker.thread, ino)).await;
+        // If our look brought a newer mode, the kernel goes by that. The first reading would hide it from the node.
+        Ok((Box::pin(self.get_mode(asker, ino)).await?, None))
+    }
+
+    /// Makes the kernel disregard the answer that `thread` is waiting for.
+    async fn overtake(&self, thread: u32, ino: Ino) {
+        // Programs could otherwise keep appends out for ever.
+        self.node.outwait_clearings(ino).await;
+        if !self.look_first(thread, ino).await {
+            self.revoker.drop_attributes(ino);
+        }
+    }
+
+    /// [`Self::before_showing`], for an answer that the kernel never disregards. If the file is closed, its `open` waits for that (`setters`).
     pub(super) async fn before_setting(&self, thread: u32, attr: Attr) -> (Attr, Option<Clearing>) {
-        if self.may_clear(&attr)
-            && let Some(mounted) = self.revoker.mounted.get().and_then(|it| it.upgrade())
-            && let call = Box::pin(self.call_of(thread)).await
-            && let Ok((kept, lock)) = Box::pin(self.node.begin_clearing(attr.ino)).await
-        {
-            let target = Target { ino: attr.ino, entrance: self.revoker.entrance.clone(), thread };
-            // The rights have been vetted already (`modes`).
-            let Attr { mode, uid, gid, .. } = attr;
-            return (Attr { mode, uid, gid, ..kept }, Some(Clearing(Some((mounted, target, call, lock)))));
+        if !self.may_clear(thread, &attr) || !self.has_readers(attr.ino) {
+            return (attr, None);
         }
-        (attr, None)
-    }
-
-    async fn call_of(&self, thread: u32) -> Call {
-        // Ours go on to no other call that waits for a page, and a look that is slow may be disregarded.
-        if outside::is_calling(thread) {
-            return None;
+        let (attr, clearing) = Box::pin(self.guard(thread, attr)).await;
+        if !outside::is_calling(thread) && self.may_clear(thread, &attr) {
+            Box::pin(self.look_first(thread, attr.ino)).await;
         }
-        self.node.env().blocking(move || callers::call_of(thread)).await
+        (attr, clearing)
     }
 
-    /// A write raises the kernel's size as it returns, which may be after that was last measured.
-    /// A file that has been closed counts too, since it can be mapped again before the caller is through.
-    fn may_clear(&self, &Attr { ino, size, .. }: &Attr) -> bool {
-        let may_differ = |(least, most)| most > size || least < size && self.may_be_behind(ino);
-        self.kept_sizes.has_had_pages(ino)
-            && (!self.node.may_give_tail(ino, size) || self.kept_sizes.bounds(ino).is_some_and(may_differ))
+    /// Comes after a handle for reading has been made, and before it is given.
+    pub(super) async fn outwait_unguarded(&self, ino: Ino) {
+        let looks =
+            Vec::from_iter(self.unguarded.lock().iter().filter(|it| it.0 == ino).map(|it| it.1.clone()));
+        while looks.iter().any(|look| look.strong_count() > 0) {
+            self.node.env().sleep(NAP).await;
+        }
     }
 
-    /// An answer that raises the kernel's size clears the pages beyond it too. While pages are in use none does, since the
-    /// kernel is told of a larger size before anything shows it (`node/locks/untold.rs`).
-    fn may_be_behind(&self, ino: Ino) -> bool {
-        !self.revoker.page_readers.has_any(ino)
+    /// The kernel disregards the answer if its size changes from now on, or a truncation is under way.
+    fn may_clear_now(&self, thread: u32, attr: &Attr) -> bool {
+        self.may_clear(thread, attr) && !self.node.awaits_looks(attr.ino)
     }
-}
 
-impl Drop for Clearing {
-    fn drop(&mut self) {
-        let Some((mounted, target, call, lock)) = self.0.take() else { return };
-        let (node, Target { ino, thread, .. }) = (mounted.node.clone(), &target);
-        let (ino, thread, is_ours) = (*ino, *thread, outside::is_calling(*thread));
-        node.env().clone().detach(Lane::Prompt, async move {
-            let waiting = move || {
-                wait_until_through(&node, ino, thread, call, is_ours);
-                drop(lock)
-            };
-            mounted.node.env().blocking(waiting).await;
-            // Otherwise every later answer would take the lock too. Reads of pages measure as well, so these mustn't pile up.
-            if !is_ours
-                && !outside::can_look()
-                && mounted.revoker.page_readers.has_any(ino)
-                && let Some(_alone) = mounted.measuring_after_clearing.try_lock()
-            {
-                mounted.measure_size(target, 0).await;
-            }
+    fn may_clear(&self, thread: u32, attr: &Attr) -> bool {
+        attr.file_type == FileType::Regular
+            && (!self.is_sure(thread, attr) || self.kept_sizes.may_be_endless(attr.ino, self.warden.lapses()))
+    }
+
+    fn is_sure(&self, thread: u32, attr: &Attr) -> bool {
+        let is_sure = self.kept_sizes.with_sure(attr.ino, |sure| {
+            sure.note_caller(thread);
+            sure.is(attr.size)
         });
+        is_sure != Some(false)
     }
-}
 
-/// It blocks, for a lease at most. It gives up for a truncation here that waits for other nodes' looks: those need the lock,
-/// and the page that `thread` waits for may need that truncation.
-fn wait_until_through(node: &Node, ino: Ino, thread: u32, call: Call, is_ours: bool) {
-    let (until, mut last_at_work) = (RealHost::now() + node.lease().1, RealHost::now());
-    let is_of_use = || RealHost::now() < until && !node.awaits_looks(ino);
-    while is_of_use() && RealHost::now() - last_at_work < BLIND_WAIT {
-        // A program's next call may wait for a page too, whose read waits for a call that we hold up. Or it may never sleep again.
-        if callers::is_idle(thread)
-            || call.as_ref().is_some_and(|call| callers::has_left(thread, call))
-            || thread != 0 && !is_ours && callers::wait_until_it_has_run(thread, is_of_use)
+    /// After an outage every node looks at all its open files. They mustn't queue for the exclusive locks of those that they share.
+    /// Otherwise a read of pages may need that lock, if only to lower the size.
+    fn needs_exclusive(&self, attr: &Attr) -> bool {
+        !self.is_sure(0, attr) || self.node.is_writable(attr.ino)
+    }
+
+    fn has_readers(&self, ino: Ino) -> bool {
+        self.revoker.open_files.has_readers(ino)
+    }
+
+    /// True once the kernel has taken in something that is newer than the request of `thread`.
+    async fn look_first(&self, thread: u32, ino: Ino) -> bool {
+        let (env, lapses) = (self.node.env(), self.warden.lapses());
+        let target = Target { ino, entrance: self.revoker.entrance.clone(), thread };
+        for _ in 0..LOOKS {
+            let changes = self.kept_sizes.with_sure(ino, |sure| sure.changes());
+            let (target, setters) = (target.clone(), self.revoker.setters.clone());
+            let look = move || {
+                // A setter's answer could otherwise be taken in afterwards.
+                if setters.is_on_its_way(ino) {
+                    setters.wait_for(ino);
+                }
+                target.look_at_size()
+            };
+            let looking = env.timeout(LONGEST_LOOK, env.blocking(look));
+            let Ok(Some((found, kept))) = looking.await else { break };
+            if found == kept {
+                if let (Some(changes), Some(lapses)) = (changes, lapses) {
+                    self.kept_sizes.confirm(ino, kept, changes, lapses);
+                }
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn guard(&self, thread: u32, attr: Attr) -> (Attr, Option<Clearing>) {
+        let ino = attr.ino;
+        let clearing = |kept| Some(self.clearers.begin(&self.node, ino, thread, kept));
         {
-            return;
+            // Under the mutex, so that an `open` finds this look if this look doesn't find its handle.
+            let mut unguarded = self.unguarded.lock();
+            if !self.has_readers(attr.ino) {
+                let place = Arc::new(());
+                unguarded.retain(|(_, look)| look.strong_count() > 0);
+                unguarded.push((ino, Arc::downgrade(&place)));
+                return (attr, clearing(Box::new(place)));
+            }
         }
-        if callers::is_runnable(thread) || callers::is_at_page(thread) {
-            last_at_work = RealHost::now();
-        }
-        std::thread::sleep(NAP);
+        let Ok((kept, lock)) = self.node.begin_clearing(ino, self.needs_exclusive(&attr)).await else {
+            return (attr, None);
+        };
+        // The rights have been vetted already (`modes`).
+        let Attr { mode, uid, gid, .. } = attr;
+        (Attr { mode, uid, gid, ..kept }, clearing(Box::new(lock)))
     }
 }

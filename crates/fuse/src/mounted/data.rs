@@ -46,7 +46,6 @@ impl Mounted {
             return Ok(parts);
         }
         self.revoker.page_readers.note(ino, asker.thread);
-        self.kept_sizes.note_pages(ino);
         if self.node.is_writable(ino) {
             self.held.fillers.note(ino, asker.thread);
         }
@@ -146,7 +145,7 @@ impl Mounted {
         }
         self.commit_if_due().await?;
         self.outlast_lapse(asker, ino, lapses).await;
-        self.kept_sizes.raise(ino, end);
+        self.kept_sizes.raise(ino, asker.thread, end);
         // Threads that we can't see are all 0.
         if asker.thread != 0 && self.revoker.open_files.has_readers(ino) {
             self.node.note_writer(ino, asker.thread);
@@ -212,7 +211,7 @@ impl Mounted {
         // After this error the kernel makes the same copy itself.
         let resizer = Box::pin(self.keep_size_or(Error::Unsupported, asker, to.0, to.1 + copied)).await?;
         if copied > 0 {
-            self.kept_sizes.raise(to.0, to.1 + copied);
+            self.kept_sizes.raise(to.0, asker.thread, to.1 + copied);
         }
         Ok((copied, copying, resizer))
     }
@@ -252,7 +251,7 @@ impl Mounted {
             true => Box::pin(self.keep_size_or(Error::Interrupted, asker, ino, offset + len)).await?,
             false => None,
         };
-        self.kept_sizes.raise(ino, offset + len);
+        self.kept_sizes.raise(ino, asker.thread, offset + len);
         Ok(resizer)
     }
 }

@@ -102,7 +102,7 @@ impl Mounted {
         self.measure_size(target, tries).await;
     }
 
-    pub(super) async fn measure_size(&self, target: Target, tries: u32) {
+    async fn measure_size(&self, target: Target, tries: u32) {
         let (env, ino) = (self.node.env(), target.ino);
         let _alone = self.measuring.lock().await;
         let kept = async {

@@ -19,11 +19,13 @@ use parking_lot::Mutex;
 use shoal_format::Ino;
 use shoal_node::{Actor, Node};
 
+use self::clearings::Unguarded;
 use self::opens::OpenDir;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::anchors::Anchors;
 use crate::bell::Bell;
 use crate::budget::Budgets;
+use crate::clearers::Clearers;
 use crate::control::Seats;
 use crate::copiers::Copiers;
 use crate::held::Held;
@@ -79,7 +81,8 @@ pub struct Mounted {
     /// Whoever has this is watching for the next lease.
     watching_lease: futures::lock::Mutex<()>,
     measuring: futures::lock::Mutex<()>,
-    measuring_after_clearing: futures::lock::Mutex<()>,
+    clearers: Arc<Clearers>,
+    unguarded: Unguarded,
 }
 
 impl Mounted {
@@ -123,7 +126,8 @@ impl Mounted {
             resizers: Arc::default(),
             watching_lease: Default::default(),
             measuring,
-            measuring_after_clearing: Default::default(),
+            clearers: Arc::default(),
+            unguarded: Unguarded::default(),
         }
     }
 

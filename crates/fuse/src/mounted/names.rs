@@ -210,7 +210,8 @@ impl Mounted {
     pub async fn unlink(&self, asker: Asker, dir: Ino, name: &[u8]) -> Result<Unanswered> {
         let _under_way = (self.moves.begin_change(self.node.env().now()), self.locked(dir));
         let seen = self.seen(asker, (dir, name), false);
-        seen.checked().inspect(|ino| self.resizers.lock_was_taken(*ino));
+        // If in doubt, the kernel has locked one of them. To leave that one's turn would stall it for a lease.
+        seen.others().for_each(|ino| self.resizers.lock_was_taken(ino));
         let actor = self.actor(asker, seen.checked().into_iter().chain([dir]));
         let unlinking =
             self.unlinkers.remove(asker.thread, seen.others(), self.node.unlink_as(&actor, dir, name));
@@ -242,11 +243,7 @@ impl Mounted {
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
-        source
-            .checked()
-            .into_iter()
-            .chain(target.checked())
-            .for_each(|ino| self.resizers.lock_was_taken(ino));
+        source.others().chain(target.others()).for_each(|ino| self.resizers.lock_was_taken(ino));
         let told = |dir, seen: &Seen| self.kept_modes.told(seen.checked().into_iter().chain([dir]));
         let at_old = asker.actor(told(dir, &source));
         let at_new = Actor { told: told(new_dir, &target), ..at_old.clone() };

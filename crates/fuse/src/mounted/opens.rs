@@ -80,6 +80,7 @@ impl Mounted {
             self.node.add_writable(ino);
         }
         if reads {
+            self.kept_sizes.note_reader(ino, self.warden.lapses());
             self.revoker.setters.add_reader(ino);
         }
         self.shares.add(uid, reads.then_some(ino), handle.0);
@@ -104,6 +105,10 @@ impl Mounted {
         self.check_room(account, Some(ino), flags)?;
         let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
+        // Its pages will need the exclusive lock, and a clearing that has only the shared one may be waiting for them.
+        if flags & libc::O_ACCMODE == libc::O_RDWR && !self.node.is_writable(ino) {
+            self.node.outwait_clearings(ino).await;
+        }
         self.before_opening(ino, flags).await;
         // A read of pages may be waiting for the bell, and that for this `open`, which would wait for those pages.
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
@@ -112,6 +117,9 @@ impl Mounted {
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
             self.copiers.wait_for(self.node.env(), ino).await;
+        }
+        if has(handle, READS) && !is_ours {
+            self.outwait_unguarded(ino).await;
         }
         self.node.follow(ino).await;
         if has(handle, APPENDS) {

@@ -1,6 +1,7 @@
 //! The answers that the kernel takes in whatever it has heard meanwhile (`setters`).
 
 use fuser::{Errno, FileAttr, ReplyAttr, ReplyCreate, ReplyEntry};
+use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Result};
 
@@ -56,6 +57,9 @@ impl Mounted {
         let attr = kept_attr.unwrap_or(attr);
         let send = |reply, attr: &Attr, shown| {
             self.kept_sizes.set(attr.ino, attr.size);
+            if is_resized {
+                self.kept_sizes.with_sure(attr.ino, |sure| sure.truncate(attr.size));
+            }
             self.kept_modes.set(attr);
             // Its caller has the lock until it has taken this in.
             self.kept_modes.see_lock(attr.ino);
@@ -102,6 +106,7 @@ impl Mounted {
         self.before_opening(attr.ino, flags).await;
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, setter.thread, attr.ino, flags));
         self.revoker.open_files.note_appender(ino, setter.thread);
+        self.outwait_unguarded(ino).await;
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {
@@ -125,6 +130,7 @@ impl Mounted {
         (mut reply, shape): (R, Shape),
         send: impl Fn(R, &Attr, FileAttr),
     ) -> Result<(), (R, Errno)> {
+        let (mut has_started_over, mut kept) = (false, None);
         loop {
             let mut clearing = None;
             // A resizer keeps the file as it is anyway.
@@ -135,23 +141,32 @@ impl Mounted {
             let Some(unsent) = turn.answer(|| self.warden.lapses(), (shape, &attr), reply, sending) else {
                 return Ok(());
             };
-            drop(clearing);
-            match Box::pin(self.start_over(&mut turn, &attr, is_resized)).await {
-                Ok(found) => (reply, attr) = (unsent, found),
+            drop((clearing, kept));
+            match Box::pin(self.start_over(&mut turn, &attr, is_resized, has_started_over)).await {
+                Ok((found, lock)) => (reply, attr, kept, has_started_over) = (unsent, found, lock, true),
                 Err(error) => return Err((unsent, convert::errno(&error))),
             }
         }
     }
 
-    async fn start_over(&self, turn: &mut Turn, attr: &Attr, is_resized: bool) -> Result<Attr> {
+    /// While we wait for the file's lock, each append elsewhere spoils the `turn` anew. So if once wasn't enough, the lock comes first.
+    async fn start_over(
+        &self,
+        turn: &mut Turn,
+        attr: &Attr,
+        is_resized: bool,
+        locks_first: bool,
+    ) -> Result<(Attr, Option<shoal_node::Turn>)> {
         if turn.is_behind() {
             self.wait_for_setter(attr.ino).await;
         }
         if self.warden.lapses().is_none() {
             self.node.env().sleep(self.node.settings().heartbeat / 16).await;
         }
+        let taking = OptionFuture::from(locks_first.then(|| self.node.take_turn(attr.ino)));
+        let lock = if is_resized { self.node.while_truncating(attr.ino, taking).await } else { taking.await };
         turn.renew(self.warden.lapses());
-        self.read_again(attr, is_resized).await
+        Ok((self.read_again(attr, is_resized).await?, lock.and_then(Result::ok).map(|(_, lock)| lock)))
     }
 
     async fn read_again(&self, attr: &Attr, is_resized: bool) -> Result<Attr> {

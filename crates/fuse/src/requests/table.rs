@@ -127,10 +127,7 @@ impl Filesystem for Requests {
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await
                 .map(|(attr, seek, clearing)| ((attr, clearing), Some(seek))),
-            None => {
-                let attr = unless_given_up(asker.thread, fs.get_mode(asker, ino(file))).await?;
-                Ok((fs.before_showing(asker.thread, attr).await, None))
-            }
+            None => Ok((fs.show_attr(asker, ino(file)).await?, None)),
         }, |((attr, _clearing), _seek)| fs.attr(reply, &attr));
     }
 

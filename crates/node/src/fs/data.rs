@@ -230,12 +230,15 @@ impl Node {
 
     /// Gives a file's attributes, for an answer that may lower the kernel's size. Until the result is dropped no other node
     /// can change it, nothing here but a truncation can make it longer, and reads of its pages wait for no lock.
-    pub async fn begin_clearing(&self, ino: Ino) -> Result<(Attr, KeptLock)> {
+    /// Unless it `is_exclusive`, that holds only for those that can do with a shared lock.
+    pub async fn begin_clearing(&self, ino: Ino, is_exclusive: bool) -> Result<(Attr, KeptLock)> {
         let taking = self.core.transact(Effect::Reads, |txn| {
             // Another turn may be waiting for a read of pages, and that for this answer. So it mustn't stay in a queue.
             txn.passes_queue = true;
             txn.join_turn(ino);
-            let attr = File::load(txn, ino, Intent::Write)?.attr(txn);
+            let is_exclusive = is_exclusive || txn.state.promises.needs_exclusive(ino);
+            let attr =
+                File::load(txn, ino, if is_exclusive { Intent::Write } else { Intent::Read })?.attr(txn);
             txn.show_size(ino)?;
             txn.state.signals.progress.raise();
             let uses = [PageUse::Clearing, PageUse::Turn].map(|how| txn.state.use_pages(ino, how));

@@ -116,10 +116,12 @@ impl Txn<'_> {
     /// Makes sure that we hold `keys`, which lie within one inode's, and says how.
     pub fn lock(&mut self, keys: KeyRange, intent: Intent) -> Step<Mode> {
         let held = self.state.locks.use_now(&keys, intent, self.op.id, self.now);
-        let passes = |ino: &Ino| {
-            range::covers(&range::body(*ino), &keys) && self.state.locks.is_exclusive(&keys.start)
+        let pass = |ino: Ino| {
+            let mode = self.state.locks.at(&keys.start)?.mode;
+            let may = mode == Mode::Exclusive || intent.is_met_by(mode) && self.state.has_turn_to_read(ino);
+            (may && range::covers(&range::body(ino), &keys)).then_some(mode)
         };
-        match held.or_else(|| self.passes_recall.filter(passes).map(|_| Mode::Exclusive)) {
+        match held.or_else(|| self.passes_recall.and_then(pass)) {
             Some(mode) => {
                 self.used.push((keys, intent));
                 Ok(mode)

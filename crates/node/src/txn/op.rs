@@ -261,7 +261,9 @@ impl<'a> Op<'a> {
             (Wait::Grant(answer), Some(ino)) if !state.promises.may_be_dirty(ino) => {
                 Wait::GrantOrPages(answer, ino)
             }
-            (Wait::Grant(answer), None) if let Some(ino) = filled.filter(|ino| !state.has_turn(*ino)) => {
+            (Wait::Grant(answer), None)
+                if let Some(ino) = filled.filter(|ino| !state.has_turn_to_read(*ino)) =>
+            {
                 Wait::GrantOrTurn(answer, ino)
             }
             (wait, _) => wait,
@@ -309,7 +311,9 @@ impl<'a> Op<'a> {
             Wait::GrantOrPages(answer, ino) => {
                 self.granted_or(answer, |state| state.promises.may_be_dirty(ino)).await
             }
-            Wait::GrantOrTurn(answer, ino) => self.granted_or(answer, |state| state.has_turn(ino)).await,
+            Wait::GrantOrTurn(answer, ino) => {
+                self.granted_or(answer, |state| state.has_turn_to_read(ino)).await
+            }
             Wait::Fill(fill) => {
                 // A fill from cached pages doesn't wait, and a range of thousands of locks may take one for
                 // each. The thread that makes them also renews the lease.

@@ -183,6 +183,12 @@ impl State {
         self.promises.pages.has(ino, &PageUse::Turn) && self.locks.is_exclusive(&Key::inode(ino))
     }
 
+    /// The same, for one that only reads. A clearing's turn may have a shared lock.
+    pub fn has_turn_to_read(&self, ino: Ino) -> bool {
+        self.has_turn(ino)
+            || self.promises.pages.has(ino, &PageUse::Clearing) && self.locks.at(&Key::inode(ino)).is_some()
+    }
+
     /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
     /// has had to wait for that, it is owed a turn.
     pub fn promise_pages(&mut self, ino: Ino, bytes: &Range<u64>, has_waited: bool) -> Option<BusyPages> {
