@@ -210,6 +210,13 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, can't be emptied (open)
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
+- [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes can become zeros as a file is mapped for the first time (open)
+- [L130](bug-L130-mount-outlives-a-restore.md): a mount that outlived a restore wrote to the restored added disk
+- [L131](bug-L131-abandoned-disk-and-another-server.md): the disk from before a restore was served by a server that had missed the restore
+- [L132](bug-L132-old-disk-after-a-rehearsed-move.md): after a move to where a copy had been tried out, old disks were served
+- [L133](bug-L133-store-writes-by-path.md): a running store wrote its state into the backup that had taken its path
+- [L138](bug-L138-ceph-copy-takes-added-image.md): on Ceph a copy passed for another name of its original, and ruined it
+- [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -278,6 +285,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
 - [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
+- [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
+- [W135](bug-W135-check-after-an-added-disk-moved.md): `check --dir` went to an added disk's former address
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung
@@ -334,15 +343,18 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
 - [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout` (partly open)
 - [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced (partly open)
-- [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever (partly open)
+- [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever
 - [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
 - [H55](bug-H55-setting-that-is-gone.md): a cluster's directory that named `kernel_cache_time` couldn't be used
 - [H56](bug-H56-down-of-an-earlier-build.md): `shoal down` reports a loss when it stops the nodes of an earlier build
 - [H57](bug-H57-far-from-added-disks.md): after the fix of H50, a server far from its added disks never started
 - [H58](bug-H58-copied-directory-with-other-keys.md): after the fix of H38, `shoal up` refused a copy of a directory that had other keys
-- [H59](bug-H59-leader-on-a-slow-network.md): after the fix of H54, sound servers on a very slow network depose each other (open)
+- [H59](bug-H59-leader-on-a-slow-network.md): after the fix of H54, sound servers on a very slow network deposed each other
 - [H90](bug-H90-stat-beside-a-clearing.md): after the fix of L40, a `stat` could stall a mapped file on every node
 - [H91](bug-H91-truncation-beside-tagging.md): tagging, linking or renaming a file beside its truncation stalled it on every node
+- [H130](bug-H130-add-disk-again.md): after an interrupted `add-disk`, the disk was refused for its own label
+- [H136](bug-H136-long-trim-step.md): with a large `trim_step_spans` and a small journal, `rm` ended the mount
+- [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -27,3 +27,4 @@ In `e2e/old_disks.rs`, `a_copy_that_format_8_served_still_goes_its_own_way` and 
 After an upgrade from format 8, whichever of a copy and its original has had both more starts and more flushes must be started first. Until then the other looks just like a disk that was left behind.
 
 **Still open.** If that copy has been deleted, the original needs `--accept-rollback`, as an independent tester found. Format 8's notes can't tell the two cases apart, and a wrong guess would serve an old disk. The trial `copy-of-format-8-that-is-further-on` is expected to fail.
+A second look found nothing more to go by: such a note has one start of the copy's store, and not those before it.

@@ -6,9 +6,11 @@
 
 **Fix.** The journal counts those turns. A successor that has heard no node at all steps aside too, until each server that it knows of has led. A server that has lately had its turn leaves a vacant lead to the others for `leader_timeout`.
 
-**Test.** `nodes_that_reach_only_one_server_of_three_come_to_be_led_by_it` in `sim/failover.rs`.
+An independent tester found that the hang remained if the nodes' server was cut off from the other two, since a leader knows only of the servers that are helping it.
+So such a successor now steps aside unless it has had its own turn in this round. The others go first, so the lead comes back to it only if there is nobody else.
 
-**Cost.** When every node is dead, a volume with three servers changes its leader once more before it fences them. The flag in the checkpoint is now a count. By reading, the last server keeps the lead even if a cut moves to it afterwards, and a leader with no members never steps aside.
+**Tests.** `nodes_that_reach_only_one_server_of_three_come_to_be_led_by_it` and the test after it in `sim/failover.rs`, and the trial `nodes-and-one-server-cut-off`.
 
-**Still open.** The trial `first-node-cut-off-from-the-leader` shows the latter, and is expected to fail. No fix was tried.
-An independent tester found that the hang also remains if the nodes' server is cut off from the other two: a leader counts only the servers that are helping it. The count would have to come through the store. The trial `nodes-and-one-server-cut-off` is expected to fail.
+**Cost.** When every node is dead, each server steps aside once before they are fenced. The flag in the checkpoint is now a count. By reading, once the lead has come round it stays, even if a cut moves to it afterwards.
+
+**Still open.** A leader with no members never steps aside. The trial `first-node-cut-off-from-the-leader` is expected to fail. The node would have to tell it through the store; that wasn't tried.

@@ -6,8 +6,8 @@
 
 **Fix.** A link for data is *clogged* once two connections in a row have fallen silent over the same request, or one has and the next handshake times out while the store answers other links (`disk/nbd/link.rs`). The first version lacked the latter, and failed the trial: TLS sends long packets too. Such a node renews no lease until that ends, and so is fenced. A disk that is only slow answers pings, and clogs nothing.
 
-**Test.** The trial `node-loses-long-packets`.
+Ceph's client has no such sign. There the node sends a request of 64 KiB that changes nothing, and reads as much, before it renews its lease. A slow OSD elsewhere holds neither up.
 
-**Cost.** It takes about 20 s to notice. A network so slow that one request takes over 8 s counts as clogged until that request is through. Ceph's client has no such sign.
+**Tests.** The trials `node-loses-long-packets` and `ceph-node-loses-long-packets`.
 
-**Still open** on Ceph. The trial `ceph-node-loses-long-packets` is expected to fail. No fix was tried.
+**Cost.** It takes about 20 s to notice. At first a slow network counted as clogged too ([H59](bug-H59-leader-on-a-slow-network.md)). On Ceph only the ways to the two OSDs that answer those requests are tried.

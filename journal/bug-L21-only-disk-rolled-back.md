@@ -19,8 +19,11 @@ A copy that the same machines serve while the original is stopped is taken for t
 
 An independent check restarted the old store 60 times, which didn't get it past the note, and cut the power under syncs, which led to no false refusal. It broke the fix in two ways, both mended: [the disk from before a restore](bug-L30-disk-of-an-abandoned-past.md), and [a new address under `shoal up`](bug-L32-up-at-a-new-address.md).
 
-**Still open, and no fix is possible:** the store and all servers are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
+Mounts keep notes too (`cluster/seen/mounts.rs`), for when the store and all servers are on new machines. A mount refuses a disk that has less, before it joins. The trial is `only-disk-and-a-known-mount`.
+It costs each of root's mounts two more connections to the first store, and a small local write each second while the volume changes. A user's mount keeps none unless it is given `--state-dir`, since a home directory may be on a mount.
+Such a machine refuses an older copy while the original's store is stopped, and a second older copy at the address of the first, until it is accepted.
+
+**Still open, and no fix is possible:** the store, all servers and all mounts are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
 The disk and the machines are the same in both, byte for byte, and in the second the volume must be served. To ask the operator in both would be a warning, and no more.
-Mounts that are running are witnesses already. A note on their machines too was not tried: it would be read only after the volume is being served, and the same argument holds once those machines are new.
 
 A later independent check found three ways to have [a sound copy or its original refused](bug-H38-sound-copies-refused.md), and that [a purge could remove a disk](bug-L34-purge-removes-a-disk.md).

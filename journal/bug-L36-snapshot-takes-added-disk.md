@@ -5,10 +5,12 @@
 **Cause.** `shoal up` knew a copy by that number alone.
 
 **Fix.** `cluster.toml` records the directory's path too. A cluster for which either differs draws new addresses, and so must be told its added disks.
+That left a snapshot at the very same path. So it also records the inode and time of birth of `D/lock`, and what holds it (`cluster/identity.rs`): the device's lasting name, or the id of a file system that has no device.
+The device's number alone would miss a snapshot that is attached in its original's place, and can change at a boot. It is used only where there is no name.
+What an earlier build recorded proves nothing, so such a cluster moves once.
 
-**Test.** The trial `snapshot-takes-added-disk`.
+**Tests.** The trials `snapshot-takes-added-disk`, `snapshot-at-the-same-path`, `snapshot-of-a-device` and `snapshot-of-an-earlier-build`. They use tmpfs and loop devices; the names of other devices, Btrfs and ZFS weren't tried.
 
-**Cost.** A cluster whose directory is renamed while it is stopped gets new addresses, and its added disks must be named once. One that format 8 last started has no path recorded until its next `shoal up`. A snapshot at the very same path is taken for the original.
+**Cost.** A cluster gets new addresses, and its added disks must be named once: if its directory is renamed while it is stopped, at its first start by this build, and if a device with no name gets another number.
 
-**Still open.** Such a snapshot writes to the original's added disk, and the original is then refused. The trial `snapshot-at-the-same-path` is expected to fail.
-A snapshot of a block device, mounted at the same path, differs in nothing that `up` can see, so no whole fix is possible. Recording the file system's id might catch other kinds; that wasn't tried.
+**Still open, and no fix is possible:** a snapshot that has its original's device name too, as that of a whole machine has. It is the same to the last byte that `up` can read. The trial `snapshot-under-the-same-name` is expected to fail.

@@ -8,6 +8,13 @@
 
 **Test.** The trial `old-disk-of-a-copy`.
 
-**Cost.** A store remembers 256 starts. A copy that is older than that, and moves, is held to its original's notes instead. The disk that the original left behind still goes its own way, since nothing says that it was meant to end.
+**Cost.** A store remembers 256 starts. A copy that is older than that, and moves, is held to its original's notes instead.
 
-**Still open.** That disk is served without what was synced after the move. The trial `disk-left-behind-while-served` is expected to fail. The very same steps try a backup out, after which the original must be served, so no fix is possible without the operator's word.
+**The disk that was left behind** still went its own way, and was served without what was synced after the move. That was thought to be just like trying a copy out. But in a move the original's own servers go to the new disk.
+So a server records its address with each place. A disk has *moved*, though its former store runs, if all of this holds: that very server has served the original, the disk has all that the original has, and nobody leads the original for three seconds.
+The trial `disk-left-behind-while-served` shows that, and `standby-tries-a-copy` that a copy is still one otherwise. `old-disk-of-a-copy` and `old-disk-after-a-move-back` now change the server's port, so that they still begin a line.
+
+That costs three seconds at such a start. If an up-to-date copy is tried out by the stopped original's server at its usual address, the original needs `--accept-rollback`, as it does if its store is stopped.
+
+**Still open.** If the servers change their addresses too, or the original is led meanwhile, the steps are those of rehearsing a repair (`copy-takes-added-disk`), after which the original must be served.
+No fix is possible without the operator's word. The trial `disk-left-behind-by-new-servers` is expected to fail.

@@ -47,6 +47,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 - **Format 8 to 9, protocol 10 to 11.** The records `Away` and `StillAway` and the message `Returned` replace the lists of open files (L28).
   An inode's mode has one more bit, for a file that was executable (W19).
 - **The stores' protocol, 2 to 3,** and their state have the journal's end, which also goes with each `News` (L19). A store has a `--state-dir`, and `D/stores-seen` is new (L21).
+- **The stores' protocol, 3 to 4:** a store tells of a long write while it arrives (H59). A mount has a `--state-dir`, with two more connections and a local write each second (L21). `cluster.toml` has one more field, which an earlier build refuses (L36).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **An attribute or a link's target of more than 2 KiB is in pieces** (L60, format 9): up to 32 items, and one more round trip to read it. **`ENOSPC` can come ten seconds later** just after deletions, and middle levels and the index are then rewritten sooner (H60, protocol 11).
@@ -64,7 +65,7 @@ What waits longer:
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
 - A stopped node whose warden is killed keeps its locks for up to `absence_timeout`. That holds through a failover too, and for a killed node until its sentinel's warden is done. So does a killed node while a caller outside its PID namespace starves. A warden has one more message (W23).
 - Before a new leader fences a node that didn't come back, every other node takes in the sizes of the files that it follows (W23).
-- When every node is dead, each server leads once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
+- When every node is dead, each server steps aside once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
 - While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. Where user namespaces are forbidden, a user's mount stays busy for a moment after the last `munmap`. Such a node has one more thread, and ends up to 20 ms later after `umount` (L9).
@@ -77,6 +78,7 @@ What is now refused:
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`, and so does an original whose copy was served by the same machines while it was stopped. After the first store moves, added disks must be named once. A copy that changes its address on its original's machine can need `--accept-rollback` (L43), as can one whose disk has been served in its original's place (L44).
 - **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes back and drops such a file's pages (W141).
+- `shoal up` draws new addresses at its first start by this build, so added disks must be named once (L36). They must be named to check a copy (W134). An original needs `--accept-rollback` after its own idle server has served an up-to-date copy (L38), or its stopped store's machine an accepted backup (L131).
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.

@@ -1,6 +1,7 @@
 //! `add-disk` and `evict`: changes to a running cluster. Each returns when its change is durable, and is
 //! safe to run again.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::ToSocketAddrs;
 use std::time::Duration;
 
@@ -43,7 +44,10 @@ impl AddDisk {
                 "other machines couldn't reach {address}; give the store's address on the network"
             );
             shoal_disk::device(&env, &address).open(Access::Observer).await?;
-            let order = Order::AddDisk { address: address.clone(), serial: env.random() };
+            // The same each time, to finish what an interrupted command began. A copy's first store has another address.
+            let first = (devices[0].open(Access::Observer).await?.progress().disk, devices[0].name());
+            let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((first, &address));
+            let order = Order::AddDisk { address: address.clone(), serial };
             shoal_node::order(&env, &devices, order, PATIENCE).await?;
             let total = ByteSize(shoal_cluster::status(&env, &devices, &config.settings).await?.total_bytes);
             drop(adding);

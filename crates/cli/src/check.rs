@@ -18,8 +18,8 @@ use crate::{Exit, print, print_json};
     after_help = "Exits with 0 if the volume is clean, 1 if it is damaged, and 2 if it can't be checked."
 )]
 pub struct Check {
-    /// A stopped cluster's directory, as given to `up`; the stores of added disks must be running. Or else name running stores that no server leads
-    #[arg(long, conflicts_with_all = Reach::FLAGS)]
+    /// A stopped cluster's directory, as given to `up`; the stores of added disks must be running, and --store names any that have moved. Or else name running stores that no server leads
+    #[arg(long, conflicts_with_all = &Reach::FLAGS[1..])]
     dir: Option<PathBuf>,
     /// Where this machine's server keeps its notes, which give an old disk away [default: as for `shoal server`]
     #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
@@ -34,7 +34,7 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let state_dir = self.state_dir.clone().or_else(|| default_state_dir("server")).unwrap_or_default();
         let report = Bar::checking(|progress| match &self.dir {
-            Some(dir) => shoal_cluster::check_with(dir, progress),
+            Some(dir) => shoal_cluster::check_with_added(dir, &self.reach.stores, progress),
             None => self.reach.config().and_then(|config| config.check(&state_dir, progress)),
         });
         let report = report.map_err(|error| Exit::with(Exit::USAGE, error))?;

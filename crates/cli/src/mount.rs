@@ -14,7 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
-use shoal_env::Threads;
+use shoal_cluster::seen;
+use shoal_env::{Lane, Threads};
 use shoal_fuse::{Options, Restrictions};
 use shoal_node::Node;
 
@@ -58,6 +59,10 @@ pub struct Mount {
     /// Run no programs
     #[arg(long)]
     noexec: bool,
+    /// Where it notes how far the volume has come, to refuse it if it is rolled back. Keep it on a local disk
+    /// [default: /var/lib/shoal-mount for root; none for a user, or with /dev/null]
+    #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
+    state_dir: Option<PathBuf>,
     #[command(flatten)]
     daemon: daemon::Flags,
     #[command(flatten)]
@@ -114,8 +119,16 @@ impl Mount {
         let mut daemon = Daemon::start("mount", &self.daemon)?;
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
-            let join = async || Ok(Node::join(&env, devices.clone(), &name, config.settings.clone()).await?);
-            let Some(node) = daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
+            let state_dir = seen::mounts::state_dir(self.state_dir);
+            let join = async || {
+                let seen = match &state_dir {
+                    Some(dir) => seen::mounts::recall(&env, dir, &devices).await?,
+                    None => None,
+                };
+                Ok((Node::join(&env, devices.clone(), &name, config.settings.clone()).await?, seen))
+            };
+            let Some((node, seen)) =
+                daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
             else {
                 return Ok(());
             };
@@ -126,6 +139,7 @@ impl Mount {
                     bail!("can't mount on {at}: {error}");
                 }
             };
+            let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen::mounts::keep_up(seen)));
             let metered = node.clone();
             let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));
             tracing::info!("{name} is mounted at {at}");
@@ -146,6 +160,9 @@ impl Mount {
             };
             // An abort takes the stores that the kernel hasn't written back.
             daemon.set_saved(!(node.has_unsaved() || node.has_writable_pages(None) && mount.is_aborted()));
+            if let Some(seen) = seen {
+                seen::mounts::finish(seen).await;
+            }
             if let Err(error) = left {
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };
                 let code = if error == shoal_node::Error::Evicted { Exit::EVICTED } else { Exit::FAILED };

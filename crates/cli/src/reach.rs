@@ -54,7 +54,7 @@ impl Trust {
 pub struct Reach {
     /// A store's address, or rbd:POOL/IMAGE; name each of the volume's
     #[arg(long = "store", value_name = "HOST:PORT", value_delimiter = ',')]
-    stores: Vec<String>,
+    pub stores: Vec<String>,
     #[command(flatten)]
     trust: Trust,
     /// Change a setting, such as lease=2s

@@ -84,12 +84,13 @@ impl Server {
                 }
             })?;
             let (bound, mut first, stop) = (listener.address(), Some(listener), daemon.stop().shared());
+            let lasting = (!self.listen.ends_with(":0")).then_some(address.as_str());
             let running = reach_stores(&env, self.wait, async || {
                 let listener = match first.take() {
                     Some(listener) => listener,
                     None => listen(&env, &bound).await?,
                 };
-                let recalling = Box::pin(recall(&env, &devices, self.state_dir.clone()));
+                let recalling = Box::pin(recall(&env, &devices, self.state_dir.clone(), lasting));
                 let Either::Left((seen, _)) = select(recalling, stop.clone()).await else { return Ok(()) };
                 let seen = seen?;
                 let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen.keep_up()));
@@ -118,7 +119,12 @@ impl Server {
 }
 
 /// Refuses disks that have less than a server on this machine has seen of them.
-async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) -> Result<Option<Arc<Seen>>> {
+async fn recall(
+    env: &Env,
+    devices: &[Arc<dyn Device>],
+    dir: Option<PathBuf>,
+    address: Option<&str>,
+) -> Result<Option<Arc<Seen>>> {
     let volume = Volume::open(devices, Access::Observer, 0).await?;
     await_added_disks(env, &volume).await?;
     // First, so that nothing is remembered of a disk that the others give away.
@@ -126,7 +132,7 @@ async fn recall(env: &Env, devices: &[Arc<dyn Device>], dir: Option<PathBuf>) ->
     let dir = dir
         .or_else(|| default_state_dir("server"))
         .context("this user has no home directory; give --state-dir")?;
-    seen::servers::recall(env, &dir, &*devices[0], &volume).await
+    seen::servers::recall(env, &dir, address, &*devices[0], &volume).await
 }
 
 /// A leader may meanwhile record that one has moved, so each attempt reads the signposts anew.

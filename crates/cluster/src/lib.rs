@@ -19,6 +19,7 @@ mod bar;
 mod check;
 mod config;
 mod down;
+mod identity;
 mod manifest;
 mod memory;
 mod mounts;
@@ -46,7 +47,7 @@ use shoal_format::status::Status;
 
 pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
-pub use check::{check, check_with};
+pub use check::{check, check_with, check_with_added};
 pub use config::{Config, status};
 use manifest::{Manifest, Name};
 pub use manifest::{Role, Watch};

@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, Written, read_toml};
+use crate::identity;
 
 const FILE: &str = "cluster.toml";
 pub const LOCK: &str = "lock";
@@ -75,7 +76,7 @@ pub struct Manifest {
     /// The addresses of disks that somebody else runs. A cluster has those or stores of its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outside: Vec<String>,
-    /// Added disks that the last start was told of. The next forgets them, since it may be that of a copy.
+    /// Added disks that `up` was last told of. They are forgotten when the site changes, since this may then be a copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<String>,
     pub servers: usize,
@@ -123,30 +124,39 @@ pub struct Site {
     inode: u64,
     /// Likewise, since a snapshot has the same inodes. Format 8 didn't record it.
     path: Option<String>,
+    /// The [`identity`] of its lock, since a snapshot may be at the same path. Earlier builds didn't record it.
+    lock: Option<String>,
 }
 
 impl Site {
     /// False for a copy of the directory that this was chosen for, and for one that has moved. `dir` is canonical.
     pub fn is_of(&self, dir: &Path) -> Result<bool> {
         Ok(self.inode == dir.metadata()?.ino()
-            && self.path.as_ref().is_none_or(|path| *path == dir.to_string_lossy()))
+            && self.path.as_ref().is_none_or(|path| *path == dir.to_string_lossy())
+            && self
+                .lock
+                .as_ref()
+                .is_none_or(|lock| identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock)))
     }
 
-    /// Keeps `old` if it can, since nodes that we didn't start may be waiting there.
+    /// Keeps `old` if it can, since nodes that we didn't start may be waiting there. But what an earlier build
+    /// recorded is as true of a snapshot, and an upgrade may well be rehearsed on one.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
         let (inode, path) = (dir.metadata()?.ino(), Some(dir.to_string_lossy().into_owned()));
+        let lock = Some(identity::of(&dir.join(LOCK))?);
         let draw = || Site {
             host: Ipv4Addr::from_bits(rand::random_range(0x7f01_0001..0x7ffe_ffff)),
             first_port: rand::random_range(11_000..32_000),
             inode,
             path: path.clone(),
+            lock: lock.clone(),
         };
         let is_free = |site: &Site| {
             let mut ports = (site.first_port..).take(2 * MAX_PER_ROLE + 1);
             ports.all(|port| TcpListener::bind((site.host, port)).is_ok())
         };
         let old = match old {
-            Some(old) if old.is_of(dir)? => Some(Site { path: path.clone(), ..old }),
+            Some(old) if old.lock.is_some() && old.is_of(dir)? => Some(old),
             _ => None,
         };
         let found = old.into_iter().chain(std::iter::repeat_with(draw).take(100)).find(is_free);

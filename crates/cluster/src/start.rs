@@ -138,6 +138,8 @@ impl Cluster {
                         at.display()
                     );
                 }
+                // The servers' notes are on this very machine.
+                command.env("SHOAL_STATE_DIR", "/dev/null");
                 command.args(["mount", "--wait", "--name", &name.to_string()]).arg(at);
                 command.args(self.manifest.options.only_fsync_saves.then_some("--only-fsync-saves"))
             }

@@ -180,11 +180,15 @@ impl Cluster {
         }
         old.stop_nodes(plan.nodes)?;
         old.stop(old.manifest.named(Role::Server).skip(plan.servers))?;
-        if running {
-            return Ok((manifest(true, (stores, outside), site), true));
+        if !running {
+            old.manifest.names().try_for_each(|name| old.await_death(name))?;
         }
-        old.manifest.names().try_for_each(|name| old.await_death(name))?;
-        Ok((manifest(true, (stores, outside), Site::choose(dir, Some(site))?), false))
+        let site = if running { site } else { Site::choose(dir, Some(site))? };
+        let mut new = manifest(true, (stores, outside), site);
+        if new.added.is_empty() && new.site == old.manifest.site {
+            new.added = old.manifest.added.clone();
+        }
+        Ok((new, running))
     }
 
     fn launch(&mut self, plan: &Plan) -> Result<()> {

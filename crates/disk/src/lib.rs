@@ -96,6 +96,12 @@ pub trait Disk: Send + Sync {
     /// [`Disk::count_flushes`].
     fn progress(&self) -> Progress;
 
+    /// The same for two ways to one disk, and not for a copy. A store draws it at each start, and an image when it is
+    /// first led or a rollback is accepted.
+    fn history(&self) -> u64 {
+        self.progress().boot_id
+    }
+
     /// For the leader: makes the progress reflect what anybody has flushed. A store counts flushes by itself.
     async fn count_flushes(&self) -> Result<()> {
         Ok(())

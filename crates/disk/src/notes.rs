@@ -80,12 +80,32 @@ pub async fn require(volume: &Volume, claims: impl IntoIterator<Item = (usize, P
     let asked = Vec::from_iter(claims.iter().map(|&(index, progress)| disks[index].has_reached(progress)));
     match claims.iter().zip(try_join_all(asked).await?).find(|(_, has_reached)| !has_reached) {
         None => Ok(()),
-        Some((&(index, _), _)) => Err(Error::Volume(format!(
-            "disk {index} of the volume, at {}, is an old copy or was rolled back: it lacks writes that the volume \
-             depends on; put the latest copy back, or restore all the disks from the same moment",
-            disks[index].name()
-        ))),
+        Some((&(index, _), _)) => Err(old_copy(index, &**disks[index])),
     }
+}
+
+/// For a node that is about to use an added disk, and so may never have seen the true one. Its space is its own only there.
+/// The disk before it, which has this `label`, knows the node, and so fails if it has been restored meanwhile.
+pub(crate) async fn vouch_for_next(before: &dyn Disk, label: &Label, next: &dyn Disk) -> Result<()> {
+    let (index, notes) = (label.index + 1, NOTE_OFFSETS.map(|at| read_note(before, label, at, NOTE_BYTES)));
+    let latest = try_join_all(notes).await?.into_iter().flatten().max_by_key(|note| note.serial);
+    match latest.and_then(|note| note.progress.get(index).copied()) {
+        Some(progress) if !next.has_reached(progress).await? => Err(old_copy(index, next)),
+        _ => Ok(()),
+    }
+}
+
+/// False for a disk that was labelled, and whose space was never given out.
+pub async fn has_any(disk: &dyn Disk, label: &Label) -> Result<bool> {
+    Ok(!read_disk(disk, label).await?.1.is_empty())
+}
+
+fn old_copy(index: usize, disk: &dyn Disk) -> Error {
+    Error::Volume(format!(
+        "disk {index} of the volume, at {}, is an old copy or was rolled back: it lacks writes that the volume \
+         depends on; put the latest copy back, or restore all the disks from the same moment",
+        disk.name()
+    ))
 }
 
 /// The serials in its two places for notes, and all the notes that it has.

@@ -346,7 +346,11 @@ impl Member {
         let (disk, label, (named, access)) = (self.disk.clone(), self.label, origin.clone());
         let open = async move {
             let signpost = read_signpost(&*disk, &label).await?.ok_or(OUTSIDE)?;
-            Ok((named.open(&signpost, access).await?, signpost.label))
+            let next = named.open(&signpost, access).await?;
+            if let Access::Node(_) = access {
+                crate::notes::vouch_for_next(&*disk, &label, &*next).await?;
+            }
+            Ok((next, signpost.label))
         };
         let opening = self.opening.lock().get_or_insert_with(|| open.boxed().shared()).clone();
         let opened = opening.await.inspect_err(|_| *self.opening.lock() = None)?;

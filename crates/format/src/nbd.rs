@@ -44,7 +44,7 @@ pub mod option {
     pub const SET_META_CONTEXT: u32 = 10;
     /// Like `GO` with structured replies. Holds a `Hello`, and its `ACK` a `Result<Welcome, Unwelcome>`.
     /// The low bits are the version of Shoal's additions.
-    pub const HELLO: u32 = 0x5300_0003;
+    pub const HELLO: u32 = 0x5300_0004;
 }
 
 /// The kinds of reply to an option.
@@ -80,6 +80,8 @@ pub mod chunk {
     pub const BLOCK_STATUS: u16 = 5;
     /// An `Answer`.
     pub const ANSWER: u16 = 0x5300;
+    /// Empty, and no answer: more of this request has arrived, and the store waits for the rest.
+    pub const ARRIVING: u16 = 0x5301;
     /// An error (`u32`), and the length (`u16`) of a message that follows.
     pub const ERROR: u16 = 1 << 15 | 1;
 }
@@ -205,7 +207,7 @@ pub fn encode_simple_reply(cookie: u64, error: u32, bytes: &mut Vec<u8>) {
 }
 
 /// A structured reply's header: magic (`u32`), flags (`u16`), then these fields. The store answers
-/// each request with a single one, so the flags always say "done".
+/// each request with a single one, so the flags always say "done". They do in a [`chunk::ARRIVING`] too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Chunk {
     pub kind: u16,

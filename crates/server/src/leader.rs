@@ -261,6 +261,7 @@ impl Leader {
         self,
         listener: &mut dyn Listener,
         witness: Option<Witness>,
+        stepped_aside: Option<Term>,
         stop: impl Future<Output = ()>,
     ) -> Result<Ending> {
         let Self { parts, writer, superblock, rewrite_checkpoint, beating } = self;
@@ -334,8 +335,9 @@ impl Leader {
         let mut troubles = Troubles::new(env, parts.backlog.clone());
         let workers = parts.hiring.workers.clone();
         let servers = move || workers.count();
-        let watching =
-            env.start(locks::LANE, members::watch(members.clone(), servers, move || troubles.look()));
+        let own_turn = stepped_aside.map(|then| parts.term.0.saturating_sub(then.0));
+        let watching = env
+            .start(locks::LANE, members::watch(members.clone(), own_turn, servers, move || troubles.look()));
         let leases = members.roster.lock().leases;
         let welcoming = async {
             leases.raise_bound(journal).await?;

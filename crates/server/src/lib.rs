@@ -55,6 +55,7 @@ use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
 use crate::pace::Holds;
 pub use crate::pace::Work;
+pub use crate::space::home::{has_moved, recorded as recorded_home};
 use crate::status::Reporter;
 
 /// A small cluster stays on one thread, and a large one is spread evenly over all.
@@ -170,7 +171,14 @@ impl Server {
             let ending = match leader {
                 Ok(leader) => {
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
-                    leader.lead(&mut *listener, self.witness.clone(), &mut stop).await
+                    leader
+                        .lead(
+                            &mut *listener,
+                            self.witness.clone(),
+                            stepped_aside.map(|(term, _)| term),
+                            &mut stop,
+                        )
+                        .await
                 }
                 Err(error) => Err(error),
             };

@@ -3,18 +3,20 @@
 //! - A small read of cached data is answered where it was received, and involves no other thread.
 //! - Writes and discards land one at a time, in order, and a flush starts after those before it.
 //!   Everything else goes side by side.
+//! - A ping waits behind a long write, so on a slow network the client is told that the write is getting through.
 //! - What a connection holds is bounded: beyond [`MAX_LOAD`] it isn't listened to.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use shoal_env::{Mark, Stream, Wire};
+use shoal_env::{Instant, Mark, Stream, Wire};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{self, Request, chunk, command, error};
@@ -31,6 +33,8 @@ const MAX_LOAD: usize = 3 * nbd::WINDOW;
 const BATCH: usize = 512 << 10;
 /// Copying more than this would hold up the other connections on the thread.
 const MAX_INLINE_READ: u32 = 256 << 10;
+/// How often a client hears of a request that is still arriving. It bears several seconds of silence.
+const ARRIVING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A whole reply, or why there is none.
 type Outcome = Result<Vec<u8>, Refusal>;
@@ -43,6 +47,8 @@ pub struct Connection {
     wire: Wire,
     /// The request whose payload is arriving.
     arriving: Option<Request>,
+    /// When that request first had to be waited for, or the client was last told of it.
+    awaited_since: Option<Instant>,
     changes: VecDeque<(Request, Bytes)>,
     changing: Option<Work>,
     /// The writes that go with the one that is `changing`, and once that has ended, how it did.
@@ -62,6 +68,7 @@ impl Connection {
             dialect,
             wire: Wire::new(stream),
             arriving,
+            awaited_since: None,
             changes,
             changing,
             along,
@@ -114,9 +121,23 @@ impl Connection {
                 *self.arriving.insert(Request::decode(&header).map_err(io::Error::other)?)
             }
         };
-        let payload = ready!(self.wire.poll_receive(context, request.payload()))?;
-        self.arriving = None;
+        let received = self.wire.received();
+        let Poll::Ready(payload) = self.wire.poll_receive(context, request.payload())? else {
+            if self.wire.received() > received && self.dialect == Dialect::Shoal {
+                self.tell_of_arriving(request);
+            }
+            return Poll::Pending;
+        };
+        (self.arriving, self.awaited_since) = (None, None);
         Poll::Ready(Ok((request, payload)))
+    }
+
+    fn tell_of_arriving(&mut self, request: Request) {
+        let now = self.store.shared.env.now();
+        if now - *self.awaited_since.get_or_insert(now) >= ARRIVING_INTERVAL {
+            self.awaited_since = Some(now);
+            self.wire.queue(self.dialect.reply(request.cookie, chunk::ARRIVING, &[]).into());
+        }
     }
 
     fn poll_done(&mut self, context: &mut Context) -> Poll<(Request, Outcome)> {

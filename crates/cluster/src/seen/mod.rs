@@ -1,8 +1,10 @@
 //! What a machine remembers of a disk, so that a volume that was rolled back while all was stopped is refused.
 //!
 //! A *note* is a small file with the disk's [`Progress`] and the end of the journal. One that isn't whole says nothing.
-//! Its name has the disk's id, which accepting a rollback changes. Both `servers` and `stores` keep them.
+//! Its name has the disk's id, which accepting a rollback changes. `servers`, `stores` and `mounts` all keep them.
 
+mod images;
+pub mod mounts;
 pub mod servers;
 pub mod stores;
 
@@ -29,6 +31,7 @@ type Note = (Progress, Option<Written>);
 pub struct Seen {
     env: Env,
     disk: Arc<dyn Disk>,
+    dir: PathBuf,
     file: File,
     noted: Arc<Mutex<Note>>,
 }
@@ -69,9 +72,27 @@ async fn hold_to(disk: &dyn Disk, notes: &[Note]) -> shoal_disk::Result<bool> {
     Ok(true)
 }
 
+/// Whether one disk can have left the `earlier` notes, and then one of the `later`.
+fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
+    later.iter().any(|(later, _)| {
+        earlier.iter().all(|(earlier, _)| {
+            (later.boot > earlier.boot || later.boot_id == earlier.boot_id)
+                && later.flushes >= earlier.flushes
+        })
+    })
+}
+
 fn rolled_back(first: &dyn Disk, witness: &str) -> String {
     format!(
         "disk 0 of the volume, at {}, is an old copy or was rolled back: {witness} has seen it further on; \
+         put the latest copy back, or if that was meant, say so with `shoal store --accept-rollback`",
+        first.name()
+    )
+}
+
+fn replaced(first: &dyn Disk) -> String {
+    format!(
+        "disk 0 of the volume, at {}, is an old copy: a server has since seen another take its place; \
          put the latest copy back, or if that was meant, say so with `shoal store --accept-rollback`",
         first.name()
     )
@@ -96,7 +117,7 @@ impl Seen {
         // A local disk that is busy must not hold up the start.
         let above = Vec::from_iter(dir.ancestors().take(2).filter_map(|dir| File::open(dir).ok()));
         env.spawn_blocking(Box::new(move || above.iter().for_each(|dir| _ = dir.sync_all())));
-        Arc::new(Self { env: env.clone(), disk: disk.clone(), file, noted: Arc::default() })
+        Arc::new(Self { env: env.clone(), disk: disk.clone(), dir: dir.into(), file, noted: Arc::default() })
     }
 
     fn latest(&self) -> Note {

@@ -2,11 +2,13 @@
 //!
 //! A disk's id and its store's address make a *place*. Every place of a volume speaks for all the others, since a store may move.
 //! Only a *copy*, which was first served while its original still was, goes its own way. It begins a *line*, whose places speak for one another likewise.
+//! But a disk has moved if it has all that the original has, nobody leads that, and the original's own server has come to it.
 //!
 //! | File | Says |
 //! |---|---|
 //! | `DISK-ADDRESS-N` | A note. The number is the first that no running server has locked |
 //! | `volume-VOLUME-ADDRESS-DISK` | That the place is this volume's |
+//! | `DISK-ADDRESS-by-SERVER` | That the server with that address has served it |
 //! | `DISK-ADDRESS-replaced` | That a rollback was accepted since. The disk lacks all that came after, however far on it is |
 //! | `DISK-ADDRESS-copy` | That it is a copy, and with which start of its store that line began |
 //! | `DISK-ADDRESS-joined` | That a disk of that line has since come here. The place speaks for both lines |
@@ -19,15 +21,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 use shoal_disk::{Access, Device, Disk, Error, Progress, Volume};
 use shoal_env::Env;
 use shoal_format::{VolumeId, superblock};
 
-use super::{Note, Seen, claim, has_reached, hold_to, read_note, touch};
+use super::{Note, Seen, claim, has_reached, hold_to, images, may_follow, read_note, touch};
 
 /// For a store at a former address to answer.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// For its leader to beat, or a standby to take over. Several times what either takes.
+const LONGEST_STILLNESS: Duration = Duration::from_secs(3);
 
 #[derive(PartialEq)]
 struct Place {
@@ -79,12 +83,15 @@ struct Verdict {
 struct Memory<'a> {
     dir: &'a Path,
     names: Vec<String>,
+    /// `by-SERVER`, if a server is asking whose address is the same at each start.
+    by: Option<String>,
 }
 
 impl<'a> Memory<'a> {
     fn list(dir: &'a Path) -> Self {
         let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-        Self { dir, names: entries.filter_map(|entry| entry.file_name().into_string().ok()).collect() }
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        Self { dir, names, by: None }
     }
 
     fn places(&self) -> impl Iterator<Item = (VolumeId, Place)> {
@@ -165,29 +172,37 @@ impl<'a> Memory<'a> {
     async fn refuse_rollback(&self, first: &dyn Disk, here: &Place, line: Line) -> Result<()> {
         let speaks = |place: &Place| place.disk == here.disk && self.speaks_for(place, line);
         for (_, place) in self.places().filter(|(_, place)| speaks(place)) {
-            ensure!(
-                !self.is(&place, "replaced"),
-                "disk 0 of the volume, at {}, is an old copy: a server has since seen another take its place; \
-                 put the latest copy back, or if that was meant, say so with `shoal store --accept-rollback`",
-                first.name()
-            );
+            ensure!(!self.is(&place, "replaced"), super::replaced(first));
             ensure!(hold_to(first, &self.notes(&place)).await?, super::rolled_back(first, "a server"));
         }
         Ok(())
     }
 
-    /// The line that a disk comes from.
-    async fn descent(&self, first: &dyn Disk, volume: VolumeId, here: &Place) -> Result<Line> {
+    /// The line that a disk comes from. Its address says nothing of that: the original may move to where a copy was.
+    async fn descent(&self, first: &dyn Disk, volume: VolumeId) -> Result<Line> {
         let mut latest: Line = None;
         for place in Vec::from_iter(self.places_of(volume)) {
             let Some(start) = self.line(&place) else { continue };
-            // That copy has been given a new id.
-            let is_in_its_place = place.address == here.address && !self.is(&place, "replaced");
-            if is_in_its_place || is_on(first, start).await? {
+            if is_on(first, start).await? {
                 latest = latest.max(Some(start));
             }
         }
         Ok(latest)
+    }
+
+    /// Whether `other`, whose store still runs at that place, was left behind by a move to `first`.
+    async fn was_left(&self, env: &Env, place: &Place, other: &dyn Disk, first: &dyn Disk) -> bool {
+        let is_still = async {
+            let lead = other.lead().await.ok()?;
+            env.sleep(LONGEST_STILLNESS).await;
+            Some(other.lead().await.ok()? == lead)
+        };
+        self.by.as_ref().is_some_and(|by| self.is(place, by))
+            && !self.is_in_use(place)
+            && other.progress().disk == first.progress().disk
+            && other.progress().flushes <= first.progress().flushes
+            && has_reached(first, &self.notes(place)).await == Ok(true)
+            && env.timeout(LONGEST_STILLNESS + PATIENCE, is_still).await == Ok(Some(true))
     }
 
     /// Whether such a disk has taken over from the places of that line.
@@ -207,19 +222,30 @@ impl<'a> Memory<'a> {
             }
             let asking = async {
                 let other = match device.neighbour(&place.address)?.open(Access::Observer).await {
-                    Err(Error::Volume(_)) if self.is_in_use(&place) => return Some(Kinship::Copy),
-                    Err(Error::Volume(_)) => return Some(Kinship::Unknown(place.address.clone())),
+                    Err(Error::Volume(_)) if self.is_in_use(&place) => {
+                        return Some(Either::Left(Kinship::Copy));
+                    }
+                    Err(Error::Volume(_)) => {
+                        return Some(Either::Left(Kinship::Unknown(place.address.clone())));
+                    }
                     opened => opened.ok()?,
                 };
                 let is_another = other.progress().boot_id != first.progress().boot_id;
                 let is_served = is_another
                     && other.progress().disk == place.disk
                     && has_reached(&*other, &notes).await.ok()?;
-                is_served.then_some(Kinship::Copy)
+                is_served.then_some(Either::Right(other))
             };
-            env.timeout(PATIENCE, asking).await.ok().flatten().unwrap_or(Kinship::Same)
+            match env.timeout(PATIENCE, asking).await.ok().flatten() {
+                None => Kinship::Same,
+                Some(Either::Left(kinship)) => kinship,
+                Some(Either::Right(other)) => match self.was_left(env, &place, &*other, first).await {
+                    true => Kinship::Same,
+                    false => Kinship::Copy,
+                },
+            }
         };
-        let places = self.places_of(volume.id()).filter(|place| self.line(place) == line);
+        let places = self.places_of(volume.id()).filter(|place| self.speaks_for(place, line));
         join_all(places.map(shows)).await.into_iter().max().unwrap_or(Kinship::Same)
     }
 
@@ -227,7 +253,7 @@ impl<'a> Memory<'a> {
     async fn judge(&self, env: &Env, device: &dyn Device, volume: &Volume, here: &Place) -> Result<Verdict> {
         let first = &**volume.arbiter();
         let (mut line, mut kinship) = (self.line(here), Kinship::Same);
-        let descent = self.descent(first, volume.id(), here).await?;
+        let descent = self.descent(first, volume.id()).await?;
         let mut joined = None;
         if line.is_none() && self.places_of(volume.id()).all(|place| place != *here) {
             line = descent;
@@ -258,6 +284,9 @@ impl<'a> Memory<'a> {
         self.mark(here, "copy", line)?;
         self.mark(here, "joined", verdict.joined)?;
         touch(self.dir, &format!("volume-{:016x}-{}-{:016x}", volume.0, here.address, here.disk))?;
+        if let Some(by) = &self.by {
+            touch(self.dir, &here.file(by))?;
+        }
         for place in self.places_of(volume).filter(|place| place.disk != here.disk) {
             if place.address == here.address || self.line(&place) == line {
                 touch(self.dir, &place.file("replaced"))?;
@@ -266,16 +295,6 @@ impl<'a> Memory<'a> {
         let mut free = (0..).filter_map(|number| claim(self.dir, &here.file(number)).transpose());
         free.next().expect("no machine runs so many servers")
     }
-}
-
-/// Whether one disk can have left the `earlier` notes, and then one of the `later`.
-fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
-    later.iter().any(|(later, _)| {
-        earlier.iter().all(|(earlier, _)| {
-            (later.boot > earlier.boot || later.boot_id == earlier.boot_id)
-                && later.flushes >= earlier.flushes
-        })
-    })
 }
 
 /// Fails if a server with this directory has seen `first` further on. It is served at `address`, or was.
@@ -293,6 +312,9 @@ pub async fn refuse_served_rollback(
     volume: &Volume,
 ) -> Result<()> {
     let first = volume.arbiter();
+    if shoal_disk::is_rbd(first.name()) {
+        return images::refuse_replaced(dir, &**first);
+    }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
     memory.part_copies_of_format_8(&**first, &here).await?;
     memory.judge(env, device, volume, &here).await.map(drop)
@@ -314,17 +336,24 @@ pub async fn settle(env: &Env, dir: &Path, device: &dyn Device, volume: &Volume)
 }
 
 /// As [`refuse_served_rollback`]. Then it begins a note, except for an image in Ceph, which has a record of its own.
+/// `server` is the caller's address, unless that is drawn at each start.
 pub async fn recall(
     env: &Env,
     dir: &Path,
+    server: Option<&str>,
     device: &dyn Device,
     volume: &Volume,
 ) -> Result<Option<Arc<Seen>>> {
     let first = volume.arbiter();
     if shoal_disk::is_rbd(first.name()) {
+        images::refuse_replaced(dir, &**first)?;
+        if let Err(error) = images::enter(dir, volume) {
+            tracing::warn!(%error, "can't write to the state directory, so a rollback may go unnoticed");
+        }
         return Ok(None);
     }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
+    memory.by = server.map(|address| format!("by-{}", address.replace('/', "_")));
     let marks = memory.part_copies_of_format_8(&**first, &here).await?;
     let verdict = memory.judge(env, device, volume, &here).await?;
     // Either guess would do harm: to the original, or to the notes that give an old disk away.

@@ -4,6 +4,9 @@
 //! servers, and leaves the note as it is. A copy that is served while its original has the note gets its own,
 //! `store-DISK-ADDRESS-N`. That excuses it only at that address: anywhere else it may be standing in for its original.
 //!
+//! Accepting a rollback gives a disk a new id. When a leader first writes to it, the volume's other ids that aren't being
+//! served get the mark `store-DISK-replaced`: they lack all that follows.
+//!
 //! The note can be a second behind, and so pass a disk that the servers then refuse. It must not turn against the true one
 //! for that, so it changes only once a leader has written.
 
@@ -15,16 +18,37 @@ use shoal_disk::{Access, Disk};
 use shoal_env::Env;
 use shoal_store::Store;
 
-use super::{INTERVAL, Seen, claim, hold_to, read_note};
+use super::{INTERVAL, Seen, claim, hold_to, read_note, touch};
 
 fn name(disk: &dyn Disk) -> String {
     format!("store-{:016x}", disk.progress().disk)
 }
 
+async fn is_latest(dir: &Path, disk: &dyn Disk) -> shoal_disk::Result<bool> {
+    let is_replaced = dir.join(format!("{}-replaced", name(disk))).exists();
+    Ok(!is_replaced && hold_to(disk, read_note(&dir.join(name(disk))).as_slice()).await?)
+}
+
+/// For a disk that a leader has written to. It does nothing once that has a note.
+fn replace_other_ids(dir: &Path, disk: &dyn Disk) {
+    let ours = name(disk);
+    let Some(written) = disk.written().filter(|_| read_note(&dir.join(&ours)).is_none()) else { return };
+    let names = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    for other in names.filter_map(|entry| entry.file_name().into_string().ok()) {
+        if other.starts_with("store-")
+            && other.len() == ours.len()
+            && let Some((_, Some(theirs))) = read_note(&dir.join(&other))
+            && theirs.volume == written.volume
+            && let Ok(Some(_)) = claim(dir, &other)
+        {
+            let _ = touch(dir, &format!("{other}-replaced")).and_then(|mark| mark.sync_all());
+        }
+    }
+}
+
 /// For a volume's first disk, whose store isn't running.
 pub async fn refuse_rollback(dir: &Path, first: &dyn Disk) -> Result<()> {
-    let note = read_note(&dir.join(name(first)));
-    ensure!(hold_to(first, note.as_slice()).await?, super::rolled_back(first, "its store's machine"));
+    ensure!(is_latest(dir, first).await?, super::rolled_back(first, "its store's machine"));
     Ok(())
 }
 
@@ -47,7 +71,7 @@ pub async fn recall(env: &Env, dir: &Path, store: &Store, address: &str) -> Resu
         let mut free = unused.filter_map(|copy| claim(dir, &copy).transpose());
         return Ok(Some(Seen::new(env, dir, &disk, free.next().expect("no machine has so many copies")?)));
     };
-    if !hold_to(&*disk, read_note(&dir.join(name(&*disk))).as_slice()).await? {
+    if !is_latest(dir, &*disk).await? {
         store.set_outdated();
         return Ok(None);
     }
@@ -62,6 +86,7 @@ pub async fn keep_up(seen: Arc<Seen>, store: Store) {
         seen.env.sleep(INTERVAL / 4).await;
     }
     let _ = seen.disk.lead().await;
+    replace_other_ids(&seen.dir, &*seen.disk);
     let asking = async {
         while seen.disk.lead().await.is_ok() {
             seen.env.sleep(INTERVAL / 4).await;
@@ -73,7 +98,10 @@ pub async fn keep_up(seen: Arc<Seen>, store: Store) {
 /// For a store that is stopping.
 pub async fn finish(seen: Arc<Seen>, store: &Store) {
     let saving = async {
-        store.has_new_batch() && seen.disk.lead().await.is_ok() && seen.clone().save().await.is_ok()
+        if store.has_new_batch() && seen.disk.lead().await.is_ok() {
+            replace_other_ids(&seen.dir, &*seen.disk);
+            let _ = seen.clone().save().await;
+        }
     };
     let _ = seen.env.timeout(INTERVAL, saving).await;
 }

@@ -3,6 +3,7 @@
 //! A slow answer is no sign of a dead connection, since a flush can take any time. So a link that
 //! has waited a while sends a ping, which the store answers without touching its disk, and only
 //! silence counts. It is counted in ticks, so that a process that was paused doesn't blame the store.
+//! Nor is a slow network silent: the store tells of a long write while that is arriving.
 //!
 //! A link is *clogged* if a new connection falls silent like the last, over the same request. Or if no new one comes
 //! about though the store answers other links, since a handshake has long packets too.
@@ -230,6 +231,7 @@ impl Driver {
         let request = self.calls.sent(header.cookie).ok_or(Malformed("NBD reply: nothing asked for it"))?;
         store.clogs.answers.fetch_add(1, SeqCst);
         let outcome = match (request.command, header.kind) {
+            (_, chunk::ARRIVING) => return Ok(()),
             (command::READ, chunk::DATA) if body.len() == request.len as usize + 8 => Ok(body.slice(8..)),
             (command::WRITE | command::DISCARD, chunk::NONE) => Ok(body),
             (command::FLUSH | command::CONTROL, chunk::ANSWER) => {

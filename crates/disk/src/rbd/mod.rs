@@ -313,6 +313,10 @@ impl Disk for RbdDisk {
         Progress { flushes: self.0.record.furthest.load(SeqCst), ..Progress::default() }
     }
 
+    fn history(&self) -> u64 {
+        self.0.record.history.get().copied().unwrap_or(0)
+    }
+
     async fn count_flushes(&self) -> Result<()> {
         self.0.term()?;
         let image = self.0.image.clone();
@@ -326,6 +330,11 @@ impl Disk for RbdDisk {
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
+    }
+
+    /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
+    async fn until_unclogged(&self) {
+        let _ = self.ask(Record::ask_at_length).await;
     }
 
     fn written(&self) -> Option<Written> {

@@ -30,7 +30,7 @@ use shoal_format::{Incarnation, Term, codec};
 
 use super::image::Image;
 use super::rados::Change;
-use super::stamp::Stamp;
+use super::stamp::{HEADER_BYTES, Stamp};
 use super::{blocklist, fenced};
 use crate::{Access, Lead, Written};
 
@@ -49,13 +49,15 @@ const CLIENT: &str = "client/";
 const ROLLED_BACK: u64 = u64::MAX;
 /// Far less than any leader's timeout.
 const BEAT_TIME: Duration = Duration::from_millis(50);
+/// More than any network takes in one packet.
+const LONG_BYTES: usize = 64 << 10;
 
 pub struct Record {
     env: Env,
     /// Read-only, and so never fenced.
     pub image: Arc<Image>,
     object: String,
-    history: OnceLock<u64>,
+    pub history: OnceLock<u64>,
     /// The highest stamp that this process has found in the image.
     pub furthest: AtomicU64,
     /// As last read. It changes only along with the history.
@@ -129,6 +131,12 @@ impl Record {
             written.add_to(&mut self.written.lock());
         }
         Ok((lead, stamp))
+    }
+
+    /// Learns nothing, but returns only if long packets get through, both ways.
+    pub fn ask_at_length(&self) -> io::Result<()> {
+        self.keys(&"?".repeat(LONG_BYTES))?;
+        self.image.read(HEADER_BYTES, LONG_BYTES).map(drop)
     }
 
     /// Lists a client, if it may have that access.

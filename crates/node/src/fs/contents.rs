@@ -121,8 +121,10 @@ impl File {
         }
         let keys = Key::span(self.ino, numbers.start / SPAN_SECTORS)
             ..Key::span(self.ino, numbers.end.div_ceil(SPAN_SECTORS));
+        // Each sector may be an extent of its own in the commit's message, which must fit the journal.
+        let fitting = txn.state.life.as_ref().map_or(u64::MAX, |life| life.max_commit / 32 / SPAN_SECTORS);
         // One more than a step, since the first may have nothing to free.
-        let most = txn.state.settings.trim_step_spans as usize + 1;
+        let most = txn.state.settings.trim_step_spans.min(fitting.max(1)) as usize + 1;
         let found = txn.scan(&keys, most)?;
         let mut next = 0;
         for (key, _) in &found {

@@ -162,8 +162,10 @@ enum Verdict {
 }
 
 /// Runs until this leader should step aside. `servers` counts those that it is in touch with, and itself.
+/// `own_turn` says how many terms ago this server last stepped aside.
 pub async fn watch(
     members: Arc<Members>,
+    own_turn: Option<u64>,
     servers: impl Fn() -> usize,
     mut each_round: impl FnMut(),
 ) -> Result<()> {
@@ -189,8 +191,10 @@ pub async fn watch(
             assign_sweeps(&members, roster);
             retelling.go_on(&members, roster, now);
             // A successor that hears no node at all passes the lead on too, until each server has tried.
-            let may_step_aside =
-                turns == 0 || usize::from(turns) + 1 < servers && !outages.has_heard_anyone();
+            // Some may be cut off from us as well, so that is known only when the lead has come round.
+            let has_come_round = own_turn.is_some_and(|ago| ago <= turns.into());
+            let may_be_another = usize::from(turns) + 1 < servers || !has_come_round;
+            let may_step_aside = turns == 0 || may_be_another && !outages.has_heard_anyone();
             judge(&members, roster, &retelling, &outages, &awaited, may_step_aside, now)
         });
         match verdict {

@@ -130,8 +130,8 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     let (lead, label) = (disk.lead().await?, Label { index, size: disk.size(), serial, ..*volume.label() });
     match read_label(&*disk).await? {
         Ok(found) if volume.labels().any(|ours| *ours == found) => return Ok(None),
-        // By its serial, this very order labelled it. Our volume's id alone could be a copy's, with data.
-        Ok(found) if found == label => {}
+        // By its serial, this order or a repeat of it labelled it. Our volume's id alone could be a copy's.
+        Ok(found) if found == label && !shoal_disk::notes::has_any(&*disk, &label).await? => {}
         Err(Unreadable::Foreign) => {}
         _ => return refuse("has a Shoal label already; nothing was changed. Use an empty disk"),
     }

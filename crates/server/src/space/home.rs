@@ -23,15 +23,19 @@ pub async fn has_moved(volume: &Volume, leader: &str) -> Result<bool> {
     }
 }
 
+/// The first disk's address when the signposts were last known to be right.
+pub async fn recorded(volume: &Volume) -> Result<Option<String>> {
+    Ok(read(volume).await?.into_iter().flatten().next().map(|home| home.address))
+}
+
 /// Whether the store at `address` is the first disk's all the same.
 async fn is_other_name(volume: &Volume, address: &str) -> Result<bool> {
-    let ours = (volume.arbiter().lead().await?, volume.arbiter().progress());
+    let ours = (volume.arbiter().lead().await?, volume.arbiter().history());
     let Some(device) = volume.named(volume.label()).and_then(|first| first.neighbour(address)) else {
         return Ok(false);
     };
     let Ok(disk) = device.open(Access::Observer).await else { return Ok(false) };
-    // An image in Ceph has no boots.
-    Ok(disk.progress().boot_id == ours.1.boot_id
+    Ok(disk.history() == ours.1
         && disk.lead().await.is_ok_and(|lead| (lead.term, lead.address) == (ours.0.term, ours.0.address)))
 }
 

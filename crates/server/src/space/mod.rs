@@ -10,7 +10,7 @@ mod discards;
 mod fragments;
 mod free_tree;
 mod grants;
-mod home;
+pub mod home;
 mod packed;
 mod patrol;
 mod pool;

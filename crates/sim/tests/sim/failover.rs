@@ -125,6 +125,23 @@ fn nodes_that_reach_only_one_server_of_three_come_to_be_led_by_it() {
     });
 }
 
+/// No leader then knows that there is a third.
+#[test]
+fn so_they_do_if_that_server_is_cut_off_from_the_others_too() {
+    let mut shape = Shape { servers: 3, ..small() };
+    shape.settings.absence_timeout = Settings::default().absence_timeout;
+    play(0..10, shape, async |cluster, nodes: [Client; 2]| {
+        tagged_file(&nodes[0], "unsynced").await;
+        let leader = cluster.leader().await.machine;
+        let standbys = Vec::from_iter(cluster.servers().filter(|server| *server != leader));
+        for server in [leader, standbys[0]] {
+            sever(cluster, server, nodes.iter().map(|node| node.process.machine).chain([standbys[1]]));
+        }
+        cluster.promptly("a sync", nodes[0].sync()).await.unwrap();
+        assert_eq!(cluster.world.count(Mark::NodeFenced), 0);
+    });
+}
+
 #[test]
 fn when_most_nodes_die_at_once_the_rest_carry_on() {
     play(0..5, small(), async |cluster, nodes: [Client; 7]| {

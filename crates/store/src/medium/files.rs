@@ -10,15 +10,15 @@
 //! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data. A roll follows,
 //! by which each file vouches for the others (`roll.rs`). The header has all that twice, a MiB apart.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use rustix::fs::SeekFrom;
+use rustix::fs::{OFlags, SeekFrom};
 use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
@@ -36,8 +36,7 @@ const HEADER_BYTES: u64 = 2 << 20;
 const COUNT_OFFSETS: [u64; 2] = [0, 1 << 20];
 
 pub struct Files {
-    path: PathBuf,
-    /// Locked for as long as it is open.
+    /// Locked for as long as it is open. Every file is reached through it, since a backup may take its path meanwhile.
     dir: File,
     size: u64,
     chunks: Vec<OnceLock<Chunk>>,
@@ -75,59 +74,56 @@ impl Files {
                     return Err(io::Error::new(ErrorKind::AlreadyExists, "it holds a disk already"));
                 }
             }
-            replace(path, &dir, "disk", format!("{SIGNATURE}{}\n", size - size % SECTOR).as_bytes())?;
+            replace(&dir, "disk", format!("{SIGNATURE}{}\n", size - size % SECTOR).as_bytes())?;
             // Any of them may be new. One that we may not read is not.
             let above = path.canonicalize()?;
             above.ancestors().filter_map(|dir| File::open(dir).ok()).for_each(|dir| _ = dir.sync_all());
-            Self::load(path, dir, true)
+            Self::load(dir, true)
         };
         create().map_err(|error| about(path, "can't make a store in", error))
     }
 
     /// Fails with [`ErrorKind::NotFound`] if there is no disk, and [`ErrorKind::ResourceBusy`] if it is in use.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let opened = lock(path, File::try_lock).and_then(|dir| Self::load(path, dir, true));
+        let opened = lock(path, File::try_lock).and_then(|dir| Self::load(dir, true));
         opened.map_err(|error| about(path, "can't open the store in", error))
     }
 
     pub(crate) fn open_read_only(path: &Path) -> io::Result<Self> {
-        let opened = lock(path, File::try_lock_shared).and_then(|dir| Self::load(path, dir, false));
+        let opened = lock(path, File::try_lock_shared).and_then(|dir| Self::load(dir, false));
         opened.map_err(|error| about(path, "can't read the store in", error))
     }
 
-    fn load(path: &Path, dir: File, writable: bool) -> io::Result<Self> {
-        let (line, state) = (read_size(path)?, StateFile::read(path)?);
+    fn load(dir: File, writable: bool) -> io::Result<Self> {
+        let (line, state) = (read_size(&dir)?, StateFile::read(&dir)?);
         let size = state.as_ref().and_then(|state| state.size).or(line).ok_or_else(bad_size)?;
         let mut repairs = Vec::new();
         let (mut chunks, mut roll, mut witnesses) = (Vec::new(), Roll::default(), Vec::new());
         let count = size.div_ceil(CHUNK_BYTES) as usize;
+        let access = if writable { OFlags::RDWR } else { OFlags::RDONLY };
         for index in 0..count {
-            chunks.push(
-                match OpenOptions::new().read(true).write(writable).open(path.join(chunk_name(index))) {
-                    Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
-                    file => {
-                        let file = file?;
-                        if writable { cache::settle(&file) } else { sys::drop_cache(&file) }?;
-                        let headers = read_twins(COUNT_OFFSETS, |offset| {
-                            let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
-                            fill(&mut header, offset, |buffer, at| cache::read(&file, buffer, at))
-                                .map(|()| header)
-                        })?;
-                        let best =
-                            headers.iter().max_by_key(|it| (decode_count(it), it.len())).expect("of two");
-                        roll.set_flushes(index, decode_count(best));
-                        // A chunk from before format 8 has no twin, and is left as it is until it is flushed.
-                        let is_single = !headers[1].is_empty() && headers[1].iter().all(|byte| *byte == 0);
-                        repairs
-                            .extend((headers[0] != headers[1] && !is_single).then(|| (index, best.clone())));
-                        for header in &headers {
-                            let theirs = Roll::decode(header.get(COUNT_BYTES..).unwrap_or_default());
-                            witnesses.push((chunk_name(index), theirs));
-                        }
-                        Chunk::new(file).into()
+            chunks.push(match sys::open_in(&dir, &chunk_name(index), access) {
+                Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
+                file => {
+                    let file = file?;
+                    if writable { cache::settle(&file) } else { sys::drop_cache(&file) }?;
+                    let headers = read_twins(COUNT_OFFSETS, |offset| {
+                        let mut header = vec![0; COUNT_BYTES + Roll::most_bytes(count)];
+                        fill(&mut header, offset, |buffer, at| cache::read(&file, buffer, at))
+                            .map(|()| header)
+                    })?;
+                    let best = headers.iter().max_by_key(|it| (decode_count(it), it.len())).expect("of two");
+                    roll.set_flushes(index, decode_count(best));
+                    // A chunk from before format 8 has no twin, and is left as it is until it is flushed.
+                    let is_single = !headers[1].is_empty() && headers[1].iter().all(|byte| *byte == 0);
+                    repairs.extend((headers[0] != headers[1] && !is_single).then(|| (index, best.clone())));
+                    for header in &headers {
+                        let theirs = Roll::decode(header.get(COUNT_BYTES..).unwrap_or_default());
+                        witnesses.push((chunk_name(index), theirs));
                     }
-                },
-            );
+                    Chunk::new(file).into()
+                }
+            });
         }
         if let Some(file) = state {
             roll.saves = file.saves;
@@ -142,12 +138,12 @@ impl Files {
                 file.sync_data()?;
             }
             if line != Some(size) {
-                replace(path, &dir, "disk", format!("{SIGNATURE}{size}\n").as_bytes())?;
+                replace(&dir, "disk", format!("{SIGNATURE}{size}\n").as_bytes())?;
             }
             dir.sync_all()?;
         }
         let (in_memory, creating) = (sys::is_on_tmpfs(&dir), Mutex::default());
-        Ok(Self { path: path.into(), dir, size, chunks, creating, roll: roll.into(), in_memory })
+        Ok(Self { dir, size, chunks, creating, roll: roll.into(), in_memory })
     }
 
     fn chunk(&self, index: u64) -> Option<&Chunk> {
@@ -163,7 +159,11 @@ impl Files {
         if let Some(chunk) = self.chunk(index) {
             return Ok(chunk);
         }
-        let file = private().read(true).create_new(true).open(self.path.join(chunk_name(index as usize)))?;
+        let file = sys::open_in(
+            &self.dir,
+            &chunk_name(index as usize),
+            OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
+        )?;
         file.sync_all()?;
         self.dir.sync_all()?;
         Ok(self.chunks[index as usize].get_or_init(|| Chunk::new(file)))
@@ -252,22 +252,24 @@ impl Medium for Files {
     }
 
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
-        Ok(StateFile::read(&self.path)?.map(|file| file.state))
+        Ok(StateFile::read(&self.dir)?.map(|file| file.state))
     }
 
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         let roll = self.roll.lock().clone();
         let saves = roll.saves + 1;
         let file = StateFile { size: Some(self.size), saves, roll, state: state.into() };
-        replace(&self.path, &self.dir, "state", &file.encode())?;
+        replace(&self.dir, "state", &file.encode())?;
         self.roll.lock().saves = saves;
         Ok(())
     }
 }
 
 /// From the file `disk`. `None` if that is damaged.
-fn read_size(dir: &Path) -> io::Result<Option<u64>> {
-    let line = match fs::read(dir.join("disk")) {
+fn read_size(dir: &File) -> io::Result<Option<u64>> {
+    let mut bytes = Vec::new();
+    let read = sys::open_in(dir, "disk", OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut bytes));
+    let line = match read.map(|_| bytes) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => return Ok(None),
         line => String::from_utf8_lossy(&line?).into_owned(),
     };
@@ -280,10 +282,6 @@ fn read_size(dir: &Path) -> io::Result<Option<u64>> {
 
 fn bad_size() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "its file `disk` is damaged, or from a newer Shoal")
-}
-
-fn private() -> OpenOptions {
-    OpenOptions::new().write(true).mode(0o600).clone()
 }
 
 fn lock(path: &Path, how: fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
@@ -299,12 +297,12 @@ fn lock(path: &Path, how: fn(&File) -> Result<(), TryLockError>) -> io::Result<F
 }
 
 /// Gives a file new contents, atomically and durably.
-fn replace(path: &Path, dir: &File, name: &str, contents: &[u8]) -> io::Result<()> {
-    let new = path.join(format!("{name}.new"));
-    let mut file = private().create(true).truncate(true).open(&new)?;
+fn replace(dir: &File, name: &str, contents: &[u8]) -> io::Result<()> {
+    let new = format!("{name}.new");
+    let mut file = sys::open_in(dir, &new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
     file.write_all(contents)?;
     file.sync_all()?;
-    fs::rename(new, path.join(name))?;
+    rustix::fs::renameat(dir, new, dir, name)?;
     dir.sync_all()
 }
 

@@ -7,8 +7,8 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use shoal_format::codec;
 use shoal_format::limits::SECTOR;
@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::{COUNT_BYTES, decode_count};
 use super::roll::Roll;
+use super::sys;
 
 const SIGNATURE: &[u8] = b"shoal-state 2\n";
 const HEADER: usize = SIGNATURE.len() + 8;
@@ -39,8 +40,8 @@ impl StateFile {
         half.repeat(2)
     }
 
-    pub fn read(dir: &Path) -> io::Result<Option<Self>> {
-        let file = match File::open(dir.join("state")) {
+    pub fn read(dir: &File) -> io::Result<Option<Self>> {
+        let file = match sys::open_in(dir, "state", OFlags::RDONLY) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };

@@ -4,8 +4,13 @@ use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 
-use rustix::fs::{self, Advice, FallocateFlags, SeekFrom};
+use rustix::fs::{self, Advice, FallocateFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+/// In that very directory, whichever has its path by now. A new file is its owner's alone.
+pub fn open_in(dir: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    Ok(fs::openat(dir, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+}
 
 /// Like `read_at`, but fails instead of waiting for the disk.
 pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
