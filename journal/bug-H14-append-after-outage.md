@@ -13,6 +13,7 @@ Making the append all the same was ruled out by reasoning: `lseek(SEEK_CUR)` wou
 
 **What is left.** A paused node answers no lookup, so the warden reaches a file only through a program's descriptor in `/proc`. It sees none outside its process namespace, and without root none of a program that isn't dumpable.
 Such an append still gets `EINTR`: the trial `hidden-append-on-a-paused-node`. A descriptor that the warden kept in advance would make `umount` find the mount busy after the program's last `close`, which doesn't wait for the node to hear of it.
+One that is opened through [a copy of the mount](bug-L09-unheard-syncfs.md#a-spare-way-to-the-bell) wouldn't, but only a mount that commits each change can have such a copy. And a new file can be opened only after its creator has its answer, so a pause just then would still give `EINTR`. That isn't built.
 
 An independent check also saw one `EINTR` on root's mount, with a lease of 1.5 s and a load of about 100 (`leases`, seed 734408). That run can't be traced, but two causes were found. The warden gave up on files that it hadn't reached by the lease's end, and now goes on.
 And an independent check of this fix found the other. A lease that was renewed in its last quarter let the held appends go before the warden had been told of it. If the node then stood still, the warden went by the old lease, and made the files endless with nothing held.

@@ -33,7 +33,7 @@ On such a mount the judge now still holds it to every earlier change, but takes 
 
 **Cost.** On those mounts each change takes as long as an `fsync`, and `shoal run` gains nothing.
 The first fault of a writable mapping takes some milliseconds more, and its pages are dropped at each `syncfs` and each periodic write-back.
-Those wait for a paused node, and before Linux 7 so does `sync`, which can hold up a suspend. A user's mount that has no spare stays busy for a moment after the last `munmap`.
+Those wait for a paused node, and before Linux 7 so does `sync`, which can hold up a suspend. A user's mount that has no copy stays busy for a moment after the last `munmap`.
 
 An independent check ran `shoal bench faults` with no loop devices, 4 nodes for 50 s, once each way. As built it was clean. With every mount forced to `--only-fsync-saves`, so that `syncfs` lies, the new judge reported 26 losses.
 So it hides no loss. It also read every request for a change that is answered before its commit, and found only the write-backs above.
@@ -50,14 +50,13 @@ A second one read the bell's code, and found no way for it to lose or change a b
 
 **Fix.** As such a mount begins, its node makes a copy of it that isn't in the tree, and opens the bell through that (`fuse/bell/spare.rs`). A copy never makes `umount` fail. A user's node makes it in a user namespace that lasts for one call.
 The copy would keep the file system from ending, so the node lets go of it once the mount has left its namespace and no file or directory is open. The older ways remain for after that.
+Where user namespaces are forbidden, a user's node holds the mount itself instead, while any file is open with `O_RDWR`.
 
-**Tests.** The trials `users-syncfs-after-lazy-unmount` and `detached-syncfs-of-a-leased-file`, which failed before. `users-node-ends-with-its-mount` shows that the copy keeps no node alive.
+**Tests.** The trials `users-syncfs-after-lazy-unmount`, `users-syncfs-with-no-namespaces` and `detached-syncfs-of-a-leased-file`, which failed before. `users-node-ends-with-its-mount` and `users-node-ends-with-no-namespaces` show that the spare keeps no node alive.
 
 **Cost.** One more thread, which reads the table of mounts when that changes. The node ends up to 20 ms later after `umount`.
 
-**Still open.** In both cases the bell is still found if some process has a directory of the mount at the first fault.
+Without a copy, `fusermount -u` fails if it comes before the node has heard of the last `close`. Run right behind that `close`, on two cores beside three busy loops, it failed 0 times in 60.
 
-| Trial | Why |
-|---|---|
-| `users-syncfs-of-a-reopened-file` | Nothing was open as the mount was detached, and the file was opened later. The kernel doesn't tell a daemon of `O_PATH` descriptors or working directories, so a node that kept its copy for those could never know that it may end. From a regular file a user can get to no directory |
-| `users-syncfs-with-no-namespaces` | A user can then make no copy, and any descriptor of the mount itself makes it busy |
+**Still open.** A file can be opened after the mount was detached, when the node has no spare. The bell is then found only if some process that the node can see has a directory of the mount at the first fault, or by root beside a file.
+The trial `users-syncfs-of-a-reopened-file` is expected to fail. No whole fix is possible: the kernel doesn't tell a daemon of `O_PATH` descriptors or working directories, so a node that kept its spare for those could never know that it may end. And from a regular file a user can get to no directory.

@@ -3,13 +3,16 @@
 //! That is a copy of the mount which isn't in the tree, so `umount` never finds it busy. It does keep the file system from
 //! ending. So we let go of it once the mount has left the tree and nothing is open.
 //!
+//! A user who may make no copy holds the mount itself instead, while any file is open with `O_RDWR`. We hear of the last
+//! `close` only afterwards, so the mount is then busy for a moment longer.
+//!
 //! Only for a mount that commits each change. On any other, `umount` saves only if it takes the last copy.
 
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
@@ -28,12 +31,22 @@ const PAUSE: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Spare(Arc<Mutex<Option<PathBuf>>>);
+pub struct Spare {
+    copy: Arc<Mutex<Option<PathBuf>>>,
+    /// Only if we could make no copy.
+    hold: OnceLock<Mutex<Hold>>,
+}
+
+#[derive(Default)]
+struct Hold {
+    writables: usize,
+    root: Option<OwnedFd>,
+}
 
 impl Spare {
     /// For a mount that has just been made. Returns once it has its copy, or can have none.
     pub fn keep(&self, entrance: Arc<Entrance>, has_handles: impl Fn() -> bool + Send + 'static) {
-        let (way, (done, awaited)) = (self.0.clone(), mpsc::channel::<()>());
+        let (way, (done, awaited)) = (self.copy.clone(), mpsc::channel::<()>());
         outside::start(move || {
             let Some((_root, path)) = copy(&entrance) else { return };
             *way.lock() = Some(path);
@@ -45,11 +58,34 @@ impl Spare {
             *way.lock() = None;
         });
         let _ = awaited.recv_timeout(PATIENCE);
+        // Root's may be on a block device, and whoever lets go of that last waits for our own answer.
+        if self.way().is_none() && !crate::is_root() {
+            self.hold.get_or_init(Mutex::default);
+        }
+    }
+
+    /// Comes before the answer to an `open` with `O_RDWR`.
+    pub fn add_writable(&self, entrance: &Entrance) {
+        if let Some(mut hold) = self.hold.get().map(Mutex::lock) {
+            hold.writables += 1;
+            hold.root = hold.root.take().or_else(|| Some(entrance.open_if_ours(&entrance.at)?.0));
+        }
+    }
+
+    pub fn remove_writable(&self) {
+        if let Some(mut hold) = self.hold.get().map(Mutex::lock) {
+            hold.writables -= 1;
+            if hold.writables == 0 {
+                hold.root = None;
+            }
+        }
     }
 
     /// It leads to the top of the mount, unless that has just been let go.
     pub fn way(&self) -> Option<PathBuf> {
-        self.0.lock().clone()
+        let held =
+            || Some(format!("/proc/self/fd/{}", self.hold.get()?.lock().root.as_ref()?.as_raw_fd()).into());
+        self.copy.lock().clone().or_else(held)
     }
 }
 

@@ -78,6 +78,7 @@ impl Mounted {
         }
         if reads && writes {
             self.node.add_writable(ino);
+            self.bell.spare.add_writable(&self.revoker.entrance);
         }
         if reads {
             self.kept_sizes.note_reader(ino, self.warden.lapses());
@@ -154,6 +155,7 @@ impl Mounted {
             self.node.remove_appender(ino);
         }
         if reads && writes {
+            self.bell.spare.remove_writable();
             self.node.remove_writable(ino);
             self.bell.release_unless(ino, || self.node.is_writable(ino));
         }
