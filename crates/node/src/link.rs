@@ -184,6 +184,7 @@ impl Link {
 impl State {
     pub fn heartbeat(&mut self) -> Answer {
         self.tell_of_return();
+        self.note_absences();
         let stamped = self.link.lock_servers.send_stamps(std::mem::take(&mut self.link.stamped));
         let (now, has_unsafe_sendfile) = (self.env.now(), self.link.has_unsafe_sendfile);
         self.link.call(Call::Heartbeat { stamped, urgent: !self.has_lease(now), has_unsafe_sendfile }, now)

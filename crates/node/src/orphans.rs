@@ -35,7 +35,7 @@ const SWEEP_STEP: usize = 128;
 /// So only so many more are begun in a heartbeat, and none while one is.
 const REAPS_AT_ONCE: usize = 4096;
 /// How long a call that lacks space waits for deleted files to be freed. One that is open elsewhere won't be.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 /// In leases, between attempts to free a file that has a damaged page.
 const LONGEST_WAIT_FOR_DAMAGE: u32 = 32;
 
@@ -56,6 +56,8 @@ pub struct Orphans {
     /// The steps that have freed something, and until when another is to be expected.
     steps: u64,
     hope: Instant,
+    /// The last heartbeat at which they may have been waiting for a node that is away.
+    held_up: Instant,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +84,10 @@ impl Orphans {
         let may_begin = |job: &&Job| may_reap || !matches!(job, Job::Reap(_));
         let job = *self.jobs.first().into_iter().chain(self.jobs.last()).find(may_begin)?;
         self.jobs.take(&job)
+    }
+
+    fn is_any_at_work(&self) -> bool {
+        self.kept.values().any(|at_work| *at_work)
     }
 
     /// For [`Core::wait_for_freeing`].
@@ -116,6 +122,21 @@ impl State {
             let was = if *is_back { std::mem::take(was) } else { was.clone() };
             self.link.send(&ToServer::Returned { was, is_done: *is_back });
         }
+    }
+
+    /// With each heartbeat.
+    pub fn note_absences(&mut self) {
+        if self.news.is_any_away && self.orphans.is_any_at_work() {
+            (self.orphans.held_up, self.orphans.hope) = (self.env.now(), self.env.now() + PATIENCE);
+        }
+    }
+
+    /// Whether a call that has lacked space `since` then should still wait for deleted files.
+    ///
+    /// Other programs may go on deleting for ever, and never free enough. But the time doesn't count in which files are
+    /// kept for a node that is away, for one such absence: a fault may cost time, but must not cause an error.
+    pub fn has_patience(&self, since: Instant) -> bool {
+        self.env.now() < self.orphans.held_up.clamp(since, since + self.settings.absence_timeout) + PATIENCE
     }
 
     pub fn reopen_soon(&mut self) {
@@ -193,12 +214,12 @@ async fn work(core: &Core, job: Job) {
 
 impl Core {
     /// For a call that lacked space after so many `steps`: a program that has deleted a file expects to have its space.
-    /// True once more has been freed and committed, and false if no more is coming by `until`.
-    pub async fn wait_for_freeing(&self, steps: u64, until: Instant) -> Result<bool> {
-        let until = until.min(self.with(|state| state.orphans.hope));
+    /// True once more has been freed and committed, and false if no more is coming while it [has patience](State::has_patience).
+    pub async fn wait_for_freeing(&self, steps: u64, since: Instant) -> Result<bool> {
         let look = |state: &mut State| match &state.orphans {
+            _ if !state.has_patience(since) => Some(false),
             orphans if orphans.steps != steps => Some(true),
-            orphans if state.env.now() < until && orphans.kept.values().any(|at_work| *at_work) => None,
+            orphans if state.env.now() < orphans.hope && orphans.is_any_at_work() => None,
             _ => Some(false),
         };
         loop {

@@ -379,13 +379,12 @@ impl Node {
     ) -> Result<()> {
         let end = end_of(offset, len)?;
         let needed = len.saturating_sub(self.stat(ino).await?.bytes_used);
-        // Other programs may go on deleting for ever, and never free that much.
-        let until = self.core.env.now() + crate::orphans::PATIENCE;
+        let since = self.core.env.now();
         while let (free, steps) = self.core.with(|state| (state.news.free_bytes, state.orphans.steps()))
             && needed > free / 2
             && needed > self.usage().await?.free_bytes
         {
-            if self.core.env.now() > until || !self.core.wait_for_freeing(steps, until).await? {
+            if !self.core.wait_for_freeing(steps, since).await? {
                 return Err(Error::NoSpace);
             }
         }

@@ -234,24 +234,22 @@ fn takes_new_space(effect: Effect) -> bool {
 
 impl Core {
     /// Gets more space, after which the operation should run again.
-    ///
-    /// Other programs may go on deleting for ever, and never free enough. So `until` ends the operation's waiting for
-    /// them. It is set at the first refusal.
+    /// `since` is set at its first refusal.
     pub async fn get_space(
         &self,
         shortfall: Shortfall,
         effect: Effect,
-        until: &mut Option<Instant>,
+        since: &mut Option<Instant>,
     ) -> Result<()> {
         let (steps, had_changes) =
             self.with(|state| (state.orphans.steps(), !state.items.is_all_committed()));
         match self.get_space_now(shortfall, effect).await {
             Err(Error::NoSpace) => {
-                let until = *until.get_or_insert(self.env.now() + crate::orphans::PATIENCE);
+                let since = *since.get_or_insert(self.env.now());
                 // Those changes have been committed by now, but perhaps only after the leader refused us.
                 if takes_new_space(effect)
-                    && self.env.now() < until
-                    && (had_changes || self.wait_for_freeing(steps, until).await?)
+                    && self.with(|state| state.has_patience(since))
+                    && (had_changes || self.wait_for_freeing(steps, since).await?)
                 {
                     return Ok(());
                 }

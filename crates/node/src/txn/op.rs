@@ -47,8 +47,8 @@ pub struct Op<'a> {
     /// The last name that it had the server read. If that came to nothing, it reads for itself.
     looked_at: Option<Key>,
     fills: u32,
-    /// When it stops waiting for the space of deleted files.
-    space_until: Option<Instant>,
+    /// When it was first refused space.
+    refused_at: Option<Instant>,
     /// The rank of the lock that it is waiting for, if it pins lower ones.
     pins_below: Option<(Ino, bool)>,
     /// What it waited for last, if that was a size.
@@ -177,7 +177,7 @@ impl<'a> Op<'a> {
             damaged: None,
             looked_at: None,
             fills: 0,
-            space_until: None,
+            refused_at: None,
             pins_below: None,
             untold: None,
             waited: BTreeMap::new(),
@@ -329,7 +329,7 @@ impl<'a> Op<'a> {
                 self.sectors.extend(read.into_iter().flatten().map(|sector| (ptr, sector)));
                 Ok(())
             }
-            Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.space_until).await,
+            Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,
             Wait::Inodes => core.wait(|state| state.want_inos().then_some(())).await,
             Wait::Room => {
                 let may_go = |state: &State| state.has_room() || state.skips_backlog(self.pages_of);

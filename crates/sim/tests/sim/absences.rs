@@ -141,3 +141,58 @@ fn however_many_deletions_wait_for_a_node_few_are_under_way() {
         assert_eq!(inodes(cluster).await, 1);
     });
 }
+
+/// The files go only when the dead node's time is over, which is well after a write's usual patience.
+#[test]
+fn a_call_that_lacks_space_waits_for_deleted_files_that_are_kept_for_a_dead_node() {
+    let shape = Shape { settings: Settings::default(), ..small() };
+    for (leader_dies, allocates) in [(false, false), (true, false), (true, true)] {
+        play(0..1, shape.clone(), async |cluster, [dead]| {
+            let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
+            let file = dead.create(Ino::ROOT, "file", FileType::Regular).await.unwrap();
+            fill(&dead, "ballast", &piece).await;
+            dead.process.strike(Blow::PowerLoss);
+            if leader_dies {
+                restart(cluster, cluster.leader().await.machine);
+            }
+            let node = cluster.join(1).await.unwrap();
+            unlink(&node, "ballast").await;
+            if allocates {
+                assert_eq!(node.node.allocate(file, 0, 16 * MIB, false, false).await, Ok(()));
+            }
+            for index in 0..64 {
+                assert_eq!(node.write(file, index << 18, piece.clone()).await, Ok(()));
+            }
+        });
+    }
+}
+
+#[test]
+fn it_does_not_wait_for_ever_while_one_node_dies_after_another() {
+    let settings = Settings { absence_timeout: 30 * SECOND, ..Settings::default() };
+    play(0..1, Shape { settings, ..small() }, async |cluster, [holder, node]| {
+        let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
+        let file = tagged_file(&node, "file").await;
+        fill(&holder, "ballast", &piece).await;
+        holder.call(Op::Open(holder.node.lookup(Ino::ROOT, b"ballast").await.unwrap().ino)).await.unwrap();
+        unlink(&node, "ballast").await;
+        let dying = async {
+            for index in 2..12 {
+                let victim = cluster.join(index).await.unwrap();
+                tagged_file(&victim, &index.to_string()).await;
+                victim.sync().await.unwrap();
+                victim.process.strike(Blow::PowerLoss);
+                unlink(&holder, &index.to_string()).await;
+                cluster.world.sleep(10 * SECOND).await;
+            }
+        };
+        let (clock, began) = (cluster.outside.env(), cluster.world.elapsed());
+        let refusing = async {
+            cluster.world.sleep(5 * SECOND).await;
+            let refused = node.node.allocate(file, 0, 16 * MIB, false, false);
+            assert_eq!(clock.timeout(55 * SECOND, refused).await.ok(), Some(Err(Error::NoSpace)));
+            assert!(cluster.world.elapsed() - began > 30 * SECOND, "nobody was away");
+        };
+        futures::join!(dying, refusing);
+    });
+}
