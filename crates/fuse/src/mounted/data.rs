@@ -31,6 +31,7 @@ impl Mounted {
         &self,
         asker: Asker,
         ino: Ino,
+        handle: FileHandle,
         offset: u64,
         len: usize,
         for_pages: bool,
@@ -58,7 +59,7 @@ impl Mounted {
                 Box::pin(self.wait_for_bell(ino, bytes.clone())).await;
             }
             Box::pin(self.held.fillers.admit(&self.node, self.mapped(ino), asker.thread, &bytes)).await?;
-            self.read_pages(asker, ino, offset, len).await
+            self.read_pages(asker, ino, offset, len, super::opens::writes(handle)).await
         };
         let reading = Box::pin(self.warden.guard(&self.node, (ino, bytes.clone()), read));
         if len < largest_read() {

@@ -45,10 +45,11 @@ impl Mounted {
         ino: Ino,
         offset: u64,
         len: usize,
+        may_store: bool,
     ) -> Result<Vec<Bytes>> {
         let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
-            let parts = node.read_parts(ino, offset, len, true).await?;
+            let parts = node.read_parts_as(ino, offset, len, true, may_store).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
                 self.kept_sizes.offer(ino, offset + found as u64);

@@ -31,6 +31,10 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
+pub(super) fn writes(handle: FileHandle) -> bool {
+    has(handle, WRITES)
+}
+
 fn serial_of(handle: FileHandle) -> u64 {
     handle.0 % (1 << 48)
 }

@@ -310,7 +310,7 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        &self, request: &Request, file: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
         if bell::is(file) {
@@ -320,7 +320,7 @@ impl Filesystem for Requests {
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
         let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt }).ahead_if(for_pages);
-        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
+        answer!(requests, reply, |fs| fs.read(asker, ino(file), handle, offset, len, for_pages).await,
             |parts| send_parts(reply, &parts));
     }
 

@@ -25,6 +25,8 @@ use crate::{Error, Node, Result};
 
 /// For so many heartbeats the fault of a small file on a full volume waits for merging to give room back.
 const ROOM_TRIES: u32 = 8;
+/// And so often, a 64th of a heartbeat apart, it looks whether other pages have gone. Its own caller may have them pinned.
+const CREDIT_TRIES: u32 = 64 * 60;
 
 static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
 
@@ -202,11 +204,29 @@ impl Node {
     ///
     /// The kernel can't drop a page before we have filled it, and a recall goes round one that takes long. So
     /// pages that the disk was slow to give are looked at again under the lock, or anybody could read them stale.
-    pub async fn read_parts(&self, ino: Ino, offset: u64, len: usize, is_kept: bool) -> Result<Vec<Bytes>> {
+    pub fn read_parts(
+        &self,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+        is_kept: bool,
+    ) -> impl Future<Output = Result<Vec<Bytes>>> {
+        self.read_parts_as(ino, offset, len, is_kept, is_kept)
+    }
+
+    /// The same. `may_store` says that the pages are asked for through a handle that could be mapped for writing.
+    pub async fn read_parts_as(
+        &self,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+        is_kept: bool,
+        may_store: bool,
+    ) -> Result<Vec<Bytes>> {
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
         let (mut suspect, mut late) = (None, None);
-        let mut refusals = 0;
+        let (mut naps, mut tries) = (0, 0);
         loop {
             let (mut due, mut turn, mut is_in_inode) = (None, None, false);
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
@@ -230,11 +250,11 @@ impl Node {
                     if txn.state.promises.needs_exclusive(ino) && !plan.bytes.is_empty() {
                         let file = File::load(txn, ino, Intent::Pass)?;
                         is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
-                        if !is_in_inode || refusals == 0 {
-                            let holes = holes_within(txn, &file, &plan.bytes)?;
-                            txn.state.set_aside_for_holes(ino, &holes)?;
-                        } else if txn.state.news.room.adding == 0 {
-                            return Err(Error::NoSpace.into());
+                        let holes = holes_within(txn, &file, &plan.bytes)?;
+                        match txn.state.set_aside_for_holes(ino, &holes) {
+                            Err(_) if is_in_inode && txn.state.give_on_credit(ino, may_store) => {}
+                            Err(_) if is_in_inode && naps + tries > 0 => return Err(Error::NoSpace.into()),
+                            set_aside => set_aside?,
                         }
                     }
                     pages.end(txn.state);
@@ -248,12 +268,16 @@ impl Node {
             let mut plan = match (planning.await, std::mem::take(&mut ahead).bytes.is_empty()) {
                 // Damage that nobody asked for must not fail the read.
                 (Err(Error::Disk(_)), false) => continue,
-                // No sector is to be had, but the tree may have room (`space/holes.rs`).
-                (Err(Error::NoSpace), _) if is_in_inode && refusals <= ROOM_TRIES => {
-                    if refusals > 0 {
+                // No sector is to be had, but credit may come back (`space/credit.rs`).
+                (Err(Error::NoSpace), _) if is_in_inode && tries < ROOM_TRIES && naps < CREDIT_TRIES => {
+                    if core.with(|state| state.recall_credit(may_store)) {
+                        naps += 1;
+                        core.env.sleep(core.settings.heartbeat / 64).await;
+                    } else {
+                        tries += 1;
+                        Box::pin(core.sync()).await?;
                         core.env.sleep(core.settings.heartbeat).await;
                     }
-                    refusals += 1;
                     continue;
                 }
                 (Err(error), _) => return Err(error),

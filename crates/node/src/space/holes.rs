@@ -6,7 +6,7 @@
 //!
 //! A file that lives in its inode has no sector to free, and a store can make the tree larger for good: even where it
 //! had bytes, those may have compressed better. So its page counts as a hole, and is written back to the sector once
-//! the tree has no room to grow. If no sector is to be had, the page is given out only while there is such room.
+//! the tree has no room to grow. If no sector is at hand, the page is given out on [credit](super::credit).
 //!
 //! Invariant: the data space at hand is at least what is set aside.
 
@@ -71,6 +71,7 @@ impl State {
 
     /// These sectors have been written back.
     pub fn fill_holes(&mut self, ino: Ino, numbers: Range<u64>) {
+        self.charge_credit(ino);
         let holes = &mut self.purse.holes;
         holes.count -= holes.count_within(ino, &numbers);
         holes.files.get_mut(&ino).into_iter().for_each(|holes| holes.remove(numbers.clone()));

@@ -3,6 +3,7 @@
 //! Invariant: the log space at hand is enough for the run and the chunk of the open set. An operation
 //! that would break that fails with "no space", so a commit never does.
 
+mod credit;
 mod fit;
 mod holes;
 mod inos;
@@ -17,6 +18,7 @@ use shoal_format::limits::SECTOR;
 use shoal_format::wire::{Call, Reply, SpaceCall, SpaceUse};
 use shoal_format::{Extent, ExtentSet, Settings};
 
+use self::credit::Credit;
 use self::fit::{Fit, for_crumbs};
 use self::holes::Holes;
 use crate::changes::Changes;
@@ -36,6 +38,7 @@ pub struct Purse {
     /// How much of that is set aside for mapped holes, and how much came out of the server's reserve.
     pub holes: Holes,
     borrowed: u64,
+    credit: Credit,
     /// Apart from data, so that runs, which are soon freed, leave large holes and not small ones.
     log: ExtentSet,
     /// Below these, more is asked for without waiting. Zero while the volume is full.

@@ -45,6 +45,21 @@ impl Kernel {
         assert!(!asked.is_empty());
         asked.into_iter().for_each(Revocation::done);
     }
+
+    /// Reads a small file's page, and meanwhile drops those that it is asked to. Takes their files out of `kept`.
+    async fn fault(&self, node: &Client, ino: Ino, kept: &mut Vec<Ino>) -> Result<(), Error> {
+        node.node.add_writable(ino);
+        let mut reading = pin!(node.node.read_parts(ino, 0, 4096, true));
+        loop {
+            if let Ok(read) = node.node.env().timeout(SECOND / 100, &mut reading).await {
+                return read.map(|_| kept.push(ino));
+            }
+            for revocation in std::mem::take(&mut *self.0.lock().unwrap()) {
+                kept.retain(|kept| !matches!(revocation.what(), Cached::Pages { ino, .. } if ino == *kept));
+                revocation.done();
+            }
+        }
+    }
 }
 
 #[test]
@@ -209,10 +224,7 @@ fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
             mapper.call(Op::Resize { ino, size: BYTES as u64 }).await.unwrap();
             files.push(ino);
         }
-        let fault = async |ino| {
-            node.add_writable(ino);
-            node.read_parts(ino, 0, 4096, true).await
-        };
+        let fault = async |ino| kernel.fault(&mapper, ino, &mut Vec::new()).await;
         // These get their pages while there is space.
         let (early, late) = files.split_at(1000);
         for &ino in early {
@@ -253,6 +265,39 @@ fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
         }
         mapper.sync().await.unwrap();
         drop(kernel);
+    });
+}
+
+/// A page that has only been loaded from costs nothing, so the volume has room for metadata until the stores begin.
+#[test]
+fn so_do_stores_that_come_only_after_every_file_has_been_touched() {
+    const BYTES: usize = 4000;
+    const FILES: u64 = 3000;
+    let settings = Settings { inline_data_bytes: 4096, lease: 15 * SECOND, ..Settings::default() };
+    play(0..1, Shape { settings, ..small() }, async |cluster, [mapper]| {
+        let ((kernel, _), node, mut files) = (Kernel::with_page(&mapper).await, &mapper.node, Vec::new());
+        for number in 0..FILES {
+            let ino = mapper.create(Ino::ROOT, &hashed(number), FileType::Regular).await.unwrap();
+            mapper.call(Op::Resize { ino, size: BYTES as u64 }).await.unwrap();
+            files.push(ino);
+        }
+        for round in 0..3 {
+            fill(&mapper, &format!("ballast{round}"), &Blob(vec![7; 64 << 10].into())).await;
+            cluster.outside.env().sleep(10 * SECOND).await;
+        }
+        let mut kept = Vec::new();
+        for ino in files {
+            kernel.fault(&mapper, ino, &mut kept).await.unwrap();
+        }
+        for ino in kept {
+            let noise = Blob::noise(&mut cluster.world.random(), BYTES).0;
+            assert_eq!(node.write_back(node.accept_write_back(ino).unwrap(), 0, noise).await, Ok(()));
+        }
+        mapper.sync().await.unwrap();
+        for number in 0..FILES {
+            mapper.call(Op::Unlink((Ino::ROOT, hashed(number)))).await.unwrap();
+        }
+        mapper.sync().await.unwrap();
     });
 }
 
