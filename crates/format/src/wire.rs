@@ -456,6 +456,8 @@ pub enum Call {
     Directories { dirs: Vec<Ino>, top: Ino, view: Option<View> },
     /// [`Reply::Sizes`], as of the latest commit.
     Sizes(Vec<Ino>),
+    /// [`Reply::News`], once so many bytes are free, or the space of what was deleted has stopped coming back.
+    FreeSpace { bytes: u64 },
 }
 
 impl Call {

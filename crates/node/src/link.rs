@@ -244,9 +244,12 @@ impl State {
             };
         }
         match (message, &reply) {
-            (ToServer::Call { call: Call::Recheck(_) | Call::Room { .. }, .. }, Reply::News(news)) => {
-                self.hear(news.clone())
-            }
+            (
+                ToServer::Call {
+                    call: Call::Recheck(_) | Call::Room { .. } | Call::FreeSpace { .. }, ..
+                },
+                Reply::News(news),
+            ) => self.hear(news.clone()),
             (_, Reply::News(news)) => {
                 if !self.has_lease(self.env.now()) {
                     self.note_lapse();

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
+use shoal_format::wire::Call;
 use shoal_format::{Ino, Key, Kind};
 
 use super::contents::{WRITE_STEP, end_of};
@@ -384,6 +385,12 @@ impl Node {
             && needed > free / 2
             && needed > self.usage().await?.free_bytes
         {
+            // The leader knows of deletions only once they are committed.
+            self.core.sync().await?;
+            self.core.call(Call::FreeSpace { bytes: needed }).await?;
+            if needed <= self.usage().await?.free_bytes {
+                break;
+            }
             if !self.core.wait_for_freeing(steps, since).await? {
                 return Err(Error::NoSpace);
             }

@@ -71,6 +71,14 @@ impl Session<'_> {
                 space::wait_for_room(&parts.allocator, is_deleting).await;
                 Ok(Reply::News(parts.backlog.news()))
             }
+            Call::FreeSpace { bytes } => {
+                let is_lacking = || {
+                    let news = parts.backlog.news();
+                    (news.free_bytes + 1..=news.total_bytes).contains(&bytes)
+                };
+                space::wait_for_reclaiming(&parts.allocator, is_lacking).await;
+                Ok(Reply::News(parts.backlog.news()))
+            }
             Call::Recheck(key) => {
                 parts.merger.recheck(key).await.map_err(broken)?;
                 Ok(Reply::News(parts.backlog.news()))

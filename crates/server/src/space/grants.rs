@@ -136,6 +136,14 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
     }
 }
 
+/// For a call that only compares with what is free.
+pub async fn wait_for_reclaiming(allocator: &Allocator, is_lacking: impl Fn() -> bool) {
+    let until = allocator.env.now() + PATIENCE;
+    while is_lacking() && allocator.hurry_reclaiming() && allocator.env.now() < until {
+        allocator.env.sleep(LOOK).await;
+    }
+}
+
 /// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
 /// A deletion waits for as long as any work is being done, since it has no other way out. That work is no longer held.
 fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, is_reclaiming: bool, since: Instant) -> bool {

@@ -37,7 +37,7 @@ use self::discards::Discards;
 pub use self::discards::discard_rested;
 use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
-pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_room};
+pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::pool::{Need, Pool, Resort};
 use crate::journal::{Journal, Ticket};
 use crate::pace::{Holds, Work};

@@ -267,3 +267,27 @@ fn a_write_that_lacks_space_waits_for_that_of_deleted_tags() {
         assert!(later < 3 * MIB, "{at_once} bytes fitted at once, and {later} more later");
     });
 }
+
+#[test]
+fn so_does_an_allocation_and_one_that_can_never_fit_is_refused_at_once() {
+    play(0..1, usual(), async |cluster, [node]| {
+        let (mut random, target) = (cluster.world.random(), tagged_file(&node, "target").await);
+        for index in 0..900 {
+            let file = node.create(Ino::ROOT, &index.to_string(), FileType::Regular).await.unwrap();
+            for key in 0..8 {
+                node.tag(file, &format!("k{key}"), &letters(&mut random, 1000)).await.unwrap();
+            }
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        fill_up(cluster, &node).await;
+        for index in 0..900 {
+            node.call(Op::Unlink(in_root(&index.to_string()))).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        let began = cluster.world.elapsed();
+        assert_eq!(node.node.allocate(target, 0, 100 * MIB, false, false).await, Err(Error::NoSpace));
+        assert!(cluster.world.elapsed() - began < SECOND);
+        assert_eq!(node.node.allocate(target, 0, 8 * MIB, false, false).await, Ok(()));
+    });
+}
