@@ -173,14 +173,16 @@ fn it_does_not_wait_for_ever_while_one_node_dies_after_another() {
     play(0..1, Shape { settings, ..small() }, async |cluster, [holder, node]| {
         let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
         let file = tagged_file(&node, "file").await;
+        for index in 2..12 {
+            tagged_file(&holder, &index.to_string()).await;
+        }
         fill(&holder, "ballast", &piece).await;
         holder.call(Op::Open(holder.node.lookup(Ino::ROOT, b"ballast").await.unwrap().ino)).await.unwrap();
         unlink(&node, "ballast").await;
         let dying = async {
             for index in 2..12 {
                 let victim = cluster.join(index).await.unwrap();
-                tagged_file(&victim, &index.to_string()).await;
-                victim.sync().await.unwrap();
+                victim.call(Op::Lookup((Ino::ROOT, index.to_string()))).await.unwrap();
                 victim.process.strike(Blow::PowerLoss);
                 unlink(&holder, &index.to_string()).await;
                 cluster.world.sleep(10 * SECOND).await;
