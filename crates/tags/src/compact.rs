@@ -11,15 +11,16 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use shoal_disk::{BlockWriter, Packing, Result, Space, Volume};
-use shoal_format::catalog::{Body, Position};
+use shoal_format::catalog::Body;
 use shoal_format::postings::{self, Posting};
 use shoal_format::work::Sliced;
 use shoal_format::{Ino, Ledger, Malformed, Settings};
 
+use crate::bounds::{at_least, at_most};
 use crate::lists::{Lists, Scope};
 use crate::net_change;
 use crate::tournament::Tournament;
-use crate::write::{SegmentWriter, ledger_of};
+use crate::write::{SegmentWriter, Written, ledger_of};
 
 /// The leaves that all inputs together hold, read ahead. Each has two reads of 2 to 64.
 const READ_AHEAD: usize = 512;
@@ -39,7 +40,8 @@ pub async fn compact_slice(
     inputs: &[Body],
     settings: &Settings,
 ) -> Result<Sliced> {
-    let mut inputs = Inputs::open(volume, inputs).await?;
+    let start = inputs.iter().filter_map(|input| Some(input.first()?.part.first.clone())).min();
+    let (mut inputs, mut last_read) = (Inputs::open(volume, inputs).await?, Vec::new());
     let mut writer = BlockWriter::new(volume, space, Packing::Tight);
     let mut segment = SegmentWriter::new(&mut writer, settings);
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
@@ -54,17 +56,24 @@ pub async fn compact_slice(
         read += count as u64;
         room = room.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64).max(fewest.saturating_sub(read));
         moved += ledger_of(tag, &gathered[..count]);
+        if let Some((ino, _)) = gathered[..count].last() {
+            postings::encode_key(tag, *ino, &mut last_read);
+        }
         segment.extend(tag, cancel(&mut gathered[..count])?).await?;
         if count < settled {
             let mut position = Vec::new();
             postings::encode_key(tag, gathered[count].0, &mut position);
-            resume = Some(Position(position.into()));
+            resume = Some(at_most(&position, &last_read));
             break;
         }
         gathered.drain(..count);
     }
 
-    let written = segment.finish().await?;
+    let mut written = segment.finish().await?;
+    if let Some(Written { part, .. }) = &mut written {
+        part.first = at_most(&part.first.0, &start.unwrap_or_default().0);
+        part.last = resume.as_ref().map_or(part.last.clone(), |resume| at_least(&part.last.0, &resume.0));
+    }
     if written.as_ref().map_or(Ledger::default(), |written| written.ledger) != moved {
         return Err(Malformed("compaction: what it wrote doesn't balance what it read").into());
     }

@@ -7,6 +7,7 @@
 //! always summed, as +1 and -1, and a zero is dropped. Letting the newer win would be wrong: once
 //! the last two of add, remove, add have cancelled, the first must still count.
 
+mod bounds;
 mod clause;
 mod compact;
 mod cut;

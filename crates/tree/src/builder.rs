@@ -80,7 +80,7 @@ impl<'a> Builder<'a> {
     }
 
     /// Each leaf's bound is just above the key before it, rather than as short as can be. So a seek finds its item
-    /// in the first leaf that it reads, and the inner pages alone say which leaf that is.
+    /// in the first leaf that it reads, and the inner pages alone say which leaf that is. Only a very long key's bound stays short.
     #[must_use]
     pub fn with_tight_bounds(mut self) -> Self {
         self.levels[0].has_tight_bounds = true;

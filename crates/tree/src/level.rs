@@ -61,6 +61,9 @@ impl Cut {
     }
 }
 
+/// What a tight bound may take beyond the shortest. With long tags, it would otherwise add a sixteenth to the index.
+const MOST_FOR_TIGHT: usize = 128;
+
 pub struct Level {
     number: u8,
     page_bytes: usize,
@@ -182,7 +185,11 @@ impl Level {
         assert!(last < key, "keys out of order");
         // A child's bound can't be shortened: there are keys above `last` under the child before.
         let low = match self.number {
-            0 if self.has_tight_bounds && last.len() < MAX_KEY => [last, &[0]].concat(),
+            0 if self.has_tight_bounds
+                && last.len() < MAX_KEY.min(shared_prefix(last, key) + MOST_FOR_TIGHT) =>
+            {
+                [last, &[0]].concat()
+            }
             0 => key[..=shared_prefix(last, key)].to_vec(),
             _ => key.to_vec(),
         };

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_disk::Error;
 use shoal_format::catalog::Position;
 use shoal_format::tag::Change;
-use shoal_format::{Filter, Ino, Settings};
+use shoal_format::{Filter, Ino, Settings, Tag};
 
 use crate::subject::{Subject, drain, tag};
 
@@ -191,5 +191,52 @@ fn the_first_matches_of_two_rare_tags_take_a_few_round_trips_wherever_they_lie()
         let (found, round_trips) = subject.rig.round_trips(search);
         assert!(found.into_iter().eq((0..1000).map(|hit| Ino(1 + hit / 4 * 500_000 + hit % 4 * 250))));
         assert!((1..20).contains(&round_trips), "{round_trips}");
+    });
+}
+
+/// Many of them differ only about where a position is cut short, or by bytes that can't be raised.
+#[test]
+fn searches_are_exact_between_slices_of_long_tags() {
+    for seed in 0..12 {
+        block_on(async {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let compact_slice_entries = [1, 2, 5][seed as usize % 3];
+            let mut subject = Subject::new(Settings { compact_slice_entries, ..small_pages() }).await;
+            let tags = Vec::from_iter((0..40).map(|_| {
+                let mut value = vec![b'x'; [0, 100, 120, 125, 300][rng.random_range(0..5)]];
+                value.extend((0..rng.random_range(0..40)).map(|_| [0, 1, 254, 255][rng.random_range(0..4)]));
+                value.resize(value.len() + rng.random_range(0..2) * 200, 255);
+                Tag::new(b"k", &value).unwrap()
+            }));
+            for _ in 0..150 {
+                if subject.catalog.files.is_empty() || rng.random_ratio(1, 12) {
+                    let draw = |_| (tags[rng.random_range(0..tags.len())].clone(), rng.random_range(1..4));
+                    subject.toggle((0..20).map(draw)).await;
+                }
+                if !subject.catalog.files.is_empty() {
+                    subject.any_slice(rng).await;
+                }
+                subject.cut_all().await;
+                for tag in &tags {
+                    let found = drain(subject.search(&[tag], Ino(0)).await, 10).await.unwrap();
+                    assert!(found.iter().eq(subject.model.get(tag).into_iter().flatten()));
+                }
+            }
+            subject.compact_all().await;
+        });
+    }
+}
+
+#[test]
+fn compacting_long_tags_adds_little_to_the_index_or_the_state() {
+    block_on(async {
+        let settings = Settings { compact_slice_entries: 16 << 10, ..Settings::default() };
+        let (rng, mut subject) = (&mut SmallRng::seed_from_u64(1), Subject::new(settings).await);
+        let mut draw =
+            || Tag::new(b"k", &Vec::from_iter((0..1000).map(|_| rng.random_range(1..=255)))).unwrap();
+        subject.toggle((1..=4000).map(|ino| (draw(), ino))).await;
+        subject.compact_all().await;
+        let (in_state, in_index) = (shoal_format::codec::size(&subject.catalog), subject.space().bytes());
+        assert!(in_state < 20_000 && in_index < 4_200_000, "{in_state} and {in_index} bytes");
     });
 }
