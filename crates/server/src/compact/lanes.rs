@@ -20,9 +20,8 @@ use tracing::error;
 
 use super::Compactor;
 use super::cuts::make_room;
-use super::slices::{Job, compact};
+use super::slices::{Intake, Job, compact};
 use crate::backlog::{self, Load, most_inputs};
-use crate::journal::overlap_if_cut;
 use crate::pace::{Work, look_interval};
 use crate::space::Need;
 
@@ -104,11 +103,8 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
             || published.chunks() as u64 >= settings.compact_max_chunks
             || backlog::of_chunks(&published, settings) > 0;
         let budget = compactor.tools.allocator.budget();
-        let mut spare = Some(budget.spare(Need::Compacting));
-        let fits = |chunk: &&SortedFile| {
-            spare = spare.and_then(|spare| spare.checked_sub(overlap_if_cut(chunk.bodies())));
-            spare.is_some()
-        };
+        let (spare, mut intake) = (budget.spare(Need::Compacting), Intake::default());
+        let fits = |chunk: &&SortedFile| intake.add(chunk.bodies(), &budget) <= spare;
         let chunks = of_tier(catalog, 0).take_while(fits);
         if is_due || budget.is_short() { share_out(chunks, settings) } else { Vec::new() }
     } else {

@@ -44,6 +44,24 @@ pub struct Job {
     pub begun: bool,
 }
 
+/// Sums up a compaction's inputs.
+#[derive(Default)]
+pub struct Intake {
+    bytes: u64,
+    overlap: u64,
+}
+
+impl Intake {
+    /// Gives the [space that is needed](Job::space_needed) for these and all before.
+    pub fn add<'a>(&mut self, inputs: impl IntoIterator<Item = &'a Body>, budget: &Budget) -> u64 {
+        for input in inputs {
+            self.bytes += input.iter().map(|segment| segment.space.bytes()).sum::<u64>();
+            self.overlap += overlap_if_cut([input]);
+        }
+        self.bytes.min(self.overlap + budget.segment_bytes().min(budget.reserve() / 16))
+    }
+}
+
 impl Job {
     /// Of neighbours, oldest first.
     pub fn of<'a>(files: impl Iterator<Item = &'a SortedFile>) -> Option<Self> {
@@ -63,8 +81,7 @@ impl Job {
 
     /// The space that it can't do without, beyond what its inputs take.
     pub fn space_needed(&self, budget: &Budget) -> u64 {
-        let all: u64 = self.inputs.iter().flatten().map(|segment| segment.space.bytes()).sum();
-        all.min(overlap_if_cut(&self.inputs) + budget.segment_bytes().min(budget.reserve() / 16))
+        Intake::default().add(&self.inputs, budget)
     }
 
     /// Moves on past a slice, as the catalog will when that is published.
