@@ -333,10 +333,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H44](bug-H44-closed-search-keeps-a-mount-busy.md): after the fix of W44, a closed Python search kept its mount busy
 - [H60](bug-H60-no-space-after-deleting.md): a write just after a deletion got `ENOSPC`, which failed a test now and then
 - [H61](bug-H61-write-waits-for-ever-for-space.md): the fix of H60 let a write on a full volume wait for ever
-- [H62](bug-H62-no-space-for-mappings-after-deleting.md): just after a volume was emptied, a store got `SIGBUS`, and `fallocate` gets `ENOSPC` (partly open)
+- [H62](bug-H62-no-space-for-mappings-after-deleting.md): just after a volume was emptied, a store got `SIGBUS`, and `fallocate` got `ENOSPC`
 - [H63](bug-H63-stuck-warden-keeps-the-sentinel-asleep.md): a killed warden with a stuck thread kept the sentinel asleep, and the mount hung
-- [H64](bug-H64-load-from-a-small-file-when-full.md): on a volume with no room for metadata, a load from a small file gives `SIGBUS` (open)
-- [H65](bug-H65-no-space-after-emptying-heavy-tags.md): after a crash, a volume that had been emptied of heavily tagged files refused a write (open)
+- [H64](bug-H64-load-from-a-small-file-when-full.md): on a volume with no room for metadata, a load from a small file gave `SIGBUS` (open for descriptors with `O_RDWR`)
+- [H65](bug-H65-no-space-after-emptying-heavy-tags.md): after a crash, a volume that had been emptied refused a write
 - [H70](bug-H70-pinned-by-a-forgotten-request.md): a shared log hung for good, behind a pin that nobody needed
 - [H71](bug-H71-truncation-starves.md): a truncation waited for as long as another node appended
 - [H72](bug-H72-absurd-settings.md): absurdly large settings crashed a server as it started

@@ -1,4 +1,4 @@
-# H62: just after a volume was emptied, a store got `SIGBUS` and `fallocate` gets `ENOSPC` (partly open)
+# H62: just after a volume was emptied, a store got `SIGBUS` and `fallocate` got `ENOSPC`
 
 **How it showed.** An independent tester of [H60's fix](bug-H60-no-space-after-deleting.md) filled 128 MiB with attributes, deleted them, synced, and took 64 MiB at once. `write` worked, but a mapping and `fallocate` didn't.
 
@@ -6,8 +6,8 @@
 
 **Fix.** A read that needs space waits as a write does (`node/space/mod.rs`).
 
-**Still open, and not tried:** `fallocate`. It needs a way to ask the leader to hurry, without taking the space.
+A `fallocate` that doesn't fit commits its node's changes, and asks the leader for so much free space (`Call::FreeSpace`). The leader hurries as it does for a write, and takes nothing. One that is larger than the volume is refused at once.
 
-**Tests.** The trial `mapping-after-emptying` fails without the fix. `fallocate-after-emptying` is expected to fail.
+**Tests.** The trials `mapping-after-emptying` and `fallocate-after-emptying` fail without the fix. In the simulation: `deleting::so_does_an_allocation_and_one_that_can_never_fit_is_refused_at_once`.
 
-**Cost.** Just after deletions, `SIGBUS` on a full volume can come up to twenty seconds later.
+**Cost.** Just after deletions, `SIGBUS` on a full volume, or `fallocate`'s `ENOSPC`, can come up to twenty seconds later. Protocol 12.

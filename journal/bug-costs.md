@@ -51,6 +51,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **An attribute or a link's target of more than 2 KiB is in pieces** (L60, format 9): up to 32 items, and one more round trip to read it. **`ENOSPC` can come ten seconds later** just after deletions, and middle levels and the index are then rewritten sooner (H60, protocol 11).
+- **Protocol 12** has `Call::FreeSpace` (H62). On a full volume a node keeps the pages of only 24 small files that have no sector, and faults the others in again (L70).
 - **A mapped small file can give `SIGBUS` on a full volume** once the tree has no room to grow, after two seconds, and one that is written back then takes a sector (L70). A shard that is stuck for space reads all its runs once in each lease (L71).
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).
@@ -60,6 +61,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 
 What waits longer:
 
+- After a node has died, a call that lacks space waits for up to `absence_timeout` more, if its own node has deleted files that aren't freed yet (H65).
 - Renaming or removing a directory that another node may have seen waits for all nodes. The library's writes to a file that has been executable, a truncation, an `execve`, and opening a program for writing wait for the nodes that have the file open. A silent node holds these up for its lease.
 - A silent node whose machine still answers keeps all its locks until its warden is done, for `absence_timeout` at most, where it kept them for a lease (W23). After a failover or a move of the locks, nobody is granted any lock for that long. Each mount has one more connection to the leader, and its warden two more threads and a port, which the journal records.
 - A node that is paused while it sets, links or makes open files for callers outside its PID namespace keeps its locks for up to `absence_timeout`, and such calls cost it a look every 5 ms (W23). A hello has one more field.
