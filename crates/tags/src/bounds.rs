@@ -1,4 +1,4 @@
-//! Shortens the positions between a compaction's slices.
+//! Shortens the positions at which segments begin and end.
 //!
 //! Two of them for each segment are in the leader's state, and so five times over in the checkpoints' areas. With long
 //! tags that would be a tenth of the index, which a full volume may not have. But any position between two entries will
@@ -16,7 +16,7 @@ pub fn at_most(key: &[u8], below: &[u8]) -> Position {
     Position(key[..len].to_vec().into())
 }
 
-/// A position that is not below `key`, but is below `above`, as `key` is.
+/// A position that is not below `key`, and that is below `above` if `key` is.
 pub fn at_least(key: &[u8], above: &[u8]) -> Position {
     let raised = (KEPT.max(shared_prefix(key, above) + 1)..key.len()).find(|at| key[*at] < u8::MAX);
     Position(raised.map_or_else(|| key.to_vec(), |at| [&key[..at], &[key[at] + 1]].concat()).into())

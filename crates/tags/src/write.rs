@@ -12,6 +12,8 @@ use shoal_format::tag::Change;
 use shoal_format::{ExtentSet, Ino, Ledger, Malformed, Settings, Tag};
 use shoal_tree::Builder;
 
+use crate::bounds::{at_least, at_most};
+
 const OUT_OF_ORDER: Malformed = Malformed("tag index: its entries are out of order");
 
 /// A segment, but for its space, which the block writer knows.
@@ -40,7 +42,11 @@ pub async fn write_chunk(
     for (tag, ino, change) in entries {
         segment.extend(tag.borrow().as_bytes(), &[(*ino, *change)]).await?;
     }
-    Ok(segment.finish().await?.expect("a chunk has entries"))
+    let mut written = segment.finish().await?.expect("a chunk has entries");
+    // It has no neighbours to keep clear of.
+    (written.part.first, written.part.last) =
+        (at_most(&written.part.first.0, &[]), at_least(&written.part.last.0, &[]));
+    Ok(written)
 }
 
 pub struct SegmentWriter<'a> {
