@@ -7,7 +7,7 @@ It need not be a hole for that: zeros that were written take next to nothing in 
 
 **The fix** (`node/space/holes.rs`). Such a page gets a sector set aside at its fault, like a hole. It is written back into the inode while the leader says that there is room for adding, and otherwise to that sector.
 Setting the sector aside would not be enough, for the next fault would find the same one free again.
-If no sector is at hand, the page is given out on credit (`node/space/credit.rs`), so small files can be mapped on a full volume. When stores have spent that, the fault gives `SIGBUS`, and no store is accepted and then lost.
+If no sector is to be had, the page is given out on credit (`node/space/credit.rs`), so small files can be mapped on a full volume. When stores have spent that, the fault gives `SIGBUS`, and no store is accepted and then lost.
 
 **The test.** `pages::stores_to_small_files_on_a_full_volume_leave_the_reserve_alone` in the simulation, which fails without the fix. In the tester's case `rm` now works.
 

@@ -226,7 +226,7 @@ impl Node {
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
         let (mut suspect, mut late) = (None, None);
-        let (mut naps, mut tries) = (0, 0);
+        let (mut is_refused, mut naps, mut tries) = (false, 0, 0);
         loop {
             let (mut due, mut turn, mut is_in_inode) = (None, None, false);
             let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
@@ -252,8 +252,11 @@ impl Node {
                         is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
                         let holes = holes_within(txn, &file, &plan.bytes)?;
                         match txn.state.set_aside_for_holes(ino, &holes) {
-                            Err(_) if is_in_inode && txn.state.give_on_credit(ino, may_store) => {}
-                            Err(_) if is_in_inode && naps + tries > 0 => return Err(Error::NoSpace.into()),
+                            Err(_) if is_in_inode && (is_refused || txn.state.news.room.adding == 0) => {
+                                if !txn.state.give_on_credit(ino, may_store) {
+                                    return Err(Error::NoSpace.into());
+                                }
+                            }
                             set_aside => set_aside?,
                         }
                     }
@@ -270,6 +273,9 @@ impl Node {
                 (Err(Error::Disk(_)), false) => continue,
                 // No sector is to be had, but credit may come back (`space/credit.rs`).
                 (Err(Error::NoSpace), _) if is_in_inode && tries < ROOM_TRIES && naps < CREDIT_TRIES => {
+                    if !std::mem::replace(&mut is_refused, true) {
+                        continue;
+                    }
                     if core.with(|state| state.recall_credit(may_store)) {
                         naps += 1;
                         core.env.sleep(core.settings.heartbeat / 64).await;

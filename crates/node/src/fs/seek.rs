@@ -52,7 +52,8 @@ fn seek_step(
     let may_be_dirty = txn.state.promises.may_be_dirty(ino);
     // A store to a file this small would go into its inode, so no sector is set aside for it.
     let is_small = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
-    let mut stored = Vec::from_iter((!file.inline.is_empty() || is_small && may_be_dirty).then_some(0..1));
+    let has_first = !file.inline.is_empty() || is_small && may_be_dirty || txn.state.is_on_credit(ino);
+    let mut stored = Vec::from_iter(has_first.then_some(0..1));
     let spans = txn.scan(&spans_from(ino, from), SEEK_STEP)?;
     let mut looked_to = u64::MAX;
     for (key, value) in &spans {

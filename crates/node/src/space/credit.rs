@@ -1,4 +1,4 @@
-//! The pages of small files that are given out with no sector set aside, because none is at hand.
+//! The pages of small files that are given out with no sector set aside, because none is to be had.
 //!
 //! Otherwise no such file could be read through a mapping on a full volume. But any of these pages may be stored to,
 //! which makes the tree larger. So there are only a few at a time, and the kernel must drop them before it gets more.
@@ -53,6 +53,11 @@ impl State {
             pages.entry(ino).or_default();
         }
         pages.contains_key(&ino)
+    }
+
+    /// Such a page may hold a store, even if the file has grown since.
+    pub fn is_on_credit(&self, ino: Ino) -> bool {
+        self.purse.credit.pages.contains_key(&ino) && self.promises.may_be_dirty(ino)
     }
 
     /// Asks the kernel to drop those pages, if they take all the credit. False if stores have spent it all.

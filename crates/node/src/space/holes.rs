@@ -6,7 +6,7 @@
 //!
 //! A file that lives in its inode has no sector to free, and a store can make the tree larger for good: even where it
 //! had bytes, those may have compressed better. So its page counts as a hole, and is written back to the sector once
-//! the tree has no room to grow. If no sector is at hand, the page is given out on [credit](super::credit).
+//! the tree has no room to grow. If no sector is to be had, the page is given out on [credit](super::credit).
 //!
 //! Invariant: the data space at hand is at least what is set aside.
 
