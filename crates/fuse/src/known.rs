@@ -5,10 +5,14 @@
 //! except its attributes, so we keep those. Regular files, of which there are millions, aren't here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shoal_env::Instant;
 use shoal_format::Ino;
 use shoal_node::{Attr, FileType, SetAttr, SetTime, Whereabouts};
+
+use crate::droppers::{Departure, Departures};
 
 /// A directory, and a name in it.
 pub type Place = (Ino, Vec<u8>);
@@ -21,6 +25,7 @@ struct Tables {
     files: BTreeMap<Ino, File>,
     /// The inverse of the files' places.
     directories: BTreeMap<Place, Ino>,
+    departures: Departures,
 }
 
 struct File {
@@ -34,6 +39,8 @@ struct File {
     former_parents: Vec<Ino>,
     /// Our own renames of it since it was last settled. The kernel makes each when it has the answer, and until then finds it at the old name.
     renames: u32,
+    /// We have failed to look it up, and nobody has since.
+    is_out_of_reach: bool,
 }
 
 impl File {
@@ -50,6 +57,7 @@ impl Tables {
     fn take_from(&mut self, place: &Place) -> Option<Ino> {
         let ino = self.directories.remove(place)?;
         self.files.entry(ino).and_modify(|file| file.place = None);
+        self.departures.note(ino, place.clone());
         Some(ino)
     }
 
@@ -57,7 +65,10 @@ impl Tables {
         self.take_from(&place);
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.parent = Some(place.0);
-        file.place.replace(place.clone()).map(|earlier| self.directories.remove(&earlier));
+        if let Some(earlier) = file.place.replace(place.clone()) {
+            self.directories.remove(&earlier);
+            self.departures.note(ino, earlier);
+        }
         self.directories.insert(place, ino);
     }
 }
@@ -74,8 +85,9 @@ impl Known {
                 parent: None,
                 former_parents: Vec::new(),
                 renames: 0,
+                is_out_of_reach: false,
             });
-            (file.attr, file.lookups) = (attr.clone(), file.lookups + 1);
+            (file.attr, file.lookups, file.is_out_of_reach) = (attr.clone(), file.lookups + 1, false);
             let is_in_place = file.place.as_ref().is_some_and(|place| place.0 == dir && place.1 == name);
             if attr.file_type == FileType::Directory && !is_in_place && !matches!(name, b"." | b"..") {
                 if file.renames > 0 && file.former_parents.is_empty() {
@@ -114,6 +126,29 @@ impl Known {
     /// Where the kernel believes a directory to be.
     pub fn place(&self, ino: Ino) -> Option<Place> {
         self.0.lock().files.get(&ino)?.place.clone()
+    }
+
+    /// The directories whose names a thread may drop, now that it has `found` this at `place` (`droppers`).
+    pub fn may_be_dropped(
+        &self,
+        place: &Place,
+        found: Option<Ino>,
+        thread: u32,
+        since: Instant,
+    ) -> Vec<(Ino, Option<Arc<Departure>>)> {
+        let tables = self.0.lock();
+        let present =
+            tables.directories.get(place).filter(|dir| Some(**dir) != found).map(|dir| (*dir, None));
+        let former = tables.departures.crossed(place, found, thread, since).into_iter();
+        former
+            .map(|it| (it.dir, Some(it)))
+            .chain(present)
+            .filter(|(dir, _)| tables.files.get(dir).is_some_and(|file| !file.is_out_of_reach))
+            .collect()
+    }
+
+    pub fn note_out_of_reach(&self, ino: Ino) {
+        self.0.lock().files.entry(ino).and_modify(|file| file.is_out_of_reach = true);
     }
 
     /// The kernel no longer has it under any name.

@@ -22,6 +22,7 @@ mod convert;
 mod copiers;
 mod credentials;
 mod direct_reads;
+mod droppers;
 mod endless;
 mod entrance;
 mod fillers;

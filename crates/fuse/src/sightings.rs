@@ -117,6 +117,11 @@ impl Sightings {
         (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
     }
 
+    /// When it last looked up a name or asked for attributes.
+    pub fn last_request(&self, asker: Asker) -> Instant {
+        self.0.lock().threads.get(&key(asker)).map(|thread| thread.last).unwrap_or_default()
+    }
+
     pub fn is_renaming(&self, asker: Asker) -> bool {
         self.0.lock().threads.get(&key(asker)).is_some_and(|thread| thread.is_renaming)
     }

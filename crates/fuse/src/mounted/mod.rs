@@ -3,6 +3,7 @@
 mod attrs;
 mod clearings;
 mod data;
+mod droppers;
 mod ends;
 mod modes;
 mod moves;
@@ -28,6 +29,7 @@ use crate::budget::Budgets;
 use crate::clearers::Clearers;
 use crate::control::Seats;
 use crate::copiers::Copiers;
+use crate::droppers::Droppers;
 use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
@@ -68,6 +70,7 @@ pub struct Mounted {
     shares: Shares,
     known: Known,
     moves: Moves,
+    droppers: Droppers,
     sightings: Sightings,
     unlinkers: Unlinkers,
     unseen: Unseen,
@@ -114,6 +117,7 @@ impl Mounted {
             shares: Shares::default(),
             known,
             moves,
+            droppers: Droppers::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),
             unseen: Unseen::default(),

@@ -87,6 +87,7 @@ impl Mounted {
             if mounted.is_left_astray(dir).await {
                 mounted.put_in_place(dir, 0).await;
             }
+            mounted.wait_for_droppers().await;
             drop(ending);
         });
         let until = env.now() + self.node.lease().1;
@@ -94,6 +95,33 @@ impl Mounted {
             && env.now() < until
             && !self.moves.is_announcing()
         {}
+    }
+
+    /// Of any directory, since the lookup for one half of an exchange can drop the other's name.
+    async fn wait_for_droppers(&self) {
+        for _ in 0..HOLDS {
+            if self.droppers.are_none() || self.moves.is_announcing() {
+                return;
+            }
+            self.node.env().sleep(BETWEEN_LOOKS).await;
+        }
+    }
+
+    /// Looks a directory up even if the kernel has been told where it is.
+    pub(super) async fn name_again(&self, dir: Ino) {
+        for _ in 0..MISSES {
+            if !self.known.has_parent(dir) || self.node.whereabouts(dir).await.is_err() {
+                return;
+            }
+            if let Ok(trail) = self.node.trail(dir).await
+                && let Some((step, above)) = trail.split_last()
+                && self.look_until_moved(above, step, 0).await != Some(false)
+            {
+                return;
+            }
+        }
+        // Or each lookup of its old name would have us try again.
+        self.known.note_out_of_reach(dir);
     }
 
     /// For a new connection, when notices may have been lost with the last.

@@ -101,10 +101,21 @@ impl Filesystem for Requests {
             return self.mounted.entry_for_probe(reply, file);
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
-        answer!(self, reply, |fs| {
-            let attr = unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await?;
-            Ok(fs.before_showing(asker.thread, attr).await)
-        }, |(attr, _clearing)| fs.entry(reply, dir, &name, &attr));
+        let (fs, since) = (self.mounted.clone(), self.mounted.previous_request(asker));
+        self.run(async move {
+            let answer = match unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await {
+                Ok(attr) => {
+                    let (attr, _clearing) = fs.before_showing(asker.thread, attr).await;
+                    fs.entry(reply, dir, &name, &attr);
+                    Ok(attr.ino)
+                }
+                Err(error) => {
+                    reply.error(convert::errno(&error));
+                    Err(error)
+                }
+            };
+            fs.after_lookup((asker.thread, since), (dir, &name), answer);
+        });
     }
 
     fn forget(&self, _: &Request, file: INodeNo, count: u64) {

@@ -1,0 +1,69 @@
+//! Gives a moved directory its name back, by looking that up once each thread that may drop it (`droppers`) has run.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use shoal_env::{Instant, Lane};
+use shoal_format::Ino;
+use shoal_node::{Error, Result};
+
+use super::Mounted;
+use crate::owners::Asker;
+use crate::{callers, outside};
+
+/// We can't know when a thread outside our process namespace has run. So we look again after each of these.
+const PAUSES_FOR_UNSEEN: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(200), Duration::from_secs(3)];
+
+impl Mounted {
+    /// Comes first in a lookup.
+    pub fn previous_request(&self, asker: Asker) -> Instant {
+        self.sightings.last_request(asker)
+    }
+
+    /// Comes after a lookup has been answered. `since` is its [`Self::previous_request`].
+    pub fn after_lookup(
+        self: &Arc<Self>,
+        (thread, since): (u32, Instant),
+        (dir, name): (Ino, &[u8]),
+        answer: Result<Ino>,
+    ) {
+        let found = match answer {
+            Ok(found) => Some(found),
+            Err(Error::NotFound) => None,
+            // The kernel keeps the name after this error. And if our own lookup fails, another would too.
+            Err(error) if error == Error::Interrupted || outside::is_calling(thread) => return,
+            Err(_) => None,
+        };
+        for (dropped, departure) in self.known.may_be_dropped(&(dir, name.to_vec()), found, thread, since) {
+            if self.droppers.note(dropped, thread, departure) {
+                self.node.env().detach(Lane::Prompt, self.clone().outlast_droppers(dropped));
+            }
+        }
+    }
+
+    async fn outlast_droppers(self: Arc<Self>, dir: Ino) {
+        let env = self.node.env();
+        while let Some(round) = self.droppers.next_round(dir) {
+            if self.node.whereabouts(dir).await.is_ok() {
+                if round.threads.contains(&0) {
+                    env.detach(Lane::Prompt, Self::outlast_unseen(Arc::downgrade(&self), dir));
+                }
+                let seen = round.threads.into_iter().filter(|thread| *thread != 0);
+                env.blocking(|| seen.for_each(|thread| _ = callers::wait_until_it_has_run(thread, || true)))
+                    .await;
+                self.name_again(dir).await;
+            }
+            round.departures.iter().for_each(|departure| _ = departure.over.set(env.now()));
+        }
+    }
+
+    async fn outlast_unseen(mounted: Weak<Self>, dir: Ino) {
+        for pause in PAUSES_FOR_UNSEEN {
+            let Some(pausing) = mounted.upgrade().map(|it| it.node.env().sleep(pause)) else { return };
+            pausing.await;
+            let Some(mounted) = mounted.upgrade() else { return };
+            mounted.name_again(dir).await;
+        }
+    }
+}
