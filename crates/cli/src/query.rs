@@ -36,19 +36,17 @@ impl Wanted {
         // No tag is one of these words, so this is one query that the shell has split.
         let is_split =
             !self.exact && texts.iter().any(|text| is_joint(text) || text.eq_ignore_ascii_case(b"not"));
-        if is_split {
-            texts = vec![texts.into_iter().map(kept_whole).collect::<Vec<_>>().join(&b' ')];
-        }
         let (mut filters, mut doubts) = (Vec::new(), Vec::new());
+        if is_split {
+            texts = vec![self.join(&texts, &mut doubts)];
+        }
         for text in &texts {
             let filter = if self.exact {
                 Tag::parse(text).map(|tag| Filter::tags([tag])).map_err(BadArgument::Tag)
             } else if self.query || is_split {
                 Filter::parse(text).map_err(BadArgument::Query)
             } else {
-                doubts.extend(Filter::parse(text).err().map(|error| {
-                    format!("this was taken for an exact tag. As a query: {}", explain(text, &error))
-                }));
+                doubts.extend(doubt(text));
                 Filter::from_argument(text)
             };
             filters.push(filter.map_err(|bad| match bad {
@@ -67,6 +65,41 @@ impl Wanted {
         }
         Ok(Reading { filter, doubts })
     }
+
+    /// Makes one query of its parts. A part that is a tag by itself stays that tag, unless it is a piece of a good query, as `b=2 )` can be.
+    fn join(&self, parts: &[Vec<u8>], doubts: &mut Vec<String>) -> Vec<u8> {
+        let join = |is_spelt: &dyn Fn(&[u8]) -> bool| {
+            let whole = parts.iter().map(|part| match Filter::from_argument(part) {
+                Ok(filter) if !self.query && is_spelt(part) => filter.to_string().into_bytes(),
+                _ => kept_whole(part),
+            });
+            whole.collect::<Vec<_>>().join(&b' ')
+        };
+        let as_query = join(&is_trimmed);
+        if Filter::parse(&as_query).is_ok() {
+            return as_query;
+        }
+        doubts.extend(parts.iter().filter(|part| needs_quotes(part)).filter_map(|part| doubt(part)));
+        join(&|part| is_trimmed(part) || needs_quotes(part))
+    }
+}
+
+/// Whether it is a tag whose value has spaces around it, which a query would lose.
+fn is_trimmed(text: &[u8]) -> bool {
+    Filter::parse(text).is_ok_and(|filter| Filter::from_argument(text) != Ok(filter))
+}
+
+/// Whether it is a tag that a query would need quotes for. Any other that is no query, such as `depth_m=1..x`, is a slip.
+fn needs_quotes(text: &[u8]) -> bool {
+    let is_special = |byte: &u8| byte.is_ascii_whitespace() || b"(\"'".contains(byte);
+    Filter::parse(text).is_err()
+        && Filter::from_argument(text).is_ok()
+        && (text.iter().any(is_special) || text.ends_with(b"="))
+}
+
+fn doubt(text: &[u8]) -> Option<String> {
+    let error = Filter::parse(text).err()?;
+    Some(format!("this was taken for an exact tag. As a query: {}", explain(text, &error)))
 }
 
 fn is_joint(word: &[u8]) -> bool {
@@ -74,10 +107,10 @@ fn is_joint(word: &[u8]) -> bool {
 }
 
 /// Puts parentheses round an argument that joins conditions, so that its neighbours can't bind to a part of it.
-fn kept_whole(text: Vec<u8>) -> Vec<u8> {
-    match Filter::parse(&text) {
-        Ok(filter) if filter.conditions().len() > 1 => [b"(", &text[..], b")"].concat(),
-        _ => text,
+fn kept_whole(text: &[u8]) -> Vec<u8> {
+    match Filter::parse(text) {
+        Ok(filter) if filter.conditions().len() > 1 => [b"(", text, b")"].concat(),
+        _ => text.to_vec(),
     }
 }
 
