@@ -168,6 +168,9 @@ impl Mounted {
         self.resizers.lock_was_taken(ino);
         let actor = self.actor(asker, [ino]);
         let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
+        if name == ACCESS_ACL && outcome.is_ok() {
+            Box::pin(self.show_mode_of_acl(ino)).await;
+        }
         self.show_owner_if_stale(asker, ino, outcome).await
     }
 

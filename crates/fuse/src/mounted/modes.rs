@@ -19,6 +19,8 @@ const NAPS: u32 = 3000;
 const WALKS: u32 = 8;
 /// A mode that keeps changing mustn't hold a call up for ever.
 const READINGS: u32 = 8;
+/// For a look by a path, while the caller has the file's lock.
+const UNDER_LOCK: Duration = Duration::from_secs(1);
 
 impl Mounted {
     /// The attributes for a request with no handle, after which the kernel may check a permission.
@@ -53,6 +55,16 @@ impl Mounted {
         {
             self.kept_modes.settle(doubt);
         }
+    }
+
+    /// The answer to setting an ACL has no room for the mode that it gives. An overlay copies the kernel's as soon as that call
+    /// returns, and judges by its copy from then on.
+    pub(super) async fn show_mode_of_acl(&self, ino: Ino) {
+        if outside::can_look() {
+            return self.show_mode(ino).await;
+        }
+        // Our way may lead through a directory whose lock is held by a call that waits for this one.
+        let _ = self.node.env().timeout(UNDER_LOCK, self.show_mode(ino)).await;
     }
 
     async fn end_doubt(&self, thread: u32, attr: &Attr, doubt: &Doubt) -> Result<()> {
