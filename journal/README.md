@@ -245,6 +245,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [S25](bug-S25-set-id-of-an-unseen-caller.md): an unseen user made a program set-group-ID for another group
 - [S26](bug-S26-mknod-crashed-the-node.md): after the fix of H31, any unseen user's `mknod` crashed the node
 - [S27](bug-S27-names-of-trusted-attributes.md): an unseen user 0 without capabilities is shown the names of `trusted.` attributes (open)
+- [S144](bug-S144-acl-through-an-overlay.md): an ACL that was set through an overlay took no right away
 - [W1](bug-W01-own-changes-over-a-newer-view.md): a search laid its node's former changes over a newer view
 - [W2](bug-W02-flock-among-closes.md): two nodes held `LOCK_EX` at once, and a lock outlasted its process
 - [W3](bug-W03-one-rename-wins.md): several nodes succeeded in the same `rename`
@@ -287,6 +288,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
 - [W135](bug-W135-check-after-an-added-disk-moved.md): `check --dir` went to an added disk's former address
+- [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
+- [W143](bug-W143-quoted-tag-in-a-query.md): a tag in quotes changed its meaning beside a bare `and`
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

@@ -1,0 +1,23 @@
+# W142: after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
+
+**How it showed.** An independent tester of the clients found it. One program looked at a path again and again, and another renamed a directory on that path. After one rename in four, a third that was in the directory got `ENOENT` from `getcwd`,
+until something looked the new name up. It took only one node. Another node's `RENAME_EXCHANGE` did it with no program looking.
+
+**Cause.** The kernel asks about a name that it has without taking a lock. If the answer is no, that caller drops the name when it next runs. The kernel may have moved the directory by then, and so loses its new name.
+For an exchange, the mount's own two lookups did that to each other.
+
+**Fix.** The mount notes each answer that may have that effect (`fuse/droppers.rs`), waits until its caller has run, and looks the directory's present name up (`fuse/mounted/droppers.rs`). A notice of a move is answered after that, or after 200 ms.
+
+Such a request can reach us long after the move, and looks like any other lookup. So the mount remembers the names that directories have left, and suspects each thread whose previous request came before the move was seen to be over.
+For callers outside its PID namespace it can't wait, so it looks four times in three seconds.
+
+**What is left.** Between the drop and our lookup, `getcwd` still gives `ENOENT`. With two programs looking as fast as they could, that followed one rename in six on their own node, and none of a hundred on another.
+No answer avoids the drop. The kernel keeps the name only after `EINTR` or `ENOMEM`, which fail the caller, or if it is told that the directory is still there, which is false. And a caller can be held up before it has even sent its request.
+
+Holding back every path through the parent until the kernel has made the move would narrow it. That wasn't tried: those calls can hold locks that the rename needs.
+
+By reading, the name stays lost if an unseen caller gets no processor for three seconds, if a user's mount has no way to the directory, or if a caller gets none while 16 directories leave that name or 4,096 are moved.
+
+**Tests.** The trials `working-directory-beside-a-poller` and `unseen-working-directory-beside-a-poller`, both seen to fail. `working-directory-gone-for-a-moment` is expected to fail.
+
+**Cost.** The first lookup of a moved directory's old name by another thread is followed by a lookup of the mount's own, in the background, which keeps the mount busy for a moment.
