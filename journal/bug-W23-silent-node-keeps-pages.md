@@ -54,7 +54,7 @@ The trials are `stopped-with-no-warden` and `mapping-with-no-warden`, which fail
 | `suspended-and-cut-off` | Here the old argument holds: the leader gets the very same packets as from a machine without power, which is none. To wait for the one is to wait for the other. We built that too: the trial was then right, but a write to a file that a machine without power had mapped took 60.0 s, against 3.9 now and 4.1 before. The documents promise a lease, and the page still goes stale after those 60 s |
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
 | `mapping-with-no-guard` | Only a holder of the mount's connection can drop its pages, and none is left. However many we add, one signal to their cgroup kills them all. The pages stay for as long as the program likes, so no wait would do |
-| `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run. To hold the mount from before each such answer [as L9 does](bug-L09-unheard-syncfs.md#a-spare-way-to-the-bell) wasn't tried. It would leave root's `umount` failing for a moment after a `close`, and miss a file that is opened later |
+| `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run. We also held the mount from before each such answer until its mark was seen. The trial then passed. But with no fault at all, `umount2` right after a `chmod` gave `EBUSY` 12 times in 12, against none, and a `chmod` took 1.5 ms, against 1.1. So that was undone. A copy of the mount won't do, since `umount` would then return without saving. To hold it only for files that are open, and have their `close` wait, wasn't tried: it would miss a file that is opened later |
 | `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
 
 An `lseek` that sleeps at a page is known only from reading. The trial `seeker-at-a-page` aims at it, and passes: the kernel drops pages only for an answer with another size than its own, and the trial couldn't bring that about.
