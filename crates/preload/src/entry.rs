@@ -50,6 +50,10 @@ pub fn find(name: &CStr) -> Option<usize> {
     unsafe {
         let of_version =
             |version: &CStr| libc::dlvsym(libc::RTLD_NEXT, name.as_ptr(), version.as_ptr()).addr();
+        // Our hook for this one would come back here.
+        if name == c"dlsym" {
+            return Some(of_version(c"GLIBC_2.2.5")).filter(|found| *found != 0);
+        }
         let found = libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr();
         let choices = match NEWER.iter().find(|(known, _)| *known == name) {
             _ if found == 0 => [c"GLIBC_2.2.5", c"GLIBC_2.4"].map(of_version),

@@ -2,6 +2,8 @@
 //!
 //! One that takes a descriptor and isn't here fails on a placeholder, with `EBADF`.
 
+use std::ffi::{CStr, c_char};
+
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY};
 
 use crate::descriptors::{self as fds, all_real, real};
@@ -106,6 +108,29 @@ hooks! {
     setuid setgid seteuid setegid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups initgroups
     capset unshare setns chroot => |_| process::turn_off();
     prctl => |a| confine(a[0]);
+
+    // What gives a program a way past all of these.
+    dlsym => |a| finds_hidden_function(a[0], a[1]).then(process::turn_off)?;
+}
+
+/// Whether a library's handle leads to a function that we stand in for, as that of `ctypes.CDLL("libc.so.6")` does.
+fn finds_hidden_function(handle: usize, name: usize) -> bool {
+    if [libc::RTLD_DEFAULT.addr(), libc::RTLD_NEXT.addr()].contains(&handle) {
+        return false;
+    }
+    // SAFETY: the arguments are those that the program is giving to this very function.
+    unsafe {
+        let find: extern "C" fn(usize, usize) -> usize = std::mem::transmute(dlsym::HOOK.next());
+        let wanted = CStr::from_ptr(name as *const _);
+        ALL.iter().any(|hook| hook.name == wanted)
+            && ![0, find(libc::RTLD_DEFAULT.addr(), name)].contains(&find(handle, name))
+    }
+}
+
+/// AddressSanitizer refuses to start behind a preloaded library, which might hide its `malloc`. We hide none.
+#[unsafe(no_mangle)]
+extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
 }
 
 fn start_child() -> Answer {
