@@ -358,6 +358,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H130](bug-H130-add-disk-again.md): after an interrupted `add-disk`, the disk was refused for its own label
 - [H136](bug-H136-long-trim-step.md): with a large `trim_step_spans` and a small journal, `rm` ended the mount
 - [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
+- [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -26,6 +26,9 @@ It makes the copy by itself. The `fallocate` gives `EINTR`.
 The `EINTR` came with this fix, and the fix stays, since a stall that ends in `SIGBUS` was worse. A second search of the kernel's source found no way round it. The kernel is deaf to sizes from before it sends the request, and only a holder of the inode's lock can end that.
 So the last page must either be given with a size that is too large, or be waited for. What would end it is a truncation that first takes the inode's lock on every node that has the file mapped. That changes the protocol, and wasn't tried.
 
+An independent tester of the clients got that `EINTR` just *after* a truncation too: the trial `zeroing-after-a-truncation`. A node that may have dirty pages of the file doesn't wait for other kernels' looks, since those wait for its pages, and they for the truncation.
+The next call elsewhere then finds its kernel's size too large, and by the time of its request that kernel is deaf. So it is the same circle. Answering with success would trade the error for a stall, and wasn't done.
+
 **Test.** The trials `truncate-beside-a-fault`, `sendfile-beside-truncation` and `copy-beside-a-fault`.
 
 **Cost.** Such a call on a file that is open for reading takes the lock once more if other nodes have looked, and keeps it for about a millisecond. And that `EINTR`, only where pages of the file have been read and another node truncates it during the call.

@@ -90,7 +90,7 @@ What is now refused:
   A raw `stat` of a placeholder fails. A copy that shares a page with a target open for `O_RDWR` is left to the kernel's `splice`.
 - **Searches.** A reply over 32 MiB is refused, where the bound was 64. A starved caller is told to retry. A node that may not trace its callers refuses those in a chroot inside the mount or in another user namespace, and if it is root's, those that are undumpable.
   A Python `Mount` must be opened again after a remount.
-- **Rings.** A node needs its own `pagemap` in `/proc` to lend any. `shoal run` stands aside under an overlay, in a directory that the program may not list, and under a seccomp filter that it hasn't tried: in a sandbox, or with a bare `LD_PRELOAD`.
+- **Rings.** A program that takes one of our hooks' functions from the C library by `dlsym` uses no ring (H145). A node needs its own `pagemap` in `/proc` to lend any. `shoal run` stands aside under an overlay, in a directory that the program may not list, and under a seccomp filter that it hasn't tried: in a sandbox, or with a bare `LD_PRELOAD`.
   A node without `CAP_SYS_NICE` lends them only to root and its own user, and any other copies another user's ring once (S11).
 - **Names.** A look at a file waits until whoever has just removed one of its names has run (W42). An unseen root can clear a set-ID bit that another node has just set (S25). Python's `Mount` makes a `stat` for each `tag` or `remove` (L52), reads a link for each hit, and can't search once no path leads to it (W40). Making a program in a set-group-ID directory reads the caller's system call (H43).
   A node that isn't root's refuses other users' searches unless it can read their descriptors (S8).
