@@ -203,6 +203,11 @@ PROFILES = {
     "killed": Profile("a user's nodes are killed as they follow logs, and nobody can abort their connections", ("no-hang", "any-mount"), is_narrow=True, mounts="user", nodes=4,
                       crews=WITHOUT_ROOT, seats=FOLLOWERS, faults=dict(kill_and_watch=1), gap=2, at_once=1, **SHORT_LEASE),
     "unguarded": Profile("root's are killed there along with all their guards", ("no-hang",), is_narrow=True, nodes=4, seats=FOLLOWERS, faults=dict(kill_with_guards=1), gap=2, at_once=1, **SHORT_LEASE),
+    "flows": Profile("single connections stall or break while others go on, and space is reused at once", servers=4, nodes=6, size="768MiB", stores=2, settings=SMALL, gap=0.6,
+                     drawn=dict(leader_locks_per_s=["0", "0", "1G"], leader_searches_per_s=["0", "500"]), aims=dict(node=4, leader=3, standby=3, store=2),
+                     faults=dict(cut_flows=20, kill=1, pause=1)),
+    "stalls": Profile("the stores' flushes stall, while servers fail", nodes=5, stores=2, gap=2, at_once=2, aims=dict(leader=3, standby=1),
+                      drawn=dict(leader_locks_per_s=["0", "1G"]), faults=dict(stall_disk=4, kill=1, pause=1, terminate=1), **SHORT_LEASE),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip
