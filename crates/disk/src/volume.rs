@@ -47,6 +47,22 @@ struct Member {
     opening: Mutex<Option<Shared<BoxFuture<'static, Result<Opened>>>>>,
 }
 
+/// Counts a write as it begins, and again as it ends or is dropped, since a flush in between may have missed it.
+struct Writing<'a>(&'a AtomicU64);
+
+impl<'a> Writing<'a> {
+    fn begin(count: &'a AtomicU64) -> Self {
+        count.fetch_add(1, Ordering::SeqCst);
+        Self(count)
+    }
+}
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_add(1, Ordering::SeqCst);
+    }
+}
+
 impl Volume {
     /// Opens the founders, given in any order, and checks that they are all of one volume's. Disks that
     /// were added may be given too, but are opened only when they are first needed.
@@ -304,15 +320,11 @@ impl Volume {
         let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
         assert!((addr.0 | len).is_multiple_of(SECTOR), "a write of {len} bytes at {addr}");
         let member = self.holder(addr, len).await?;
-        // Counted on both sides: a flush that began in between may have missed the write, and one
-        // that begins after this call is dropped must still wait for it.
-        member.started.fetch_add(1, Ordering::SeqCst);
-        let written = match parts.len() {
+        let _counted = Writing::begin(&member.started);
+        match parts.len() {
             1 => member.disk.write(addr.offset(), parts.remove(0)).await,
             _ => member.disk.write_parts(addr.offset(), parts).await,
-        };
-        member.started.fetch_add(1, Ordering::SeqCst);
-        written
+        }
     }
 
     /// Makes every write through this volume durable.

@@ -38,7 +38,7 @@ impl Rig {
         let observer = store.device().open(Access::Observer).await.unwrap();
         assert!(observer.take_lead(Term(1), "", None).await.unwrap());
         let disk = store.device().open(Access::Leader(Term(1))).await.unwrap();
-        let disk = Arc::new(Counted(disk, 0.into(), 0.into(), Mutex::default()));
+        let disk = Arc::new(Counted(disk, 0.into(), 0.into(), Mutex::default(), Mutex::default()));
         let pool = Arc::new(Pool(Mutex::new([LABEL.usable()].into_iter().collect())));
         Self { env, volume: Volume::new(vec![(disk.clone(), LABEL)], cache_bytes), pool, medium, disk }
     }
@@ -141,7 +141,14 @@ impl Wake for Woken {
 }
 
 /// Counts the requests to read, and their bytes. For [`Rig::round_trips`] it also holds their answers back.
-struct Counted(Arc<dyn Disk>, AtomicU64, AtomicU64, Mutex<Option<Vec<oneshot::Sender<()>>>>);
+struct Counted(Arc<dyn Disk>, AtomicU64, AtomicU64, Mutex<Option<Vec<oneshot::Sender<()>>>>, Mutex<Writes>);
+
+#[derive(Default)]
+struct Writes {
+    /// The next write is overtaken by a flush of this volume, as by another thread's, and is never answered.
+    overtaker: Option<Volume>,
+    are_unflushed: bool,
+}
 
 #[async_trait]
 impl Disk for Counted {
@@ -173,9 +180,19 @@ impl Disk for Counted {
         read.await
     }
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
-        self.0.write(offset, data).await
+        let overtaker = self.4.lock().overtaker.take();
+        if let Some(volume) = &overtaker {
+            volume.flush().await?;
+        }
+        self.4.lock().are_unflushed = true;
+        self.0.write(offset, data).await?;
+        if overtaker.is_some() {
+            std::future::pending::<()>().await;
+        }
+        Ok(())
     }
     async fn flush(&self) -> Result<()> {
+        self.4.lock().are_unflushed = false;
         self.0.flush().await
     }
     async fn discard(&self, offset: u64, len: u64) -> Result<()> {
@@ -199,4 +216,20 @@ impl Disk for Counted {
     async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {
         self.0.fence(nodes).await
     }
+}
+
+#[test]
+fn a_flush_covers_a_dropped_write_that_an_earlier_flush_overtook() {
+    futures::executor::block_on(async {
+        let rig = Rig::new().await;
+        rig.disk.4.lock().overtaker = Some(rig.volume.clone());
+        let mut write = Box::pin(rig.volume.write(LABEL.usable().start, vec![1; 4096].into()));
+        while !rig.disk.4.lock().are_unflushed {
+            assert!(write.as_mut().now_or_never().is_none());
+            std::thread::yield_now();
+        }
+        drop(write);
+        rig.volume.flush().await.unwrap();
+        assert!(!rig.disk.4.lock().are_unflushed);
+    });
 }
