@@ -217,6 +217,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L133](bug-L133-store-writes-by-path.md): a running store wrote its state into the backup that had taken its path
 - [L138](bug-L138-ceph-copy-takes-added-image.md): on Ceph a copy passed for another name of its original, and ruined it
 - [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
+- [L170](bug-L170-flush-skips-a-dropped-write.md): a flush could skip a write that had been dropped
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
