@@ -218,6 +218,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L138](bug-L138-ceph-copy-takes-added-image.md): on Ceph a copy passed for another name of its original, and ruined it
 - [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
 - [L170](bug-L170-flush-skips-a-dropped-write.md): a flush could skip a write that had been dropped
+- [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
+- [L161](bug-L161-store-copied-in-part.md): a partial copy of a store's directory was served, and the true one was then refused for good
+- [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -360,6 +363,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H136](bug-H136-long-trim-step.md): with a large `trim_step_spans` and a small journal, `rm` ended the mount
 - [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
 - [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
+- [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

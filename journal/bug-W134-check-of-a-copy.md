@@ -1,6 +1,6 @@
 # W134: the checker passed a backup by reading its original's added disk
 
-**How it showed.** An independent tester of the operator's tools found it. The backup's own added disk was cut short, and `shoal check` called it clean.
+**How it showed.** An independent tester of the operator's tools found it. The backup's own added disk lacked most of its data, and `shoal check` called it clean.
 
 **Cause.** Only a leader asked whether the first disk had moved before it followed a signpost.
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use shoal_format::Settings;
 
 use crate::config::{Config, Written, read_toml};
 use crate::identity;
@@ -173,8 +174,9 @@ impl Manifest {
             .and_then(|there| there.then(|| read_toml(&path)).transpose());
         let mut loaded: Option<Self> = loaded.with_context(|| format!("can't use {}", path.display()))?;
         if let Some(manifest) = &mut loaded {
-            // An earlier build had this setting, and only we write the file.
-            manifest.options.settings.retain(|assignment| !assignment.starts_with("kernel_cache_time="));
+            // Only `up` writes the file, so a setting that we refuse is one that an earlier build took.
+            let mut settings = Settings::default();
+            manifest.options.settings.retain(|assignment| settings.set(assignment).is_ok());
         }
         Ok(loaded)
     }

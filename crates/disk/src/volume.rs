@@ -140,12 +140,7 @@ impl Volume {
 
     /// What to say to a server that these disks have named.
     pub fn hello(&self, purpose: Purpose) -> Hello {
-        Hello {
-            version: PROTOCOL_VERSION,
-            volume: self.id(),
-            boot_id: self.arbiter().progress().boot_id,
-            purpose,
-        }
+        Hello { version: PROTOCOL_VERSION, volume: self.id(), boot_id: self.arbiter().history(), purpose }
     }
 
     /// The first disk's.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
-use crate::{Incarnation, Term, VolumeId};
+use crate::{Incarnation, Term, Timestamp, VolumeId};
 
 /// Whose I/O an open disk carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct Lead {
 /// less than a client was told has lost something.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
-    /// Drawn when the disk is first served.
+    /// Drawn when the disk is first served, and [again](accepted_id) when a rollback is accepted.
     pub disk: u64,
     /// How often a store has started on it. Each start may have lost what wasn't flushed.
     pub boot: u64,
@@ -54,6 +54,25 @@ impl Progress {
         let later = if other.boot > self.boot { other } else { self };
         Self { flushes: self.flushes.max(other.flushes), saves: self.saves.max(other.saves), ..later }
     }
+}
+
+/// The top 12 bits of an id that tells when it was drawn. Seconds since 1970 follow in 32 bits.
+const DATED: u64 = 0xacc;
+
+/// A disk's id after a rollback that is accepted `now`. A server may meet an id for the first time after a later one.
+pub fn accepted_id(now: Timestamp, random: u64) -> u64 {
+    DATED << 52 | u64::from(seconds(now)) << 20 | random >> 44
+}
+
+/// Whether `id` is known to be later than `other`. A time that is yet to come is a wrong clock's, or is there by chance.
+pub fn was_accepted_after(id: u64, other: u64, now: Timestamp) -> bool {
+    const CLOCKS_DIFFER: u32 = 3600;
+    let [time, other] = [id, other].map(|id| if id >> 52 == DATED { (id >> 20) as u32 } else { 0 });
+    time > other && time <= seconds(now).saturating_add(CLOCKS_DIFFER)
+}
+
+fn seconds(time: Timestamp) -> u32 {
+    (time.0 / 1_000_000_000).try_into().unwrap_or(0)
 }
 
 /// A place in the journal, all before which was flushed when the leader of `term` told of it. Damage can wipe out every

@@ -37,7 +37,7 @@ pub struct Hello {
     /// First, and read alone first, so that any two versions can tell that they differ.
     pub version: u32,
     pub volume: VolumeId,
-    /// That of the first disk's store, as last heard. A copy of a volume has the same id, and names the same leader.
+    /// That of the first disk's store, as last heard, or an image's history. A copy of a volume has the same id, and names the same leader.
     pub boot_id: u64,
     pub purpose: Purpose,
 }

@@ -24,6 +24,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shoal_disk::{Device, Traffic};
 use shoal_env::{Env, Lane, Listener, Signal, Stream, Timings};
+use shoal_format::reservation::accepted_id;
 
 use crate::connection::Connection;
 use crate::data::Data;
@@ -105,7 +106,7 @@ impl Store {
     /// Declares that a disk was put back to an earlier state on purpose. It can then be served
     /// again, as a new disk: no client that knew the old one is let in.
     pub fn accept_rollback(env: &Env, medium: &dyn Medium) -> io::Result<()> {
-        State::accept_rollback(medium, env.random())
+        State::accept_rollback(medium, accepted_id(env.wall_time(), env.random()))
     }
 
     /// Has it tell whoever asks that this machine has seen the disk further on. It serves all the same.

@@ -24,6 +24,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{Either, join_all};
 use shoal_disk::{Access, Device, Disk, Error, Progress, Volume};
 use shoal_env::Env;
+use shoal_format::reservation::was_accepted_after;
 use shoal_format::{VolumeId, superblock};
 
 use super::{Note, Seen, claim, has_reached, hold_to, images, may_follow, read_note, touch};
@@ -264,6 +265,14 @@ impl<'a> Memory<'a> {
         }
         if kinship == Kinship::Copy {
             line = Some(line_from(first.progress()));
+        }
+        // An id that is new to us may yet be from before those that we know.
+        if self.places_of(volume.id()).all(|place| place.disk != here.disk) {
+            let mut known = self.places_of(volume.id()).filter(|place| self.speaks_for(place, line));
+            ensure!(
+                known.all(|place| !was_accepted_after(place.disk, here.disk, env.wall_time())),
+                super::replaced(first)
+            );
         }
         self.refuse_rollback(first, here, line).await?;
         ensure!(

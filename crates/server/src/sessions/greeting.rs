@@ -107,7 +107,7 @@ pub async fn greet(parts: &Arc<Parts>, hello: &[u8], outbox: &Outbox) -> io::Res
 async fn has_our_disks(parts: &Parts, hello: &Hello) -> bool {
     // A searcher, or a warden's node, has been welcomed here as a node.
     let is_same_boot = || {
-        hello.boot_id == parts.volume.arbiter().progress().boot_id
+        hello.boot_id == parts.volume.arbiter().history()
             || matches!(hello.purpose, Purpose::Search(_) | Purpose::Warden(_))
     };
     if hello.volume == parts.volume.id() && !is_same_boot() {

@@ -9,6 +9,7 @@
 //! A chunk's header starts with the count of flushes (`u64`, little-endian, then its complement; twice) as
 //! of the last that touched the chunk. There it becomes durable by the same `fdatasync` as the data. A roll follows,
 //! by which each file vouches for the others (`roll.rs`). The header has all that twice, a MiB apart.
+//! In between is a length that the file durably had, written like a count. It gives away a copy that was cut short.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
@@ -34,6 +35,7 @@ const CHUNK_BYTES: u64 = 1 << 40;
 /// Nearly all of it is a hole, which keeps the data aligned for large pages and stripes.
 const HEADER_BYTES: u64 = 2 << 20;
 const COUNT_OFFSETS: [u64; 2] = [0, 1 << 20];
+const LENGTH_OFFSET: u64 = 256 << 10;
 
 pub struct Files {
     /// Locked for as long as it is open. Every file is reached through it, since a backup may take its path meanwhile.
@@ -50,12 +52,44 @@ pub struct Files {
 struct Chunk {
     file: File,
     dirty: AtomicBool,
+    /// The length that its header has, and that which is durable. The header must never be ahead, even after a crash.
+    lengths: Mutex<[u64; 2]>,
 }
 
 impl Chunk {
     fn new(file: File) -> Self {
         sys::expect_random_reads(&file);
-        Self { file, dirty: false.into() }
+        Self { file, dirty: false.into(), lengths: Mutex::default() }
+    }
+
+    /// Fails if it is shorter than it once was. A length that can't be read says nothing.
+    fn existing(file: File, name: &str) -> io::Result<Self> {
+        let (chunk, mut count) = (Self::new(file), [0; COUNT_BYTES]);
+        let _ = chunk.file.read_exact_at(&mut count, LENGTH_OFFSET);
+        let (noted, found) = (decode_count(&count), chunk.file.metadata()?.len());
+        if found < noted {
+            let why = format!(
+                "its file `{name}` is cut short; put the whole file back, or if there is none, \
+                 give up what is missing with `truncate -s {noted}`"
+            );
+            return Err(io::Error::new(ErrorKind::InvalidData, why));
+        }
+        // A store that may write has synced it.
+        *chunk.lengths.lock() = [noted, found];
+        Ok(chunk)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let [noted, durable] = *self.lengths.lock();
+        if durable > noted {
+            let mut sector = encode_count(durable);
+            sector.resize(SECTOR as usize, 0);
+            self.file.write_all_at(&sector, LENGTH_OFFSET)?;
+        }
+        let len = self.file.metadata()?.len();
+        self.file.sync_data()?;
+        *self.lengths.lock() = [durable, len];
+        Ok(())
     }
 }
 
@@ -121,7 +155,7 @@ impl Files {
                         let theirs = Roll::decode(header.get(COUNT_BYTES..).unwrap_or_default());
                         witnesses.push((chunk_name(index), theirs));
                     }
-                    Chunk::new(file).into()
+                    Chunk::existing(file, &chunk_name(index))?.into()
                 }
             });
         }
@@ -235,7 +269,7 @@ impl Medium for Files {
                 sys::start_writeback(&chunk.file, 0, 0)?;
             }
         }
-        dirty.iter().try_for_each(|(_, chunk)| chunk.file.sync_data())?;
+        dirty.iter().try_for_each(|(_, chunk)| chunk.sync())?;
         let mut roll = self.roll.lock();
         dirty.iter().for_each(|(index, _)| roll.set_flushes(*index, count));
         Ok(count)
