@@ -221,6 +221,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
 - [L161](bug-L161-store-copied-in-part.md): a partial copy of a store's directory was served, and the true one was then refused for good
 - [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
+- [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
+- [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -364,6 +366,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
 - [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
+- [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
+- [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
+- [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
+- [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -15,7 +15,9 @@ A drop can outlast its purpose, asleep at a page that is being read, and then to
 The flusher can clean a pinned page, and a block device leaves it to a worker to make that dirty again. So a drop waits 100 ms for that ([W80](bug-W80-touched-pages.md)).
 
 A drop waits for a lease at most. The warden's and the kernel's own, as at each `mmap`, can't wait at all. But pinning makes a page dirty, so it is written back before it goes.
-The node looks again then, and fails the write-back if such a read is under way and the page has been unmapped. So the file's sync fails.
+The node looks again then. If such a read is under way and the page has been unmapped, the write-back waits for the read, within the same lease. The kernel has the page locked meanwhile, and still in its cache.
+The node then reads it from there, through a cached handle of its own (`fuse/page_copies.rs`), and writes that. It does so for every single page of a file that has had such a read, which may have ended just before the look.
+If it can't, it fails the write-back, and so the file's sync.
 A page that was cleaned during the read is watched instead ([L80](bug-L80-a-cleaned-page-goes-unheard.md)).
 
 **A first fix was undone.** At each write-back it read the same bytes from the thread's source, and wrote those. It lost 6 of 8,192 pages where 3,866 were lost without it, but could write bytes that the program never read
@@ -27,20 +29,25 @@ A page that was cleaned during the read is watched instead ([L80](bug-L80-a-clea
 | Reads of 1 MiB, of 8,192 | 8 | 0 | 0 | 0 |
 | Reads of 64 KiB with 3 ms of computing between, of 2,048 | 2 | 0 | 1 | 0 |
 
-**What is left.** A read that begins after the look, on pages that are still there, and ends before the write-back's look, is lost silently. The trial `direct-read-beside-a-recall` aims at that, and may fail.
+**What is left.** A file's first read that is ever seen, if it begins after the look, on pages that are still there, and ends before the write-back's look, is lost silently. The trial `direct-read-beside-a-recall` aims at that, and may fail.
 So is one that the node can't see: by AIO (the trial `direct-read-by-aio`, which is expected to fail) or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
 A process with very many threads isn't searched every time, and a look gives up if it waits for the caller's own `mmap`. Another FUSE file system counts as a source only with `O_DIRECT`.
 A program that keeps reading into pages that it already has never faults, and one whose buffers share pages never does at a first page. By reading, each can hold a drop up for a lease, and its sync then fails.
-Processes of one node that each map the file while another reads into it lose pages too: in an independent check with four of them, 30 of 32 syncs failed (the trial `direct-read-beside-an-mmap`, which is expected to fail). So can an `open` that crosses the first fault of the mapping, and the sync then fails too.
+An `mmap`, or an `open` that crosses the mapping's first fault, still loses a page that has been written back during the read, and the sync then fails (the trial `direct-read-into-a-cleaned-page-is-kept`, which is expected to fail).
+The sync also fails if the reader is asleep at a page during such a drop, unless root can see from its stack that its bytes are in.
 
-**Not tried.** The node could keep each dirty page that it drops, by splicing it into a pipe from a cached handle of its own, and later write what has changed in it. That needs no `/proc`, and so would cover AIO.
-But nothing says when a pin has ended, and other nodes would miss those bytes meanwhile. `NOTIFY_RETRIEVE` gives only a copy, and `fuser` discards it.
+**Why no daemon can mend the rest,** from the kernel's source.
 
-**Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere`, `direct-read-into-own-mapping` and `direct-read-outlasts-a-lease`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
+- `fuse_file_mmap` calls `invalidate_inode_pages2` for every handle that passes the cache by, and sends no request first. That removes a clean page whoever has it pinned, and calls us only for a dirty one. Handles that use the cache were [worse](67-one-rule-for-mapped-pages.md).
+- The node could keep each such page, by splicing it into a pipe, and later write what has changed in it. But the program would meanwhile load other bytes than its read gave, and could store over them.
+- An asynchronous read leaves no thread in a call, and no interface shows a pin. The one drop that spares a pinned page, `POSIX_FADV_DONTNEED`, spares every mapped page too. So a recall would have to wait for `munmap`, or go ahead.
+
+**Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere`, `direct-read-into-own-mapping`, `direct-read-beside-an-mmap` and `direct-read-outlasts-a-lease`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
 
 **Cost.** While any file on a mount has pages of a writable mapping, as with SQLite in WAL mode, every `read` there takes three looks into `/proc`, on another thread. On a very busy machine, in three alternate runs, the median cached read of 4 KiB went from 12 to 22 µs to 63 to 173 µs.
 
 Each write-back, drop and fault of a file that is open with `O_RDWR` takes a look into `/proc`. A direct read into its mapping faults in its pages one at a time.
+Once a file has had such a read, each page that is dropped dirty takes a thread and an `open`, which `inotify` shows. An `mmap` can wait a lease for a read.
 
 An independent check ran unaligned `readv` and `preadv` of 3 MiB into a mapping, from another file and from the same one, while another node read it, on root's and on a user's mount. None of 108 was lost, against 56 of 87 before the fix.
 

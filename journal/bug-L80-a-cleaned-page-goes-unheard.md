@@ -10,7 +10,6 @@ If one has left the mapping, or the kernel asks for it again, the next `msync` o
 
 **Test.** The trial `direct-read-into-a-cleaned-page`. Four of its six cases failed before.
 
-**What is left,** by reading, as part of [L13](bug-L13-read-into-mapping.md). `syncfs` doesn't report this loss. Nor does anything, if the program unmaps the file between the drop and the node's next look.
-[W80](bug-W80-touched-pages.md) has one more case. None of the three has a trial.
+At first `syncfs` didn't report this loss, nor did anything once the file was unmapped or closed: see [L111](bug-L111-loss-forgotten-at-a-close.md).
 
 **Cost.** Those looks. A sync can fail needlessly if the kernel drops such a page between the end of the read and the next look.

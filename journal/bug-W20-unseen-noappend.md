@@ -17,6 +17,9 @@ It still appends if the plain write goes to the same file: the trial `noappend-b
 The node then has the same request and sees the same entries as if the first write had been plain.
 Refusing whenever an entry that is gone may be under way would be safe. But by reading it would refuse every such append of a program that has an `accept` or a poll waiting in its ring, so it wasn't built.
 
+**A try that failed.** If the kernel made a doubtful write again by itself, its new offset would tell, and no entry would be needed. So the node answered that it had written no bytes, after which `io_uring` goes on with a write.
+The program still got `EAGAIN`, in the trial `append-by-a-reused-entry`. By the kernel's source, a worker tries again only on a ring that polls, or for a write that was forced to be asynchronous. The request has the file's flags and `O_SYNC`, and nothing else of the call's.
+
 By reading, an end also stays in doubt if it was cut off, if a call of that node's held the inode's lock during the notice, or if the descriptor was opened in sight or got `O_APPEND` later. Those weren't tried.
 
 **Test.** `posix::ends::an_asynchronous_write_that_must_not_append_never_does`, which was a case in `limits.py`. The trials `append-by-io-uring`, `shared-log-by-io-uring`, `hidden-noappend` and `hidden-shared-log`.

@@ -34,6 +34,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
 - An append to a file that another node has open for reading takes a commit (W24). So does one to a file that is open only for appending on a user's mount, or outside a node's process namespace (W20). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - The first `stat` or lookup after another node has resized a file takes a thread, as does the first after an outage, or after another thread's write (L40, L91). If the file is open for reading it can take its lock too, and hold appends up for a moment (W110).
+- Once a mapped file has had a direct read from elsewhere, each dirty page that is dropped takes a thread and an `open`, and an `mmap` can wait a lease for such a read (L13).
 - After a truncation elsewhere, a mapped file's pages may be read one at a time (H36).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
 - A fault or a drop of a file that is open with `O_RDWR` takes a look into `/proc`. A direct read into its mapping faults in one page at a time, and can keep other nodes from the file for a lease, after which the file's sync fails (L13, L35).

@@ -33,6 +33,16 @@ pub struct DirectRead {
     parts: Vec<Part>,
 }
 
+/// In the order in which they decide what several reads have come to.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    /// The pages that it has pinned have their bytes.
+    Landed,
+    /// It may be waiting for the drop, and may have pinned that page or not.
+    AtPage,
+    Reading,
+}
+
 /// Bytes of the file, and the address of the first.
 type Part = (Range<u64>, u64);
 
@@ -64,12 +74,29 @@ impl DirectRead {
         self.parts.iter().any(|(part, address)| *address == self.first && bytes.contains(&part.start))
     }
 
-    /// Whether its buffer has one of these bytes, in a page that is being dropped. Any other write-back leaves a page mapped.
-    pub fn is_losing(&self, bytes: &Range<u64>, is_dropping: bool) -> bool {
+    /// Whether its buffer has one of these bytes, in a page that may be being dropped. Any other write-back leaves a page mapped.
+    pub fn may_be_losing(&self, bytes: &Range<u64>, is_dropping: bool) -> bool {
         self.parts.iter().any(|(part, address)| {
             let from = part.start.max(bytes.start);
             from < part.end.min(bytes.end) && (is_dropping || !self.is_mapped(address + (from - part.start)))
         })
+    }
+
+    /// For one that may have pinned a page which a drop has locked.
+    pub fn progress(&self, into: Mapped) -> Progress {
+        // The bytes are in before their pages are locked to be made dirty. Only root can tell that from a fault.
+        let is_dirtying = |stack: String| {
+            ["dirty_lock", "release_user_pages", "bio_release_pages"].iter().any(|it| stack.contains(it))
+        };
+        if Self::of(self.thread, into, PATIENCE).as_ref() != Some(self) {
+            Progress::Landed
+        } else if !callers::is_at_page(self.thread) {
+            Progress::Reading
+        } else if callers::read(self.thread, "stack").is_ok_and(is_dirtying) {
+            Progress::Landed
+        } else {
+            Progress::AtPage
+        }
     }
 
     /// Those of these bytes that its buffer has.

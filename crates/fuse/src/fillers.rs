@@ -9,7 +9,7 @@
 //! A drop can outlast its purpose, asleep at a page or starved. So one of such a file covers only the pages that were there as it began.
 //!
 //! Some drops can't be put off, and a read can begin during one. But pinning makes a page dirty, so it is written back before
-//! it goes. We look again then, and fail that write-back, and so the file's next sync.
+//! it goes. That write-back waits for the read, and takes the page's bytes anew (`page_copies`). If it can't, it fails, and so does the file's next sync.
 //! An ordinary write-back can make a pinned page clean, and it would then go unheard. So such pages are watched until their read ends.
 //!
 //! Only the kernel's own bytes are ever written. Reading the source for ourselves can give others than the program gets.
@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -29,8 +30,11 @@ use shoal_node::{Error, Node, Result};
 use tracing::debug;
 
 use crate::callers;
-use crate::direct_reads::{DirectRead, Mapped, PATIENCE};
+use crate::direct_reads::{DirectRead, Mapped, PATIENCE, Progress};
+use crate::entrance::Entrance;
+use crate::reach::Target;
 use crate::warden::Lease;
+use crate::{page_copies, peeker};
 
 /// Between looks at a filler that is waited for, or at a gate.
 const NAP: Duration = Duration::from_millis(1);
@@ -52,8 +56,8 @@ const MOST_MISSES: u32 = 64;
 pub struct Fillers(Mutex<BTreeMap<Ino, Arc<File>>>);
 
 /// One that may be mapped for writing.
-#[derive(Default)]
 struct File {
+    target: Target,
     known: Mutex<Known>,
     /// The looks that we have given up on, and that haven't ended. No other begins meanwhile.
     overdue: AtomicU32,
@@ -76,8 +80,9 @@ struct Known {
     /// If a clean page has gone during a read into it: the handles whose syncs have failed since.
     told_of_loss: Option<BTreeSet<u64>>,
     next_census: Instant,
-    /// Since when its pages have been waiting to go.
-    put_off_since: Option<Instant>,
+    is_loss_told_to_syncfs: bool,
+    /// Since when its pages have been waiting to go, and when they last were.
+    put_off: Option<Range<Instant>>,
 }
 
 /// Bytes that were written back during a read into them.
@@ -102,7 +107,20 @@ impl Known {
     }
 
     fn note_loss(&mut self) {
-        self.told_of_loss = Some(BTreeSet::new());
+        (self.told_of_loss, self.is_loss_told_to_syncfs) = (Some(BTreeSet::new()), false);
+    }
+
+    fn has_untold_loss(&self) -> bool {
+        self.told_of_loss.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Pages wait for a lease at most, since other nodes may be waiting for them. A drop that was put off may never be wanted again.
+    fn may_put_off(&mut self, node: &Node) -> bool {
+        let (now, lease) = (node.env().now(), node.lease().1);
+        let since =
+            self.put_off.take().filter(|time| now - time.end < lease / 2).map_or(now, |time| time.start);
+        self.put_off = Some(since..now);
+        now - since < lease && !Lease::is_closed(node)
     }
 
     fn note_filler(&mut self, thread: u32) {
@@ -138,8 +156,13 @@ impl Drop for Gate {
 
 impl Fillers {
     /// This thread is reading pages that it could store to.
-    pub fn note(&self, ino: Ino, thread: u32) {
-        let file = self.0.lock().entry(ino).or_default().clone();
+    pub fn note(&self, entrance: &Arc<Entrance>, ino: Ino, thread: u32) {
+        let new = || {
+            let (target, (known, overdue, gates)) =
+                (Target { ino, entrance: entrance.clone(), thread }, Default::default());
+            Arc::new(File { target, known, overdue, gates })
+        };
+        let file = self.0.lock().entry(ino).or_insert_with(new).clone();
         if thread == 0 || file.known.lock().readers.contains(&thread) {
             return;
         }
@@ -151,9 +174,10 @@ impl Fillers {
         }
     }
 
-    /// It can no longer be mapped for writing.
+    /// It can no longer be mapped for writing. A loss is kept until a sync has told of it, and so is what may turn out to be one.
     pub fn forget(&self, ino: Ino) {
-        self.0.lock().remove(&ino);
+        let is_over = |known: &Known| known.cleaned.is_empty() && !known.has_untold_loss();
+        self.0.lock().extract_if(ino..=ino, |_, file| is_over(&file.known.lock())).for_each(drop);
     }
 
     fn file(&self, ino: Ino) -> Option<Arc<File>> {
@@ -165,7 +189,6 @@ impl Fillers {
         let file = self.file(into.ino)?;
         file.is_worth_waiting(node, into).await.then(|| {
             file.gates.fetch_add(1, Ordering::Relaxed);
-            file.known.lock().put_off_since.get_or_insert(node.env().now());
             Gate(file, into)
         })
     }
@@ -176,7 +199,7 @@ impl Fillers {
 
     /// Comes after such a drop.
     pub fn note_dropped(&self, ino: Ino) {
-        self.file(ino).inspect(|file| file.known.lock().put_off_since = None);
+        self.file(ino).inspect(|file| file.known.lock().put_off = None);
     }
 
     /// Comes before a read of pages. After an error the kernel asks for just those that it needs, one at a time.
@@ -216,40 +239,106 @@ impl Fillers {
         Ok(())
     }
 
-    /// Fails if the pages of this write-back are being dropped, and may be pinned. `is_dropping` says that a drop of ours is under way.
-    pub async fn check(&self, node: &Node, into: Mapped, bytes: Range<u64>, is_dropping: bool) -> Result<()> {
+    /// Comes before a write-back, and may give it newer `data`. Fails if its pages are being dropped, and may be pinned.
+    /// `is_dropping` says that a drop of ours is under way.
+    pub async fn check(
+        &self,
+        node: &Node,
+        into: Mapped,
+        offset: u64,
+        data: &mut Bytes,
+        is_dropping: bool,
+    ) -> Result<()> {
         let Some(file) = self.file(into.ino) else { return Ok(()) };
-        let (ours, Range { start, end }) = (node.clone(), bytes.clone());
-        let is_losing = move |file: &File| {
-            let reads = file.pinners(&ours, into);
-            let is_losing = reads.iter().any(|read| read.is_losing(&bytes, is_dropping));
-            if !is_losing {
-                file.note_write_back(&ours, &reads, &bytes, is_dropping);
-            }
-            is_losing
+        let (ours, start, end) = (node.clone(), offset, offset + data.len() as u64);
+        // A drop writes back one page at a time.
+        let may_be_drop = data.len() <= rustix::param::page_size();
+        let find_losers = move |file: &File| {
+            let is_losing = |read: &DirectRead| may_be_drop && read.may_be_losing(&(start..end), is_dropping);
+            let (losers, others): (Vec<_>, Vec<_>) =
+                file.pinners(&ours, into).into_iter().partition(is_losing);
+            file.note_write_back(&ours, &others, &(start..end), is_dropping);
+            losers
         };
-        let is_losing = file.look(node, is_losing).await;
+        let losers = file.look(node, find_losers).await.unwrap_or_default();
         file.watch(node, into);
-        if is_losing != Some(true) {
+        // A read may have ended since the kernel copied these bytes, and before our look.
+        let may_have_missed = may_be_drop && file.known.lock().has_had_filler;
+        if losers.is_empty() && !may_have_missed {
             return Ok(());
         }
+        let has_landed = losers.is_empty() || file.outwait(node, into, &losers).await;
+        let target = file.target.clone();
+        let copy = move || page_copies::read(&target, start..end);
+        let newer = if Lease::is_closed(node) { None } else { node.env().blocking(copy).await };
+        let is_whole = losers.is_empty() || has_landed && newer.is_some();
+        newer.into_iter().for_each(|newer| *data = newer.into());
+        if is_whole {
+            return Ok(());
+        }
+        // The kernel forgets a failed write-back along with the file, which it may do as soon as that is closed.
+        file.known.lock().note_loss();
         debug!(ino = into.ino.0, start, end, is_dropping, "pages go during a direct read into them");
         Err(Error::ReadUnfinished)
+    }
+
+    /// For a close. The next `open` drops the file's pages, and it would then be too late to see that they had outlasted their read.
+    pub async fn review(&self, node: &Node, into: Mapped) {
+        if let Some(file) = self.file(into.ino) {
+            file.review_now(node, into).await;
+        }
     }
 
     /// Fails once for each handle, if a clean page has gone during a read into it.
     pub async fn check_sync(&self, node: &Node, into: Mapped, handle: u64) -> Result<()> {
         let Some(file) = self.file(into.ino) else { return Ok(()) };
-        if !file.known.lock().cleaned.is_empty() {
-            let ours = node.clone();
-            file.look(node, move |file| file.review_cleaned(&ours, into)).await;
-        }
+        file.review_now(node, into).await;
         let is_news = file.known.lock().told_of_loss.as_mut().is_some_and(|told| told.insert(handle));
+        if is_news { Err(Error::ReadUnfinished) } else { Ok(()) }
+    }
+
+    /// Likewise once for a sync of the whole mount. That may be part of a `sync`, which tells nobody, so it spares no handle.
+    pub async fn check_syncfs(&self, node: &Node, device: (u32, u32)) -> Result<()> {
+        let (files, mut is_news) = (self.0.lock().clone(), false);
+        for (ino, file) in files {
+            file.review_now(node, Mapped { device, ino }).await;
+            let known = &mut *file.known.lock();
+            is_news |=
+                known.told_of_loss.is_some() && !std::mem::replace(&mut known.is_loss_told_to_syncfs, true);
+        }
         if is_news { Err(Error::ReadUnfinished) } else { Ok(()) }
     }
 }
 
 impl File {
+    /// True once these reads have put their bytes into the pages that they have pinned. False if we can't tell, or can wait no longer.
+    async fn outwait(self: &Arc<Self>, node: &Node, into: Mapped, reads: &[DirectRead]) -> bool {
+        let (is_first, mut times_asleep) = (self.known.lock().put_off.is_none(), 0);
+        loop {
+            let reads = reads.to_vec();
+            match self.look(node, move |_| reads.iter().map(|read| read.progress(into)).max()).await.flatten()
+            {
+                Some(Progress::Landed) => break,
+                Some(Progress::Reading) => times_asleep = 0,
+                Some(Progress::AtPage) if times_asleep < TIMES_ASLEEP => times_asleep += 1,
+                _ => return false,
+            }
+            if !self.known.lock().may_put_off(node) {
+                return false;
+            }
+            node.env().sleep(NAP).await;
+        }
+        self.known.lock().put_off.take_if(|_| is_first);
+        true
+    }
+
+    async fn review_now(self: &Arc<Self>, node: &Node, into: Mapped) {
+        if !self.known.lock().cleaned.is_empty() {
+            let ours = node.clone();
+            self.look(node, move |file| file.review_cleaned(&ours, into, true)).await;
+        }
+    }
+
     /// For one that leaves the pages of these `reads` in place. It blocks.
     fn note_write_back(&self, node: &Node, reads: &[DirectRead], bytes: &Range<u64>, is_dropping: bool) {
         for read in reads {
@@ -282,20 +371,23 @@ impl File {
             while goes_on(&file) {
                 ours.env().sleep(CHECK).await;
                 let node = ours.clone();
-                file.look(&ours, move |file| file.review_cleaned(&node, into)).await;
+                file.look(&ours, move |file| file.review_cleaned(&node, into, false)).await;
             }
         });
     }
 
-    /// Notes the cleaned pages that have gone, and forgets those whose read has ended. It blocks.
-    fn review_cleaned(&self, node: &Node, into: Mapped) {
+    /// Forgets the cleaned pages whose read has ended, and notes if they have gone. For a sync it looks at the others too. It blocks.
+    fn review_cleaned(&self, node: &Node, into: Mapped, is_for_sync: bool) {
         let all = self.known.lock().cleaned.clone();
         for cleaned in all {
             let Cleaned { read, process, bytes } = &cleaned;
             // In this order. Pages that are still there after the read were there throughout.
             let goes_on = DirectRead::of(read.thread, into, PATIENCE).as_ref() == Some(read)
                 && may_have_pins(node, into, read);
-            let is_lost = [*process, read.thread].iter().any(|it| read.lacks_any(bytes, into, *it));
+            // Its page table is the worse witness: it lacks what was never touched since a `fork`, and goes with the mapping.
+            let is_unmapped = || [*process, read.thread].iter().any(|it| read.lacks_any(bytes, into, *it));
+            let is_lost = (is_for_sync || !goes_on || is_unmapped())
+                && page_copies::lacks_any(&self.target, bytes.clone()).unwrap_or_else(is_unmapped);
             let (now, mut known) = (node.env().now(), self.known.lock());
             // If another review has struck it off, a drop may have gone ahead since.
             if is_lost && known.cleaned.iter().any(|it| it.read == *read) {
@@ -312,12 +404,11 @@ impl File {
         self.gates.load(Ordering::Relaxed) > 0
     }
 
-    /// Pages wait for a lease at most, since other nodes may be waiting for them.
     async fn is_worth_waiting(self: &Arc<Self>, node: &Node, into: Mapped) -> bool {
-        let (since, ours) = (self.known.lock().put_off_since, node.clone());
-        since.is_none_or(|since| node.env().now() - since < node.lease().1)
-            && !Lease::is_closed(node)
+        let ours = node.clone();
+        !Lease::is_closed(node)
             && self.look(node, move |file| !file.is_ready(&ours, into)).await == Some(true)
+            && self.known.lock().may_put_off(node)
     }
 
     /// Makes the call `look`, which blocks. `None` if that is stuck.
@@ -341,7 +432,7 @@ impl File {
             if let Ok(found) = env.timeout(CHECK, &mut finished).await {
                 return found.ok();
             }
-            let status = callers::read(thread.load(Ordering::Relaxed), "status");
+            let status = callers::read(peeker::acting_for(thread.load(Ordering::Relaxed)), "status");
             times_asleep =
                 if status.is_ok_and(|it| it.contains("\nState:\tD")) { times_asleep + 1 } else { 0 };
         }

@@ -52,7 +52,7 @@ impl Held {
         node: &Node,
         file: Mapped,
         offset: u64,
-        data: Bytes,
+        mut data: Bytes,
         is_dropping: bool,
     ) -> Result<()> {
         let ino = file.ino;
@@ -60,8 +60,7 @@ impl Held {
         let (earlier, writer, held) = (self.last(), node.clone(), self.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            let checked =
-                held.fillers.check(&writer, file, offset..offset + data.len() as u64, is_dropping).await;
+            let checked = held.fillers.check(&writer, file, offset, &mut data, is_dropping).await;
             writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))?;
             // Any user can bring this about, so it isn't told to everybody.
             checked

@@ -50,6 +50,7 @@ mod outbox;
 mod outside;
 mod own_lookup;
 mod owners;
+mod page_copies;
 mod page_readers;
 mod peeker;
 mod pinned;

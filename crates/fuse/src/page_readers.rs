@@ -52,11 +52,8 @@ impl PageReaders {
     }
 
     pub fn may_be_dropping(&self, ino: Ino, bytes: &Range<u64>) -> bool {
-        self.0
-            .lock()
-            .drops
-            .values()
-            .any(|(dropped, within)| *dropped == ino && within.gaps(bytes).next().is_none())
+        let pages = bytes.start..bytes.end.next_multiple_of(rustix::param::page_size() as u64);
+        self.0.lock().drops.values().any(|(dropped, within)| *dropped == ino && within.overlaps(&pages))
     }
 
     /// Makes the call `dropping`, which blocks.

@@ -42,10 +42,13 @@ static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new(
 static UNDER_WAY: Mutex<BTreeMap<Option<u32>, usize>> = Mutex::new(BTreeMap::new());
 static ONE_HAS_ENDED: Condvar = Condvar::new();
 
+/// The threads that are waiting for an access, each with the peeker's that makes it.
+static ACTING: Mutex<BTreeMap<u32, u32>> = Mutex::new(BTreeMap::new());
+
 /// In place of whether an access writes: the connection is for the rings' `door`, whose number is in place of the address.
 const KEEPS_DOOR: u64 = 2;
 
-/// It is sent as four words, and then the bytes if it writes. The answer is an error's number or 0, and then the bytes if it has read.
+/// It is sent as four words, and then the bytes if it writes. The answer is at once the number of the thread that makes it. Later come an error's number or 0, and then the bytes if it has read.
 #[derive(Clone, Copy)]
 struct Access {
     thread: u32,
@@ -72,6 +75,11 @@ pub fn read(thread: u32, address: u64, len: usize) -> Result<Vec<u8>, Errno> {
 /// As a store would, and so only where the thread could.
 pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
     Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
+}
+
+/// The peeker's thread that this one of ours is waiting for, or else itself.
+pub fn acting_for(thread: u32) -> u32 {
+    ACTING.lock().get(&thread).copied().unwrap_or(thread)
 }
 
 pub fn keep_door(number: u64) -> io::Result<UnixStream> {
@@ -106,8 +114,12 @@ impl Access {
         let words =
             [self.thread.into(), self.address, self.len as u64, self.writes.into()].map(u64::to_ne_bytes);
         stream.write_all(&[words.as_flattened(), if self.writes { bytes } else { &[] }].concat())?;
-        let mut error = [0; 4];
-        stream.read_exact(&mut error)?;
+        let (ours, mut theirs, mut error) = (nix::unistd::gettid().as_raw() as u32, [0; 4], [0; 4]);
+        stream.read_exact(&mut theirs)?;
+        ACTING.lock().insert(ours, u32::from_ne_bytes(theirs));
+        let answered = stream.read_exact(&mut error);
+        ACTING.lock().remove(&ours);
+        answered?;
         match i32::from_ne_bytes(error) {
             0 if self.writes => Ok(Ok(())),
             0 => stream.read_exact(bytes).map(Ok),
@@ -222,6 +234,7 @@ fn serve(mut stream: UnixStream) -> io::Result<()> {
         if access.writes {
             stream.read_exact(&mut bytes)?;
         }
+        stream.write_all(&nix::unistd::gettid().as_raw().to_ne_bytes())?;
         let error = access.make(&mut bytes).err().map_or(0, |error| error as i32);
         let found = if error == 0 && !access.writes { &bytes[..] } else { &[] };
         stream.write_all(&[&error.to_ne_bytes(), found].concat())?;

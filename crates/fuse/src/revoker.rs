@@ -133,12 +133,17 @@ impl Revoker {
             let filled = mounted.get().and_then(Weak::upgrade).filter(|it| it.held.fillers.has_had_any(ino));
             let everything = || RangeSet::from_iter(std::iter::once(0..u64::MAX));
             let given = filled.map_or_else(everything, |mounted| mounted.node.pages_given(ino));
-            let mut parts = parts.iter().flat_map(|part| {
-                given.overlapping(part).map(|it| part.start.max(it.start)..part.end.min(it.end))
-            });
-            let drop_all = || parts.all(|part| part.is_empty() || drop_part(&part));
+            let parts = Vec::from_iter(
+                parts
+                    .iter()
+                    .flat_map(|part| {
+                        given.overlapping(part).map(|it| part.start.max(it.start)..part.end.min(it.end))
+                    })
+                    .filter(|part| !part.is_empty()),
+            );
+            let (within, drop_all) = (RangeSet::from_iter(parts.clone()), || parts.iter().all(drop_part));
             // In this order, lest those be later pages.
-            is_wanted() && readers.while_dropping(&env, ino, given.clone(), drop_all)
+            is_wanted() && readers.while_dropping(&env, ino, within, drop_all)
         }
     }
 

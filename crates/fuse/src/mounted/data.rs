@@ -48,7 +48,7 @@ impl Mounted {
         }
         self.revoker.page_readers.note(ino, asker.thread);
         if self.node.is_writable(ino) {
-            self.held.fillers.note(ino, asker.thread);
+            self.held.fillers.note(&self.revoker.entrance, ino, asker.thread);
         }
         let bytes = offset..offset + len as u64;
         let read = || async {
@@ -191,6 +191,13 @@ impl Mounted {
         Box::pin(self.held.fillers.check_sync(&self.node, self.mapped(ino), by.0)).await?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
+    }
+
+    pub async fn sync_all(&self) -> Result<()> {
+        self.node.sync().await?;
+        self.held
+            .check_all()
+            .and(self.held.fillers.check_syncfs(&self.node, self.device().unwrap_or_default()).await)
     }
 
     pub async fn copy(

@@ -311,6 +311,7 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
+        gone.iter().for_each(|ino| self.held.fillers.forget(*ino));
         self.copiers.forget(&gone);
         self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);

@@ -65,6 +65,12 @@ impl Mounted {
         reply.entry(NO_TIME, &convert::unknown_file(ino), GENERATION);
     }
 
+    /// Likewise, for `page_copies`.
+    pub fn attr_for_probe(&self, reply: ReplyAttr, ino: Ino) {
+        self.revoker.drop_attributes(ino);
+        reply.attr(NO_TIME, &convert::unknown_file(ino));
+    }
+
     /// No other node can change such a file yet.
     pub fn created_unnamed(&self, reply: ReplyCreate, account: u32, attr: &Attr, flags: i32) {
         let (handle, _) = self.new_handle(account, 0, attr.ino, flags);

@@ -27,7 +27,7 @@ use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
 use crate::setters::{Proof, Setter};
-use crate::{bell, control, locks, outside, reach};
+use crate::{bell, control, locks, outside, page_copies, reach};
 
 /// Verifying more than this would hold up recalls.
 const SMALL_IO: usize = 32 << 10;
@@ -97,7 +97,9 @@ impl Filesystem for Requests {
         if blank::is_name(name) && !is_ticket(ino(dir)) {
             return blank::send_entry(reply, dir);
         }
-        if let Some(file) = reach::by_private_name(request.pid(), name.as_bytes()).filter(|_| is_probing(request.pid())) {
+        if let Some(file) = reach::by_private_name(request.pid(), name.as_bytes())
+            && (is_probing(request.pid()) || page_copies::is_reading(request.pid(), file))
+        {
             return self.mounted.entry_for_probe(reply, file);
         }
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
@@ -129,6 +131,9 @@ impl Filesystem for Requests {
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
         if bell::is(file) {
             return bell::show_attr(reply, request.pid(), file);
+        }
+        if page_copies::is_reading(request.pid(), ino(file)) {
+            return self.mounted.attr_for_probe(reply, ino(file));
         }
         let asker = Asker::of(request);
         if blank::is(file) {
@@ -249,6 +254,9 @@ impl Filesystem for Requests {
         if bell::is(file) {
             return reply.opened(FileHandle(0), FopenFlags::empty());
         }
+        if page_copies::is_reading(request.pid(), ino(file)) {
+            return reply.opened(page_copies::HANDLE, page_copies::HOW);
+        }
         let asker = Asker::of(request);
         answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |handle| send_open(reply, handle));
     }
@@ -257,7 +265,7 @@ impl Filesystem for Requests {
         &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        if bell::is(file) {
+        if bell::is(file) || handle == page_copies::HANDLE {
             return reply.ok();
         }
         // The answer doesn't wait for the leader, or later closes would queue behind this one, unseen.
@@ -268,8 +276,8 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| { fs.close(ino(file), handle); Ok(()) }, |()| { reply.ok(); drop(under_way) });
     }
 
-    fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
-        if bell::is(file) {
+    fn flush(&self, request: &Request, file: INodeNo, by: FileHandle, process: LockOwner, reply: ReplyEmpty) {
+        if bell::is(file) || by == page_copies::HANDLE {
             return reply.ok();
         }
         if self.mounted.rings.is_own_close(Asker::of(request), ino(file)) {
@@ -277,8 +285,10 @@ impl Filesystem for Requests {
         }
         let process = locks::fcntl_owner(file, process);
         // The write-backs before it may not have waited for their commit.
-        change!(self, reply, |fs| fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file))),
-            |()| reply.ok());
+        change!(self, reply, |fs| {
+            Box::pin(fs.held.fillers.review(&fs.node, fs.mapped(ino(file)))).await;
+            fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file)))
+        }, |()| reply.ok());
     }
 
     fn getlk(
@@ -327,6 +337,9 @@ impl Filesystem for Requests {
         if bell::is(file) {
             let ahead = self.clone().ahead_if(true);
             return answer!(ahead, reply, |fs| fs.bell.read(file, offset).await, |()| reply.data(&[]));
+        }
+        if handle == page_copies::HANDLE {
+            return reply.error(Errno::EIO);
         }
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
@@ -394,7 +407,7 @@ impl Filesystem for Requests {
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| { fs.node.sync().await?; fs.held.check_all() }, |()| reply.ok());
+        answer!(self, reply, |fs| fs.sync_all().await, |()| reply.ok());
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -446,6 +459,10 @@ impl Filesystem for Requests {
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         if bell::is(file) {
             return reply.error(Errno::ENODATA);
+        }
+        // The kernel would keep the lack of an ACL. This it doesn't keep, and root passes all the same.
+        if page_copies::is_reading(request.pid(), ino(file)) {
+            return reply.error(Errno::EACCES);
         }
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)).await,

@@ -16,7 +16,7 @@ impl<'a> Txn<'a> {
             state.meters.waited[cause as usize] += now - since;
         }
         let (used, writes, tags, sectors, rewritten, freed, sequels) = Default::default();
-        let passes_recall = op.pages_of.filter(|ino| state.promises.may_be_dirty(*ino));
+        let passes_recall = op.pages_of.filter(|ino| state.lets_truncations_pass(*ino));
         Self {
             state,
             now,

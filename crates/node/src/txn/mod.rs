@@ -121,7 +121,14 @@ impl Txn<'_> {
             let may = mode == Mode::Exclusive || intent.is_met_by(mode) && self.state.has_turn_to_read(ino);
             (may && range::covers(&range::body(ino), &keys)).then_some(mode)
         };
-        match held.or_else(|| self.passes_recall.and_then(pass)) {
+        // A turn may be waiting for any caller that holds the inode's lock, and few requests say so. A read can't prolong it.
+        let reads_in_turn = |ino: &Ino| {
+            let promises = &self.state.promises;
+            matches!(intent, Intent::Pass | Intent::Read)
+                && promises.is_attached()
+                && promises.pages.has(*ino, &PageUse::Turn)
+        };
+        match held.or_else(|| pass(self.passes_recall.or(Some(keys.start.ino).filter(reads_in_turn))?)) {
             Some(mode) => {
                 self.used.push((keys, intent));
                 Ok(mode)

@@ -74,7 +74,7 @@ impl Drop for Op<'_> {
 enum Wait {
     Lease,
     Grant(Answer),
-    /// Or until this file gets pages that may be dirty: the node ahead of us would then wait for us.
+    /// Or until this file gets pages that may be dirty, or a turn: the node ahead of us would then wait for us.
     GrantOrPages(Answer, Ino),
     /// Likewise for a read of pages, or what that waits for, until this file has a turn.
     GrantOrTurn(Answer, Ino),
@@ -258,7 +258,7 @@ impl<'a> Op<'a> {
         let keeps_locks = matches!(wait, Wait::Grant(_) | Wait::Fill(_) | Wait::Sector(_));
         state.pin(id, if keeps_locks { used } else { Pins::new() });
         match (wait, self.pages_of) {
-            (Wait::Grant(answer), Some(ino)) if !state.promises.may_be_dirty(ino) => {
+            (Wait::Grant(answer), Some(ino)) if !state.lets_truncations_pass(ino) => {
                 Wait::GrantOrPages(answer, ino)
             }
             (Wait::Grant(answer), None)
@@ -309,7 +309,7 @@ impl<'a> Op<'a> {
                 _ => Ok(()),
             },
             Wait::GrantOrPages(answer, ino) => {
-                self.granted_or(answer, |state| state.promises.may_be_dirty(ino)).await
+                self.granted_or(answer, |state| state.lets_truncations_pass(ino)).await
             }
             Wait::GrantOrTurn(answer, ino) => {
                 self.granted_or(answer, |state| state.has_turn_to_read(ino)).await

@@ -189,6 +189,11 @@ impl State {
             || self.promises.pages.has(ino, &PageUse::Clearing) && self.locks.at(&Key::inode(ino)).is_some()
     }
 
+    /// Whether a recall may be waiting for a truncation: for dirty pages, or for a turn that waits for a page.
+    pub fn lets_truncations_pass(&self, ino: Ino) -> bool {
+        self.promises.may_be_dirty(ino) || self.has_turn(ino)
+    }
+
     /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
     /// has had to wait for that, it is owed a turn.
     pub fn promise_pages(&mut self, ino: Ino, bytes: &Range<u64>, has_waited: bool) -> Option<BusyPages> {

@@ -1,0 +1,77 @@
+//! Reads pages out of the kernel's own cache, and so finds what a direct read has put there, or that they have gone (`fillers`).
+//!
+//! That takes a handle that doesn't pass the cache by. Reading a page that is there takes no lock, so it works during a write-back or a drop.
+//! A recall may be waiting for that write-back, so the handle's requests are answered without the file's lock. It is given no page.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use fuser::{FileHandle, FopenFlags};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use shoal_format::Ino;
+
+use crate::outside;
+use crate::reach::Target;
+
+/// No other file's handle has this number.
+pub const HANDLE: FileHandle = FileHandle(0);
+/// Opening and closing it must neither drop a page nor write one back.
+pub const HOW: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
+/// The way to the file may need a directory's lock, whose holder may be waiting for us.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+static READERS: Mutex<BTreeMap<u32, Ino>> = Mutex::new(BTreeMap::new());
+
+/// Whether a request from `thread` is for such a handle of this file.
+pub fn is_reading(thread: u32, ino: Ino) -> bool {
+    READERS.lock().get(&thread) == Some(&ino)
+}
+
+/// `None` if one has gone, or we can't open the file. It blocks.
+pub fn read(target: &Target, bytes: Range<u64>) -> Option<Vec<u8>> {
+    with_handle(target, move |file| {
+        let mut found = vec![0; (bytes.end - bytes.start) as usize];
+        file.read_exact_at(&mut found, bytes.start).ok().map(|()| found)
+    })?
+}
+
+/// Whether the page of one of these bytes has gone. `None` if we can't open the file. It blocks.
+pub fn lacks_any(target: &Target, bytes: RangeSet<u64>) -> Option<bool> {
+    let page = rustix::param::page_size() as u64;
+    with_handle(target, move |file| {
+        let mut pages = bytes.iter().flat_map(|bytes| bytes.start / page..bytes.end.div_ceil(page));
+        pages.any(|number| file.read_at(&mut [0], number * page).is_err())
+    })
+}
+
+fn with_handle<T: Send + 'static>(
+    target: &Target,
+    with: impl FnOnce(&File) -> T + Send + 'static,
+) -> Option<T> {
+    let ((tell, told), target) = (mpsc::channel(), target.clone());
+    outside::start(move || {
+        let thread = nix::unistd::gettid().as_raw() as u32;
+        READERS.lock().insert(thread, target.ino);
+        let file = open(&target);
+        // Before Linux 5.16, closing it waits for the write-back.
+        let _ = tell.send(file.as_ref().map(with));
+        drop(file);
+        READERS.lock().remove(&thread);
+    });
+    told.recv_timeout(PATIENCE).ok()?
+}
+
+fn open(target: &Target) -> Option<File> {
+    let way = target.by_any_way(None)?;
+    let path = format!("/proc/thread-self/fd/{}", way.as_raw_fd());
+    // It mustn't wait for a program's lease.
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).ok()?;
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    Some(file)
+}
