@@ -10,9 +10,10 @@ use shoal_disk::{Error, Result};
 use shoal_env::{Mark, Signal};
 use shoal_format::Settings;
 use shoal_format::catalog::SortedFile;
+use shoal_format::limits::SECTOR;
 
 use super::Compactor;
-use super::slices::{Job, compact};
+use super::slices::{Intake, Job, compact};
 use crate::backlog::TIERS;
 use crate::pace::Work;
 use crate::space::Need;
@@ -60,6 +61,11 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             unchanged = (tags(), env.now());
         }
         let (is_wished, is_at_rest) = (wish.stands(), env.now() - unchanged.1 >= REST_DELAYS * delay);
+        if is_at_rest && is_better_rebuilt(&compactor) {
+            reindexer.report_dead();
+            unchanged.1 = env.now();
+            continue;
+        }
         let is_at_rest = is_at_rest || compactor.tools.allocator.is_awaited();
         let is_due = || {
             is_free(&compactor)
@@ -118,6 +124,22 @@ fn would_make_room(compactor: &Compactor) -> bool {
     };
     // The less room deleting has, the less a purge need give.
     budget.is_short() && dead_bytes() > (budget.spare(Need::Deleting) / 2).max(budget.reserve() / 64)
+}
+
+/// A purge takes space for each file that it reads, which a volume that format 7 filled may never have. A new index takes
+/// only what the living tags do. That must be sure to fit, since the old one stays frozen until it does.
+fn is_better_rebuilt(compactor: &Compactor) -> bool {
+    let (allocator, budget) = (&compactor.tools.allocator, compactor.tools.allocator.budget());
+    if !budget.is_short()
+        || budget.sizes.dead_tags < budget.reserve()
+        || allocator.holds_back(Work::Compacting)
+    {
+        return false;
+    }
+    let (catalog, spare) = (&compactor.tools.published.read().state.catalog, budget.spare(Need::Compacting));
+    catalog.main.is_healthy()
+        && catalog.ledgers.tags.count.unsigned_abs() <= spare / SECTOR
+        && Intake::default().add(catalog.files.iter().flat_map(SortedFile::bodies), &budget) > spare
 }
 
 fn can_finish(compactor: &Compactor, job: &Job) -> bool {

@@ -1,4 +1,4 @@
-//! Replaces a damaged tag index with one worked out from the inodes.
+//! Replaces a damaged tag index with one worked out from the inodes. So too one that is all but dead, and lacks the space for a purge.
 //!
 //! First all sorted files are *frozen*. Searches go on reading them, and fail where they meet the
 //! damage; compaction carries on with newer commits alone, so no backlog builds up. The frozen files
@@ -37,12 +37,19 @@ pub struct Reindexer {
     pub compactions: RwLock<()>,
     /// A file that isn't frozen is damaged.
     damaged: AtomicBool,
+    /// A new one would give space back, and nothing else can.
+    dead: AtomicBool,
     reported: Signal,
 }
 
 impl Reindexer {
     pub fn report_damage(&self) {
         self.damaged.store(true, SeqCst);
+        self.reported.raise();
+    }
+
+    pub fn report_dead(&self) {
+        self.dead.store(true, SeqCst);
         self.reported.raise();
     }
 }
@@ -66,7 +73,8 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             let catalog = &compactor.tools.published.read().state.catalog;
             catalog.frozen().next().is_some() && catalog.main.is_healthy()
         };
-        let reported = reindexer.reported.when(|| reindexer.damaged.load(SeqCst));
+        let reported =
+            reindexer.reported.when(|| reindexer.damaged.load(SeqCst) || reindexer.dead.load(SeqCst));
         let retrying = async {
             env.sleep(std::mem::take(&mut retry_in)).await;
             while !can_rebuild() {
@@ -76,13 +84,15 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
         select(pin!(reported), pin!(retrying)).await;
 
         let _pin = compactor.tools.allocator.pin();
+        let is_sound = reindexer.dead.load(SeqCst) && !reindexer.damaged.load(SeqCst);
         let catalog = freeze(&compactor).await?;
+        env.marks().add(Mark::IndexFrozen, (!is_sound).into());
         if !catalog.main.is_healthy() {
             error!("the tag index is damaged, and can't be rebuilt while items are damaged too");
             continue;
         }
         let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
-        let rebuilt = rebuild(&compactor, &loan, &catalog).await;
+        let rebuilt = rebuild(&compactor, &loan, &catalog, is_sound).await;
         // Before the loan's space goes back: a write that isn't flushed may yet be sent again.
         compactor.tools.volume.flush().await?;
         match rebuilt {
@@ -104,15 +114,21 @@ async fn freeze(compactor: &Compactor) -> Result<Catalog> {
     let record = Record::IndexFrozen { through: catalog.last_commit };
     compactor.tools.journal.append(record).await?;
     compactor.reindexer.damaged.store(false, SeqCst);
-    compactor.tools.env.mark(Mark::IndexFrozen);
+    compactor.reindexer.dead.store(false, SeqCst);
     Ok(catalog)
 }
 
-async fn rebuild(compactor: &Arc<Compactor>, loan: &Arc<Loan>, catalog: &Catalog) -> Result<()> {
+async fn rebuild(
+    compactor: &Arc<Compactor>,
+    loan: &Arc<Loan>,
+    catalog: &Catalog,
+    is_sound: bool,
+) -> Result<()> {
     if catalog.files.is_empty() {
         return Ok(());
     }
-    warn!("the tag index is damaged; rebuilding it from the inodes");
+    let why = if is_sound { "has no space to drop its deleted tags" } else { "is damaged" };
+    warn!("the tag index {why}; rebuilding it from the inodes");
     let (segments, ledger) = write_tags(compactor, loan, catalog).await?;
     if ledger != catalog.files.iter().map(|file| file.ledger).sum() {
         compactor.tools.env.mark(Mark::Unbalanced);
