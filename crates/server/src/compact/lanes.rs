@@ -23,7 +23,7 @@ use super::cuts::make_room;
 use super::slices::{Intake, Job, compact};
 use crate::backlog::{self, Load, most_inputs};
 use crate::pace::{Work, look_interval};
-use crate::space::Need;
+use crate::space::{Budget, Need};
 
 /// For so long a lane starts slices without waiting for the last to be published. A failover loses at
 /// most this and one slice, and a purge or a rebuild waits no longer for the lane.
@@ -103,15 +103,22 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
             || published.chunks() as u64 >= settings.compact_max_chunks
             || backlog::of_chunks(&published, settings) > 0;
         let budget = compactor.tools.allocator.budget();
-        let (spare, mut intake) = (budget.spare(Need::Compacting), Intake::default());
-        let fits = |chunk: &&SortedFile| intake.add(chunk.bodies(), &budget) <= spare;
-        let chunks = of_tier(catalog, 0).take_while(fits);
+        let chunks = affordable(of_tier(catalog, 0), budget);
         if is_due || budget.is_short() { share_out(chunks, settings) } else { Vec::new() }
     } else {
         let ready = of_tier(catalog, tier).take_while(|file| !file.is_unfinished());
         let job = Job::of(ready.take(most_inputs(settings) as usize));
         job.filter(|job| job.inputs.len() as u64 >= settings.compact_fan_in).into_iter().collect()
     }
+}
+
+/// As many of the first as one compaction could finish.
+fn affordable<'a>(
+    chunks: impl Iterator<Item = &'a SortedFile>,
+    budget: Budget,
+) -> impl Iterator<Item = &'a SortedFile> {
+    let (spare, mut intake) = (budget.spare(Need::Compacting), Intake::default());
+    chunks.take_while(move |chunk| intake.add(chunk.bodies(), &budget) <= spare)
 }
 
 /// Deals the oldest chunks to as few jobs as will be done soon.
@@ -134,4 +141,33 @@ fn of_tier(catalog: &Catalog, tier: u8) -> impl Iterator<Item = &SortedFile> {
     files.range(
         files.partition_point(|file| file.tier > tier)..files.partition_point(|file| file.tier >= tier),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_format::catalog::{Part, Segment};
+    use shoal_format::{DiskAddr, Extent, Ptr};
+
+    use super::*;
+    use crate::journal::Sizes;
+
+    #[test]
+    fn where_only_some_chunks_fit_those_that_are_chosen_can_be_finished() {
+        let chunk = |number: u64| {
+            let start = DiskAddr(number << 20);
+            let (first, last) = Default::default();
+            let part = Part { root: Ptr { addr: start, len: 1, front: 0, sum: 0 }, first, last };
+            let space = [Extent { start, len: 512 << 10 }].into_iter().collect();
+            let (first, last, inputs, ledger, unmoved) = Default::default();
+            let body = vec![Segment { part, space, entries: 1, removals: 0 }];
+            SortedFile { first, last, tier: 0, body, inputs, ledger, unmoved }
+        };
+        let chunks = Vec::from_iter((0..44).map(chunk));
+        let sizes = Sizes { volume: 64 << 20, free: 5 << 20, ..Sizes::default() };
+        let budget =
+            Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: 8 << 20, unpayable: 0 };
+        let job = Job::of(affordable(chunks.iter(), budget)).unwrap();
+        assert!(job.inputs.len() < chunks.len());
+        assert!(job.space_needed(&budget) <= budget.spare(Need::Compacting));
+    }
 }

@@ -107,7 +107,13 @@ pub async fn compact(
     settings: &Settings,
     stretch: Duration,
 ) -> Result<()> {
-    let loan = Arc::new(Loan::new(&compactor.tools.allocator, Need::Compacting));
+    let allocator = &compactor.tools.allocator;
+    let need = if jobs.iter().all(|job| job.begun) {
+        allocator.budget().need_of_finishing()
+    } else {
+        Need::Compacting
+    };
+    let loan = Arc::new(Loan::new(allocator, need));
     let (sender, receiver) = unbounded();
     let writing = write(compactor, &loan, jobs.to_vec(), settings, stretch, sender);
     let (written, published) = join(writing, publish(compactor, &loan, receiver)).await;

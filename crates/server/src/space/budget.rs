@@ -99,13 +99,20 @@ impl Budget {
         self.sizes.free.saturating_sub(owed + reserve / 16 * need.leaves().0)
     }
 
-    /// Deleting has one more share, which no compaction can reach, for when nothing else would ever make room.
+    /// Deleting has one more share, which no compaction can take from it, for when nothing else would ever make room.
     pub fn need_of_deleting(&self) -> Need {
         if self.is_stalled && self.spare(Need::Deleting) < self.reserve() / 16 {
             Need::DeletingLast
         } else {
             Need::Deleting
         }
+    }
+
+    /// A compaction that stopped half way may have that share only when it is of no use to deleting, and no merge will change that.
+    /// Its end is then all that can make room.
+    pub fn need_of_finishing(&self) -> Need {
+        let is_stuck = !self.sizes.can_merge && self.spare(Need::DeletingLast) == 0;
+        if is_stuck { Need::DeletingLast } else { Need::Compacting }
     }
 
     /// Whether files are about to be refused.
