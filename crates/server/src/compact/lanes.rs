@@ -23,7 +23,7 @@ use super::cuts::make_room;
 use super::slices::{Intake, Job, compact};
 use crate::backlog::{self, Load, most_inputs};
 use crate::pace::{Work, look_interval};
-use crate::space::{Budget, Need};
+use crate::space::Budget;
 
 /// For so long a lane starts slices without waiting for the last to be published. A failover loses at
 /// most this and one slice, and a purge or a rebuild waits no longer for the lane.
@@ -39,7 +39,7 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
         let jobs = due_jobs(&compactor, tier);
         // One that stopped half way would keep the space that it had taken.
         let budget = compactor.tools.allocator.budget();
-        let can_finish = |job: &Job| job.begun || job.space_needed(&budget) <= budget.spare(Need::Compacting);
+        let can_finish = |job: &Job| job.begun || job.space_needed(&budget) <= budget.spare_for_compacting();
         let jobs = Vec::from_iter(jobs.into_iter().take_while(can_finish));
         let Some((oldest, newest)) =
             jobs.first().zip(jobs.last()).filter(|_| !compactor.tools.allocator.holds_back(Work::Compacting))
@@ -117,7 +117,7 @@ fn affordable<'a>(
     chunks: impl Iterator<Item = &'a SortedFile>,
     budget: Budget,
 ) -> impl Iterator<Item = &'a SortedFile> {
-    let (spare, mut intake) = (budget.spare(Need::Compacting), Intake::default());
+    let (spare, mut intake) = (budget.spare_for_compacting(), Intake::default());
     chunks.take_while(move |chunk| intake.add(chunk.bodies(), &budget) <= spare)
 }
 
@@ -168,6 +168,6 @@ mod tests {
             Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: 8 << 20, unpayable: 0 };
         let job = Job::of(affordable(chunks.iter(), budget)).unwrap();
         assert!(job.inputs.len() < chunks.len());
-        assert!(job.space_needed(&budget) <= budget.spare(Need::Compacting));
+        assert!(job.space_needed(&budget) <= budget.spare_for_compacting());
     }
 }

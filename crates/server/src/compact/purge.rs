@@ -144,7 +144,7 @@ fn is_better_rebuilt(compactor: &Compactor) -> bool {
 
 fn can_finish(compactor: &Compactor, job: &Job) -> bool {
     let budget = compactor.tools.allocator.budget();
-    job.space_needed(&budget) <= budget.spare(Need::Compacting)
+    job.space_needed(&budget) <= budget.spare_for_compacting()
 }
 
 /// `None` unless there are two files or more.

@@ -26,7 +26,7 @@ use shoal_tags::ENTRY_BYTES;
 use super::{Compactor, Tools};
 use crate::journal::overlap_if_cut;
 use crate::pace::{Work, keep_to};
-use crate::space::{Budget, Loan, Need};
+use crate::space::{Budget, Loan};
 use crate::workers::{Done, Receipt};
 
 /// The most slices that share a flush.
@@ -108,12 +108,7 @@ pub async fn compact(
     stretch: Duration,
 ) -> Result<()> {
     let allocator = &compactor.tools.allocator;
-    let need = if jobs.iter().all(|job| job.begun) {
-        allocator.budget().need_of_finishing()
-    } else {
-        Need::Compacting
-    };
-    let loan = Arc::new(Loan::new(allocator, need));
+    let loan = Arc::new(Loan::new(allocator, allocator.budget().need_of_compacting()));
     let (sender, receiver) = unbounded();
     let writing = write(compactor, &loan, jobs.to_vec(), settings, stretch, sender);
     let (written, published) = join(writing, publish(compactor, &loan, receiver)).await;

@@ -108,11 +108,19 @@ impl Budget {
         }
     }
 
-    /// A compaction that stopped half way may have that share only when it is of no use to deleting, and no merge will change that.
-    /// Its end is then all that can make room.
-    pub fn need_of_finishing(&self) -> Need {
+    /// Compaction may have that share only when it is of no use to deleting, and no merge will change that.
+    /// Nothing else can then make room.
+    pub fn need_of_compacting(&self) -> Need {
         let is_stuck = !self.sizes.can_merge && self.spare(Need::DeletingLast) == 0;
         if is_stuck { Need::DeletingLast } else { Need::Compacting }
+    }
+
+    /// What a compaction may count on. With that share it leaves nothing for what the checkpoints are owed: only it can shrink the state.
+    pub fn spare_for_compacting(&self) -> u64 {
+        match self.need_of_compacting() {
+            Need::Compacting => self.spare(Need::Compacting),
+            last => self.sizes.free.saturating_sub(self.reserve_at_hand / 16 * last.leaves().0),
+        }
     }
 
     /// Whether files are about to be refused.
