@@ -16,5 +16,6 @@ A merge's page that is longer than a sector may have the reserve's last large ex
 Two volumes that the trial had left stuck were then merged, filled four times more, and emptied. One is kept for the trial `whole-attributes-of-an-earlier-build`, which fails without these rules.
 
 **What is left.** Those rules keep no account of long extents. So, from reading, whole values could still outlast them all; adding a disk then helps, as it did on one of those volumes before the rules. The same goes for an `inline_data_bytes` and an `inline_xattr_bytes` that together pass 3 KiB.
+The trial `whole-attributes-under-churn` tries for it: it has 211 whole values rewritten again and again on the full volume. It has never shown the bug, even in 80 rounds, and nor did inodes of 8 KiB in a like run. It is listed as one that may fail.
 
 **The cost.** Format 9. A value of 64 KiB is 32 items, and reading it takes one more round trip. On a full volume with few large extents left, pages are smaller, and so take a little more room.

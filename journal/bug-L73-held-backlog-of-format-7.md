@@ -1,16 +1,22 @@
-# L73: a volume that format 7 filled with long tags, under a hold, can't be emptied (open)
+# L73: a volume that format 7 filled with long tags, under a hold, couldn't be emptied (partly open)
 
-**How it showed.** An independent tester of the operator's tools found it, beside [L71](bug-L71-no-space-for-any-merge.md). The older build filled 64 MiB with files of eight 1 KB tags, while merging and compaction were held. It couldn't delete then, and the new build deletes a few hundred files at most.
+**How it showed.** An independent tester of the operator's tools found it, beside [L71](bug-L71-no-space-for-any-merge.md). The older build filled 64 MiB with files of eight 1 KB tags, while merging and compaction were held. It couldn't delete then, and the new build deleted a few hundred files at most.
 
-**The cause.** Format 7 kept no space for its backlog. Merging 25 MB of runs takes about 4.6 MB of the reserve for good. Compacting 27 MB of chunks takes more: each slice has its own root and padding, and puts two long keys into every checkpoint.
-The compaction stops half way, and the checkpoints are then owed deleting's last share. A deleted file frees little until its removals meet its tags, which takes that compaction.
+**The cause.** Format 7 kept no space for its backlog, and merging 25 MB of runs takes about 4.6 MB of the reserve for good. Then the index's own overhead took the rest.
+Each segment put two whole tags into the state, and so ten into the checkpoints' areas. That is 10 KB for each slice, and for each commit that deletes one file. Each leaf put one more into the page above it.
+A deleted file frees little until its removals meet its tags, which takes a compaction that had no space.
 
-**What was tried,** on four such volumes.
-- Slices of up to 2 MB for long keys, as far as half the spare space allows. That alone freed none.
-- Letting a compaction take deleting's last share too. With the larger slices, two volumes were emptied and written to again. The other two stopped as before, and with that share gone. It also gives up the rule of [L4](bug-L04-compaction-takes-the-reserve.md) that no compaction can reach the last share, so it was not kept.
+**What failed.** Slices of up to 2 MB freed none of four such volumes. Letting any compaction take deleting's last share too freed two, and left the others worse off.
 
-**Not tried:** dropping the index and building it again once files have been deleted, or keeping only a prefix of a segment's keys in the state.
+**The fixes.**
+- A segment's first and last position are cut to about 128 bytes, where that still tells it from its neighbours (`tags/bounds.rs`). A leaf's bound is tight only if that costs under 128 bytes. Shorter tags are stored as before.
+  With that the tester's volume is emptied. Three tighter ones could delete every file too, but the index kept all the space.
+- So an index is rebuilt from the inodes if it is nearly all dead, has no space for a purge, and the new one is sure to fit (`is_better_rebuilt` in `server/compact/purge.rs`).
+- Compaction may have deleting's last share when deleting can't use it, because the checkpoints are owed it, and nothing is left to merge (`need_of_compacting` in `server/space/budget.rs`). That frees a volume that an earlier build left half compacted.
 
-**What to do.** [Add a disk](../docs/deploying.md#add-a-disk).
+**Tests.** The trials `emptied-backlog-of-format-7` and `stopped-compaction-of-format-7` fail without the second and the third fix. `cases::` in `tags` bounds the overhead, and searches between slices of long tags.
 
-**The test.** The trial `held-backlog-of-format-7`, with a kept volume, is expected to fail.
+**What is left.** Such a volume deletes 2 to 40 files a second, a commit for each, and may give no space back before nearly all tagged files have gone. Nothing proves that every one gets that far. [Adding a disk](../docs/deploying.md#add-a-disk) is the quick way out.
+The trial `held-backlog-of-format-7` allows two minutes, and takes about 90 s on a busy machine, so it is still listed.
+
+**The cost.** A search for a tag of over 128 bytes can read one more leaf in each sorted file. The format is the same: a segment's positions never had to be those of entries.
