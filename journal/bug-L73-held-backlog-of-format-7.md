@@ -12,7 +12,7 @@ A deleted file frees little until its removals meet its tags, which takes a comp
 - A segment's first and last position are cut to about 128 bytes, where that still tells it from its neighbours (`tags/bounds.rs`). A leaf's bound is tight only if that costs under 128 bytes. Shorter tags are stored as before.
   With that the tester's volume is emptied. Three tighter ones could delete every file too, but the index kept all the space.
 - So an index is rebuilt from the inodes if it is nearly all dead, has no space for a purge, and the new one is sure to fit (`is_better_rebuilt` in `server/compact/purge.rs`).
-- Compaction may have deleting's last share when deleting can't use it, because the checkpoints are owed it, and nothing is left to merge (`need_of_compacting` in `server/space/budget.rs`). That frees a volume that an earlier build left half compacted.
+- Compaction may have deleting's last share when deleting can't use it, because the checkpoints are owed it, and nothing is left to merge (`need_of_compacting` in `server/space/budget.rs`). A volume that an earlier build left half compacted then deletes again. It was still deleting after six minutes, and was not run to the end.
 
 **Tests.** The trials `emptied-backlog-of-format-7` and `stopped-compaction-of-format-7` fail without the second and the third fix. `cases::` in `tags` bounds the overhead, and searches between slices of long tags.
 
