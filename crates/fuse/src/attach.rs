@@ -41,7 +41,7 @@ impl Placed {
     pub fn tidy(self, at: &Path) -> io::Result<()> {
         if self.covered.is_some() && self.covered == identify(at).ok() {
             while is_dead(at) {
-                force_unmount(at)?;
+                detach_dead(at)?;
             }
         }
         if self.by_fusermount {
@@ -73,7 +73,7 @@ pub fn attach(at: &Path, restrictions: Restrictions) -> io::Result<(OwnedFd, Pla
             let place = |flags| mount::move_mount(&mount, "", CWD, at, flags);
             // Linux before 6.5 can't do it, and ours then goes on top.
             if is_replacement && place(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
-                force_unmount(at)?;
+                detach_dead(at)?;
                 placed.covered = None;
             } else {
                 place(flags)?;
@@ -205,7 +205,16 @@ pub fn limit_dirty_pages(Identity { device: (major, minor), .. }: Identity) -> i
 /// As root it first fails every call that waits on the mount. Otherwise unmounting `fuseblk` would
 /// itself wait for the daemon, and for ever if that is us and we are killed meanwhile.
 pub fn force_unmount(at: &Path) -> io::Result<()> {
-    match mount::unmount(at, UnmountFlags::FORCE | UnmountFlags::DETACH) {
+    unmount(at, UnmountFlags::FORCE | UnmountFlags::DETACH)
+}
+
+/// It leaves the abort to the warden, which may be failing each call itself while it waits (`last_setters`).
+fn detach_dead(at: &Path) -> io::Result<()> {
+    unmount(at, UnmountFlags::DETACH)
+}
+
+fn unmount(at: &Path, how: UnmountFlags) -> io::Result<()> {
+    match mount::unmount(at, how) {
         Err(Errno::PERM) => fusermount::unmount(at),
         unmounted => Ok(unmounted?),
     }

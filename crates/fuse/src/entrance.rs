@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -36,6 +36,28 @@ impl Entrance {
     /// Whether the mount is still where it was made. That takes no request.
     pub fn is_in_place(&self) -> bool {
         self.identify(CWD, &self.at).is_some()
+    }
+
+    /// A directory of the mount, and an entrance that serves this thread for as long as it keeps that. It takes no request.
+    /// Only within an [`outside::call`].
+    pub fn hold(&self) -> Option<(OwnedFd, Self)> {
+        let mut held = None;
+        self.try_ways(|way| {
+            held = self.open_dir(way);
+            held.is_some()
+        });
+        let at = format!("/proc/thread-self/fd/{}", held.as_ref()?.as_raw_fd());
+        Some((held?, Self { device: self.device.clone(), ..Self::new(at.as_ref()) }))
+    }
+
+    /// The top of the mount or of a bind mount, wherever our namespace has one now. We prefer one that can be written.
+    pub fn open_in_tree(&self) -> Option<OwnedFd> {
+        let mut writable = self.mounts_of("self").filter(|(_, is_read_only)| !is_read_only);
+        writable.find_map(|(way, _)| self.open_dir(&way)).or_else(|| self.open_dir(&self.at))
+    }
+
+    fn open_dir(&self, way: &Path) -> Option<OwnedFd> {
+        self.open_if_ours(way).filter(|(.., kind)| *kind == FileType::Directory).map(|(dir, ..)| dir)
     }
 
     /// Calls `look` with each of these files that still exists. False if we found no way to one of them.
@@ -75,13 +97,18 @@ impl Entrance {
     /// Paths to whatever a thread has that may be on the mount. Only the next two functions may follow them.
     pub fn ways_of(&self, thread: u32) -> impl Iterator<Item = PathBuf> + use<> {
         let own = PathBuf::from(format!("/proc/{thread}"));
-        let device = self.device.get().map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
-        let root = own.join("root");
-        let mounts = (mount_table::read(thread).into_iter().flatten())
-            .filter(move |mount| mount.device == device.as_bytes())
-            .filter_map(move |mount| Some(root.join(mount.at.strip_prefix("/").ok()?)));
+        let mounts = self.mounts_of(&thread.to_string()).map(|(way, _)| way);
         let held = ["cwd", "root", "exe"].map(|link| own.join(link));
         held.into_iter().chain(listed(own.join("fd"))).chain(mounts).chain(listed(own.join("map_files")))
+    }
+
+    /// Paths to each place where a process has the mount, and whether it is read-only there.
+    fn mounts_of(&self, process: &str) -> impl Iterator<Item = (PathBuf, bool)> + use<> {
+        let device = self.device.get().map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
+        let root = PathBuf::from(format!("/proc/{process}/root"));
+        (mount_table::read(process).into_iter().flatten())
+            .filter(move |mount| mount.device == device.as_bytes())
+            .filter_map(move |mount| Some((root.join(mount.at.strip_prefix("/").ok()?), mount.is_read_only)))
     }
 
     /// The file that a way leads to, if it is one that a process holds, and not a mount of its table. That takes no descriptor.

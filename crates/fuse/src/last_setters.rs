@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use crate::entrance::Entrance;
 use crate::last_requests::{self, Request};
@@ -14,6 +15,8 @@ use crate::open_files::OpenFiles;
 use crate::outside;
 
 const GETATTR: u32 = 3;
+/// For our thread to get hold of the mount. The path there may lead through a file system that hangs.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns once they have all run, or we find no way to their locks, or `is_patient` says no.
 pub fn wait(
@@ -29,12 +32,17 @@ pub fn wait(
         return;
     }
     let (own, (running, ended)) = (Arc::new(AtomicU32::new(u32::MAX)), mpsc::channel::<()>());
-    let theirs = own.clone();
+    let (theirs, (entering, entered)) = (own.clone(), mpsc::channel::<()>());
     outside::start(move || {
         theirs.store(nix::unistd::gettid().as_raw() as u32, Ordering::SeqCst);
+        let held = entrance.hold();
+        drop(entering);
+        let entrance = held.as_ref().map_or(&*entrance, |(_, through)| through);
         entrance.open_each(&locked, |file| _ = outside::set_no_time(file));
         drop(running);
     });
+    // Once a call has failed, a new `shoal mount` takes this one for dead and detaches it.
+    let _ = entered.recv_timeout(PATIENCE);
     let let_in = |Request { opcode, node, thread }| {
         (opcode == GETATTR && thread == own.load(Ordering::SeqCst)).then(|| directory(node))
     };

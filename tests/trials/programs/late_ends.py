@@ -37,16 +37,20 @@ def unseen_setter():
     return found[0]
 
 
-def unseen_setter_of_the_dead():
-    """The node isn't its namespace's first process, so its warden outlives it."""
+def unseen_setter_of_the_dead(replacer=None):
+    """The node isn't its namespace's first process, so its warden outlives it. `replacer` is a program to mount it again with."""
     os.mkdir("bin"), write("bin/shoal", f'#!/bin/sh\n{shutil.which("shoal")} "$@"; sleep 100'.encode()), os.chmod("bin/shoal", 0o755)
     os.environ["PATH"] = f"{os.path.abspath('bin')}:{os.environ['PATH']}"
     mounting = mount_that_sees_nobody()
     mount, shell = mounting.__enter__()
     node, file = int(read(f"/proc/{shell}/task/{shell}/children").split()[0]), opened(mount)
     with starved(node, chmod(mount)):
-        os.kill(node, signal.SIGKILL), wait([appending := pool.submit(append, log, b"second")], 8)
+        os.kill(node, signal.SIGKILL)
+        again = replacer and subprocess.Popen([replacer, "mount", mount, "--config", "D/shoal.toml", "-d", "--log-file", "own/again"])
+        wait([appending := pool.submit(append, log, b"second")], 8)
     appending.result()
+    if again:
+        same((again.wait(), read(f"{mount}/log")), (0, b"firstsecond"))
     is_wrong = outcome(lambda: aio.read(file, 100, 5)) == b""
     os.kill(shell, signal.SIGKILL)
     return is_wrong

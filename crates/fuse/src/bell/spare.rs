@@ -3,8 +3,8 @@
 //! That is a copy of the mount which isn't in the tree, so `umount` never finds it busy. It does keep the file system from
 //! ending. So we let go of it once the mount has left the tree and nothing is open.
 //!
-//! A user who may make no copy holds the mount itself instead, while any file is open with `O_RDWR`. We hear of the last
-//! `close` only afterwards, so the mount is then busy for a moment longer.
+//! A user who may make no copy that can be written holds the mount itself instead, while any file is open with `O_RDWR`.
+//! We hear of the last `close` only afterwards, and never which bind mount a file is on. So the mount can be busy though unused (H123).
 //!
 //! Only for a mount that commits each change. On any other, `umount` saves only if it takes the last copy.
 
@@ -68,7 +68,7 @@ impl Spare {
     pub fn add_writable(&self, entrance: &Entrance) {
         if let Some(mut hold) = self.hold.get().map(Mutex::lock) {
             hold.writables += 1;
-            hold.root = hold.root.take().or_else(|| Some(entrance.open_if_ours(&entrance.at)?.0));
+            hold.root = hold.root.take().or_else(|| entrance.open_in_tree());
         }
     }
 
@@ -92,14 +92,34 @@ impl Spare {
 /// Its top, and the path by which our other threads get there.
 fn copy(entrance: &Entrance) -> Option<(OwnedFd, PathBuf)> {
     let at = std::ffi::CString::new(entrance.at.as_os_str().as_bytes()).ok()?;
-    let clone =
-        || open_tree(CWD, &*at, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC).ok();
+    let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let clone = || open_tree(CWD, &*at, how).ok().filter(make_writable);
     let tree = clone().or_else(|| in_own_namespace(clone))?;
     let own = Path::new("/proc").join(std::fs::read_link("/proc/thread-self").ok()?).join("fd");
     // Once `tree` is closed the copy belongs to no namespace, and no other mount can land on it.
     let (root, ..) = entrance.open_if_ours(&own.join(tree.as_raw_fd().to_string()))?;
     let path = own.join(root.as_raw_fd().to_string());
     Some((root, path))
+}
+
+/// No later remount reaches a copy. False if it is read-only for good, as a user's copy of such a mount is.
+fn make_writable(tree: &OwnedFd) -> bool {
+    let change =
+        libc::mount_attr { attr_set: 0, attr_clr: libc::MOUNT_ATTR_RDONLY, propagation: 0, userns_fd: 0 };
+    let (tree, size) = (tree.as_raw_fd(), size_of_val(&change));
+    // SAFETY: it only reads the path and `change`, which is as long as we say.
+    let outcome = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            tree,
+            c"".as_ptr(),
+            libc::AT_EMPTY_PATH,
+            &raw const change,
+            size,
+        )
+    };
+    // Linux before 5.12 lacks the call.
+    outcome == 0 || nix::errno::Errno::last() != nix::errno::Errno::EPERM
 }
 
 /// There an ordinary user may copy a mount, unless the machine forbids such namespaces. `open` may make only system calls.
