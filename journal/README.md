@@ -222,6 +222,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
 - [L161](bug-L161-store-copied-in-part.md): a partial copy of a store's directory was served, and the true one was then refused for good
 - [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
+- [L121](bug-L121-spare-of-a-remounted-mount.md): `syncfs` lost stores on a detached mount that had begun with `--ro`
+- [L122](bug-L122-hold-of-a-moved-mount.md): and on one that had been moved
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
@@ -295,6 +297,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
 - [W135](bug-W135-check-after-an-added-disk-moved.md): `check --dir` went to an added disk's former address
+- [W124](bug-W124-new-mount-cuts-a-wardens-wait.md): mounting again at once gave the dead mount a false end
 - [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
 - [W143](bug-W143-quoted-tag-in-a-query.md): a tag in quotes changed its meaning beside a bare `and`
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
@@ -369,6 +372,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
+- [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)
 - [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own

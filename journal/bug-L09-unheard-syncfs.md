@@ -56,7 +56,7 @@ Where user namespaces are forbidden, a user's node holds the mount itself instea
 
 **Cost.** One more thread, which reads the table of mounts when that changes. The node ends up to 20 ms later after `umount`.
 
-Without a copy, `fusermount -u` fails if it comes before the node has heard of the last `close`. Run right behind that `close`, on two cores beside three busy loops, it failed 0 times in 60.
+Without a copy, `fusermount -u` fails if it comes before the node has heard of the last `close`. Run right behind that `close`, on two cores beside three busy loops, it failed 0 times in 60. It does after an exit with hundreds of files, or beside a bind mount: [H123](bug-H123-unused-mount-is-busy.md).
 
 **Still open.** A file can be opened after the mount was detached, when the node has no spare. The bell is then found only if some process that the node can see has a directory of the mount at the first fault, or by root beside a file.
 The trial `users-syncfs-of-a-reopened-file` is expected to fail. No whole fix is possible: the kernel doesn't tell a daemon of `O_PATH` descriptors or working directories, so a node that kept its spare for those could never know that it may end. And from a regular file a user can get to no directory.

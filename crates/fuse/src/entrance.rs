@@ -103,7 +103,7 @@ impl Entrance {
     }
 
     /// Paths to each place where a process has the mount, and whether it is read-only there.
-    fn mounts_of(&self, process: &str) -> impl Iterator<Item = (PathBuf, bool)> + use<> {
+    pub fn mounts_of(&self, process: &str) -> impl Iterator<Item = (PathBuf, bool)> + use<> {
         let device = self.device.get().map(|(major, minor)| format!("{major}:{minor}")).unwrap_or_default();
         let root = PathBuf::from(format!("/proc/{process}/root"));
         (mount_table::read(process).into_iter().flatten())

@@ -93,7 +93,8 @@ impl Spare {
 fn copy(entrance: &Entrance) -> Option<(OwnedFd, PathBuf)> {
     let at = std::ffi::CString::new(entrance.at.as_os_str().as_bytes()).ok()?;
     let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-    let clone = || open_tree(CWD, &*at, how).ok().filter(make_writable);
+    let is_read_only = entrance.mounts_of("self").any(|(_, is_read_only)| is_read_only);
+    let clone = || open_tree(CWD, &*at, how).ok().filter(|tree| !is_read_only || make_writable(tree));
     let tree = clone().or_else(|| in_own_namespace(clone))?;
     let own = Path::new("/proc").join(std::fs::read_link("/proc/thread-self").ok()?).join("fd");
     // Once `tree` is closed the copy belongs to no namespace, and no other mount can land on it.
@@ -118,8 +119,7 @@ fn make_writable(tree: &OwnedFd) -> bool {
             size,
         )
     };
-    // Linux before 5.12 lacks the call.
-    outcome == 0 || nix::errno::Errno::last() != nix::errno::Errno::EPERM
+    outcome == 0
 }
 
 /// There an ordinary user may copy a mount, unless the machine forbids such namespaces. `open` may make only system calls.
