@@ -269,7 +269,7 @@ pub fn wait_until_it_has_run(thread: u32, is_awaited: impl Fn() -> bool) -> bool
     true
 }
 
-fn time_run(thread: u32) -> Option<Duration> {
+pub fn time_run(thread: u32) -> Option<Duration> {
     Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
 }
 

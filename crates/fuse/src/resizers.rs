@@ -5,6 +5,9 @@
 //! (`node/locks/tails.rs`), and the two would wait for each other. So the file's lock stays until that caller, the
 //! *resizer*, has left the kernel. Reads of pages use the lock meanwhile, so it has nothing else to wait for.
 //!
+//! A truncation that makes the file longer also clears the page of the old end, and a zeroing clears its range. The lock keeps
+//! other nodes' bytes out of those pages until then, and nothing on this node is shown the new size (`Revoker::raise_size`).
+//!
 //! A resizer holds the inode's lock. So a file has one at a time, and the next request under that lock shows it gone.
 
 use std::collections::HashMap;
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::Lane;
+use shoal_env::{Env, Lane, RealHost};
 use shoal_format::Ino;
 use shoal_node::{KeptLock, Node};
 
@@ -24,14 +27,16 @@ const NAP: Duration = Duration::from_micros(250);
 const DOUBLINGS: u32 = 6;
 /// After so many naps we take the inode's lock ourselves. The caller may be hidden, or may never sleep.
 const NAPS_BEFORE_ASKING: u32 = 3;
+/// For one that is hidden, or is neither at a page nor waiting for a processor. Whoever waits for it may have taken the inode's lock.
+const BLIND_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Resizers(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// Each with its serial.
-    locks: HashMap<Ino, (u64, KeptLock), foldhash::fast::FixedState>,
+    /// Each with its serial and its thread.
+    locks: HashMap<Ino, (u64, u32, KeptLock), foldhash::fast::FixedState>,
     last_serial: u64,
 }
 
@@ -47,7 +52,7 @@ impl Resizers {
     pub fn begin(self: &Arc<Self>, node: &Node, target: Target, lock: KeptLock) -> Resizer {
         let table = &mut *self.0.lock();
         table.last_serial += 1;
-        table.locks.insert(target.ino, (table.last_serial, lock));
+        table.locks.insert(target.ino, (table.last_serial, target.thread, lock));
         Resizer { resizers: self.clone(), node: node.clone(), target, serial: table.last_serial }
     }
 
@@ -57,9 +62,30 @@ impl Resizers {
         let _ended = self.0.lock().locks.remove(&ino);
     }
 
+    /// Returns once the file's resizer, if it has its answer, has left the kernel.
+    pub async fn outwait(self: &Arc<Self>, env: &Env, ino: Ino) {
+        let resizers = self.clone();
+        let present = move || resizers.0.lock().locks.get(&ino).map(|(serial, thread, _)| (*serial, *thread));
+        let Some(first @ (_, thread)) = present() else { return };
+        let waiting = move || {
+            let (had_run, mut last_excused) = (callers::time_run(thread), RealHost::now());
+            while present() == Some(first) && !callers::is_idle(thread) {
+                let is_busy =
+                    callers::time_run(thread).zip(had_run).is_none_or(|(run, then)| run > then + BLIND_WAIT);
+                if callers::is_at_page(thread) || callers::is_runnable(thread) && !is_busy {
+                    last_excused = RealHost::now();
+                } else if RealHost::now() - last_excused > BLIND_WAIT {
+                    break;
+                }
+                std::thread::sleep(NAP);
+            }
+        };
+        env.blocking(waiting).await
+    }
+
     async fn watch(self: Arc<Self>, node: Node, target: Target, serial: u64) {
         let (env, ino, thread) = (node.env(), target.ino, target.thread);
-        let is_ours = |table: &Table| table.locks.get(&ino).is_some_and(|(last, _)| *last == serial);
+        let is_ours = |table: &Table| table.locks.get(&ino).is_some_and(|(last, ..)| *last == serial);
         // The next holder of the inode's lock may be waiting for a recall, so this too must end.
         let until = env.now() + node.lease().1;
         for naps in 0.. {

@@ -246,20 +246,38 @@ impl Mounted {
                 )
                 .await?;
         }
-        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        if how.intersects(zeroing) {
+        let (end, extends) = (offset.saturating_add(len), !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE));
+        self.size_known(ino).await?;
+        if extends {
+            Box::pin(self.raise_before_answering(ino, end)).await?;
+        }
+        let is_zeroing =
+            how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        let mut resizer = None;
+        if is_zeroing {
+            // The kernel zeroes its pages again once it has the answer. No other node may see the hole, and fill it, before that.
+            resizer = Box::pin(self.keep_size(asker.thread, ino)).await.map(|(_, resizer)| resizer);
             self.node.punch_hole_as(ino, offset, len, drop_privileges).await?;
         }
-        self.size_known(ino).await?;
         self.sync_if_asked(by).await?;
-        if how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-            return Ok(None);
+        if is_zeroing && extends {
+            resizer = Box::pin(self.keep_size_or(Error::Interrupted, asker, ino, end)).await?.or(resizer);
         }
-        let resizer = match how.intersects(zeroing) {
-            true => Box::pin(self.keep_size_or(Error::Interrupted, asker, ino, offset + len)).await?,
-            false => None,
-        };
-        self.kept_sizes.raise(ino, asker.thread, offset + len);
+        if extends {
+            self.kept_sizes.raise(ino, asker.thread, end);
+        }
         Ok(resizer)
+    }
+
+    /// After our answer the kernel clears its pages from the size that it has by then, whenever the caller next runs. Somebody may
+    /// have seen the new size, and put bytes there. So it is given that size first, which it can't lose during the call.
+    async fn raise_before_answering(&self, ino: Ino, end: u64) -> Result<()> {
+        if self.revoker.open_files.has_readers(ino) {
+            // This drops the old last page too.
+            self.node.glance(ino).await?;
+        } else {
+            self.revoker.push_size(ino, end).await;
+        }
+        Ok(())
     }
 }
