@@ -218,6 +218,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L133](bug-L133-store-writes-by-path.md): a running store wrote its state into the backup that had taken its path
 - [L138](bug-L138-ceph-copy-takes-added-image.md): on Ceph a copy passed for another name of its original, and ruined it
 - [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
+- [L146](bug-L146-cleared-after-growing.md): bytes in a mapped file's new room, or in a new hole, became zeros (open for a store into a hole on the same node)
 - [L170](bug-L170-flush-skips-a-dropped-write.md): a flush could skip a write that had been dropped
 - [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
 - [L161](bug-L161-store-copied-in-part.md): a partial copy of a store's directory was served, and the true one was then refused for good
@@ -369,6 +370,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H136](bug-H136-long-trim-step.md): with a large `trim_step_spans` and a small journal, `rm` ended the mount
 - [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
 - [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
+- [H147](bug-H147-allocation-beside-a-fault.md): `posix_fallocate` of a mapped file stalled it, and ended in `SIGBUS`
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it

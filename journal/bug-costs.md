@@ -84,6 +84,7 @@ What is now refused:
 - **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes back and drops such a file's pages (W141).
 - `shoal up` draws new addresses at its first start by this build, so added disks must be named once (L36). They must be named to check a copy (W134). An original needs `--accept-rollback` after its own idle server has served an up-to-date copy (L38), or its stopped store's machine an accepted backup (L131).
 - **Looks of the mount's own.** One follows a lookup of a moved directory's old name (W142), and one comes before the answer to setting an ACL that changes the mode (S144).
+- **`fallocate`.** One that may extend a file gives the kernel the size first. Other nodes wait for the whole of a punch or a zeroing, if its node has the file open for reading (L146).
 - **Syncs and `down`.** After a lost store, every open descriptor of the mount gets one `EIO`. `shoal down` exits with 1 where it used to warn of lost changes.
 - **Commands.** `--dir` must be the caller's, and for root so must the way to it be safe from others. `mount.shoal` exits with 32 over a mount of another volume or with other options.
   A user's dead mount that can't be replaced safely must be unmounted by hand.

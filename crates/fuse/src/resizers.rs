@@ -6,7 +6,7 @@
 //! *resizer*, has left the kernel. Reads of pages use the lock meanwhile, so it has nothing else to wait for.
 //!
 //! A truncation that makes the file longer also clears the page of the old end, and a zeroing clears its range. The lock keeps
-//! other nodes' bytes out of those pages until then, and nothing on this node is shown the new size (`Revoker::raise_size`).
+//! other nodes' bytes out of those pages until then, and nothing on this node is shown the new size ([`Resizers::outwait`]).
 //!
 //! A resizer holds the inode's lock. So a file has one at a time, and the next request under that lock shows it gone.
 
@@ -19,8 +19,8 @@ use shoal_env::{Env, Lane, RealHost};
 use shoal_format::Ino;
 use shoal_node::{KeptLock, Node};
 
-use crate::callers;
 use crate::reach::Target;
+use crate::{callers, outside};
 
 /// How soon we look whether a resizer has gone. It doubles so many times.
 const NAP: Duration = Duration::from_micros(250);
@@ -28,7 +28,7 @@ const DOUBLINGS: u32 = 6;
 /// After so many naps we take the inode's lock ourselves. The caller may be hidden, or may never sleep.
 const NAPS_BEFORE_ASKING: u32 = 3;
 /// For one that is hidden, or is neither at a page nor waiting for a processor. Whoever waits for it may have taken the inode's lock.
-const BLIND_WAIT: Duration = Duration::from_millis(250);
+const BLIND_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Resizers(Mutex<Table>);
@@ -62,11 +62,16 @@ impl Resizers {
         let _ended = self.0.lock().locks.remove(&ino);
     }
 
-    /// Returns once the file's resizer, if it has its answer, has left the kernel.
-    pub async fn outwait(self: &Arc<Self>, env: &Env, ino: Ino) {
+    /// Comes after a program's request has read the file's size, and before its answer. Returns once the resizer has left the kernel.
+    /// One that has yet to be answered isn't waited for: the kernel has been given that size by now, so it will find nothing to clear.
+    pub async fn outwait(self: &Arc<Self>, env: &Env, ino: Ino, asker: u32) {
         let resizers = self.clone();
         let present = move || resizers.0.lock().locks.get(&ino).map(|(serial, thread, _)| (*serial, *thread));
         let Some(first @ (_, thread)) = present() else { return };
+        // The page that it waits for may need a look of our own.
+        if asker == thread && thread != 0 || outside::is_calling(asker) {
+            return;
+        }
         let waiting = move || {
             let (had_run, mut last_excused) = (callers::time_run(thread), RealHost::now());
             while present() == Some(first) && !callers::is_idle(thread) {

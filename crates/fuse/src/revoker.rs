@@ -283,12 +283,6 @@ impl OuterCache for Revoker {
                 let target = Target { ino, entrance, thread: 0 };
                 revoker.former_ends.strike_off(&revoker.env, kept, target, size, offers).await;
             }
-            // One that has found a smaller size is about to clear what lies beyond. A later one finds this size.
-            if let Some(resizers) =
-                revoker.mounted.get().and_then(Weak::upgrade).map(|it| it.resizers.clone())
-            {
-                resizers.outwait(&revoker.env, ino).await;
-            }
         };
         raising.boxed()
     }

@@ -10,9 +10,8 @@ PLACE = SHORT + 100
 
 def is_kept(ours, theirs, case):
     call, way = case.rsplit("-", 1)
-    grows = call in ("fallocate", "ftruncate")
     other = os.open(theirs, os.O_RDWR | os.O_CREAT)
-    os.write(other, b"x" * (SHORT if grows else LONG))
+    os.write(other, b"x" * (SHORT if call == "ftruncate" else LONG))
     file = os.open(ours, os.O_RDWR)
     children = [map_often(file) for _ in range(PROCESSES)]
     libc.mmap.restype = ctypes.c_void_p
@@ -21,7 +20,7 @@ def is_kept(ours, theirs, case):
     def change():
         if call == "ftruncate":
             return os.ftruncate(file, LONG)
-        how = {"fallocate": 0, "punch": PUNCH | KEEP_SIZE, "zero": ZERO, "zero-within": ZERO | KEEP_SIZE}[call]
+        how = {"punch": PUNCH | KEEP_SIZE, "zero": ZERO, "zero-within": ZERO | KEEP_SIZE}[call]
         assert libc.fallocate(file, how, ctypes.c_long(SHORT), ctypes.c_long(LONG - SHORT)) == 0
 
     changing, looker = threading.Thread(target=change), file if way == "store" else other

@@ -28,7 +28,9 @@ impl Mounted {
         self.spare_mark(ino).await;
         self.node.note_caller(ino, asker.thread);
         self.before_passing(asker, ino).await?;
-        self.or_remains(self.node.glance(ino).await, ino, &SetAttr::default(), Ok)
+        let found = self.node.glance(ino).await;
+        self.resizers.outwait(self.node.env(), ino, asker.thread).await;
+        self.or_remains(found, ino, &SetAttr::default(), Ok)
     }
 
     /// The same, for `lseek`, which goes by the kernel's size and not by our answer. The kernel disregards that if anything

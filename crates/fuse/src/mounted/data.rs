@@ -39,6 +39,7 @@ impl Mounted {
         if !for_pages {
             self.node.note_caller(ino, asker.thread);
             let parts = self.node.read_parts(ino, offset, len, false).await?;
+            self.resizers.outwait(self.node.env(), ino, asker.thread).await;
             if self.node.has_writable_pages(None) && !parts.is_empty() {
                 let read = pinned::Read { thread: asker.thread, ino, offset, parts: parts.clone() };
                 let device = self.device().unwrap_or_default();

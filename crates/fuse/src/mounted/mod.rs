@@ -80,7 +80,7 @@ pub struct Mounted {
     pub locks: Arc<Locks>,
     pub seats: Seats,
     copiers: Copiers,
-    pub resizers: Arc<Resizers>,
+    resizers: Arc<Resizers>,
     /// Whoever has this is watching for the next lease.
     watching_lease: futures::lock::Mutex<()>,
     measuring: futures::lock::Mutex<()>,
