@@ -1,7 +1,8 @@
 """usage: slow_growth.py OURS THEIRS CASE...
 
 Holds `fallocate` or `ftruncate` up in the kernel after its answer, by giving it very many mappings to go through. Somebody who has
-seen the call's effect meanwhile puts bytes in the new room, or the hole. A case is a call and a way of putting them, such as `punch-write`."""
+seen the call's effect meanwhile puts bytes in the new room, or the hole. A case is a call and a way of putting them, such as `punch-write`.
+A `load` is a `store` by somebody who has looked through the mapping."""
 from slow_clearing import *
 
 ZERO, KEEP_SIZE, PUNCH = 16, 1, 2
@@ -25,9 +26,9 @@ def is_kept(ours, theirs, case):
 
     changing, looker = threading.Thread(target=change), file if way == "store" else other
     changing.start()
-    while os.pread(looker, 1, PLACE) != b"\0":
+    while (view[PLACE] if way == "load" else os.pread(looker, 1, PLACE)) != b"\0":
         pass
-    if way == "store":
+    if way != "write":
         view[PLACE] = b"y"
     else:
         os.pwrite(other, b"y", PLACE), os.fsync(other)
