@@ -371,6 +371,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H137](bug-H137-copy-after-a-move-back.md): after the fix of L44, trying a copy out could get the original refused
 - [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
 - [H147](bug-H147-allocation-beside-a-fault.md): `posix_fallocate` of a mapped file stalled it, and ended in `SIGBUS`
+- [H148](bug-H148-lchmod-of-a-replaced-name.md): `lchmod` gives `ESTALE` for a name that is being replaced (open)
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it

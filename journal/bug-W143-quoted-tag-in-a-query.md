@@ -4,7 +4,9 @@
 
 **Cause.** The arguments were joined and read as a query. The fix of [W60](bug-W60-quoted-part-of-a-query.md) kept only those whole that were queries themselves.
 
-**Fix.** An argument that is a tag by itself, and would need quotes in a query, gets them before the join (`cli/src/query.rs`). Pieces such as `'b=2 )'` still work, since a text that is a good query as it stands is read as one. `--query` is as before.
+**Fix.** An argument that is a tag by itself, and would need quotes in a query, gets them before the join (`cli/src/query.rs`). Pieces such as `'b=2 )'` still work, since they are left alone where only that makes a good query. `--query` is as before.
+
+The first fix preferred the pieces. An independent tester showed that a quote could then open in one tag and close in another. A value with a misplaced `..` or `*` is still refused there, as the slip that it usually is.
 
 **Test.** The trial `quoted-tag-in-a-query`, seen to fail.
 

@@ -66,7 +66,7 @@ impl Wanted {
         Ok(Reading { filter, doubts })
     }
 
-    /// Makes one query of its parts. A part that is a tag by itself stays that tag, unless it is a piece of a good query, as `b=2 )` can be.
+    /// Makes one query of its parts. A part that is a tag by itself stays that tag, unless only as a piece, such as `b=2 )`, it makes a good query.
     fn join(&self, parts: &[Vec<u8>], doubts: &mut Vec<String>) -> Vec<u8> {
         let join = |is_spelt: &dyn Fn(&[u8]) -> bool| {
             let whole = parts.iter().map(|part| match Filter::from_argument(part) {
@@ -75,12 +75,12 @@ impl Wanted {
             });
             whole.collect::<Vec<_>>().join(&b' ')
         };
-        let as_query = join(&is_trimmed);
-        if Filter::parse(&as_query).is_ok() {
-            return as_query;
+        let (as_tags, as_pieces) = (join(&|part| is_trimmed(part) || needs_quotes(part)), join(&is_trimmed));
+        if Filter::parse(&as_tags).is_err() && Filter::parse(&as_pieces).is_ok() {
+            return as_pieces;
         }
         doubts.extend(parts.iter().filter(|part| needs_quotes(part)).filter_map(|part| doubt(part)));
-        join(&|part| is_trimmed(part) || needs_quotes(part))
+        as_tags
     }
 }
 
@@ -91,7 +91,7 @@ fn is_trimmed(text: &[u8]) -> bool {
 
 /// Whether it is a tag that a query would need quotes for. Any other that is no query, such as `depth_m=1..x`, is a slip.
 fn needs_quotes(text: &[u8]) -> bool {
-    let is_special = |byte: &u8| byte.is_ascii_whitespace() || b"(\"'".contains(byte);
+    let is_special = |byte: &u8| byte.is_ascii_whitespace() || b"()\"'".contains(byte);
     Filter::parse(text).is_err()
         && Filter::from_argument(text).is_ok()
         && (text.iter().any(is_special) || text.ends_with(b"="))
