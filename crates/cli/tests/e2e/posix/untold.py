@@ -91,8 +91,8 @@ def no_call_shows_an_end_that_the_writers_own_kernel_lacks():
         hog.result(), writer.result()
 
 
-def a_starved_seek_shows_no_end_that_a_paused_follower_lacks():
-    """It was answered before the append began, but goes by its kernel's size when it next runs."""
+def seek_beside_an_append():
+    """Says whether the seeker starved throughout. Its answer is checked either way."""
 
     def prepare():
         own = os.open(f"{B}/log", os.O_RDONLY)
@@ -106,10 +106,19 @@ def a_starved_seek_shows_no_end_that_a_paused_follower_lacks():
     with ThreadPoolExecutor(2) as pool, starved(pid_of("node-1"), prepare, b"fuse_file_llseek") as let_it_run:
         with paused(pid_of("node-2")):
             wait([appending := pool.submit(os.write, log, b"second")], 2)
-            same(shown[0], 0)
+            was_starved = shown[0] == 0
             let_it_run(), eventually(lambda: shown[0])
             wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
     same((appending.result(), last_byte.result()), (6, b"firstsecond"[: shown[0]][-1:]))
+    os.close(behind), os.close(log), os.unlink(f"{A}/log")
+    return was_starved
+
+
+def a_starved_seek_shows_no_end_that_a_paused_follower_lacks():
+    """It was answered before the append began, but goes by its kernel's size when it next runs.
+
+    Nothing promises that it starves: a moment without the hog lets it through. Such a round doesn't count."""
+    assert any(seek_beside_an_append() for _ in range(3)), "the seeker never starved"
 
 
 def follows_by_its_last_page(mount):
