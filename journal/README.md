@@ -383,3 +383,4 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once
 - [T3](bug-T03-starved-setters.md): the test of starved setters without a lease failed now and then
 - [T40](bug-T40-rename-between-lookup-and-change.md): the races through a ring allowed too little
+- [T125](bug-T125-seeker-that-did-not-starve.md): the test of a starved seek failed once (cause not found)
