@@ -378,6 +378,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)
 - [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
+- [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once
