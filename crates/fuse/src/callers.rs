@@ -162,6 +162,19 @@ pub fn changes(thread: u32, name: &[u8]) -> bool {
     is_at_an_end
 }
 
+/// Whether it is seen to be renaming or removing something, or making something that it won't open.
+pub fn changes_a_name(thread: u32) -> bool {
+    match own_call_of(thread).map(|(call, _)| call) {
+        Some(libc::SYS_renameat2 | libc::SYS_unlinkat) => true,
+        Some(libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_renameat | libc::SYS_rename | libc::SYS_unlink | libc::SYS_rmdir) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_symlink) => true,
+        _ => false,
+    }
+}
+
 /// The first argument of a call that takes a descriptor.
 pub fn descriptor(thread: u32) -> Option<u32> {
     // The kernel ignores the upper half.

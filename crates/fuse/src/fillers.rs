@@ -282,6 +282,17 @@ impl Fillers {
         Err(Error::ReadUnfinished)
     }
 
+    /// Has a file's stores written back without a drop, so no read into its pages is lost. A failure is kept for its syncs too.
+    pub async fn write_back_in_place(&self, node: &Node, ino: Ino) -> Result<()> {
+        let Some(file) = self.file(ino) else { return Ok(()) };
+        let target = file.target.clone();
+        if node.env().blocking(move || page_copies::write_back(&target)).await {
+            return Ok(());
+        }
+        file.known.lock().note_loss();
+        Err(Error::ReadUnfinished)
+    }
+
     /// For a close. The next `open` drops the file's pages, and it would then be too late to see that they had outlasted their read.
     pub async fn review(&self, node: &Node, into: Mapped) {
         if let Some(file) = self.file(into.ino) {

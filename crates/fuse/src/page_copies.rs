@@ -50,21 +50,44 @@ pub fn lacks_any(target: &Target, bytes: RangeSet<u64>) -> Option<bool> {
     })
 }
 
+/// Has the kernel write the dirty pages back, and keep them. Unlike `fsync`, that doesn't take the inode's lock. It blocks.
+///
+/// False if a write-back has failed, which the kernel now takes to be reported. If we can't open the file, it does nothing.
+pub fn write_back(target: &Target) -> bool {
+    let ((begin, begun), (end, ended)) = (mpsc::sync_channel(0), mpsc::channel());
+    start(target, move |file| {
+        let Some(file) = file.filter(|_| begin.send(()).is_ok()) else { return };
+        let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: it takes only numbers.
+        let _ = end.send(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, how) } == 0);
+    });
+    // Root's way takes no lock.
+    let patience = if outside::can_look() { Duration::MAX } else { PATIENCE };
+    begun.recv_timeout(patience).is_err() || ended.recv() != Ok(false)
+}
+
 fn with_handle<T: Send + 'static>(
     target: &Target,
     with: impl FnOnce(&File) -> T + Send + 'static,
 ) -> Option<T> {
-    let ((tell, told), target) = (mpsc::channel(), target.clone());
+    let (tell, told) = mpsc::channel();
+    start(target, move |file| _ = tell.send(file.map(with)));
+    told.recv_timeout(PATIENCE).ok()?
+}
+
+fn start(target: &Target, with: impl FnOnce(Option<&File>) + Send + 'static) {
+    let target = target.clone();
     outside::start(move || {
         let thread = nix::unistd::gettid().as_raw() as u32;
         READERS.lock().insert(thread, target.ino);
         let file = open(&target);
         // Before Linux 5.16, closing it waits for the write-back.
-        let _ = tell.send(file.as_ref().map(with));
+        with(file.as_ref());
         drop(file);
         READERS.lock().remove(&thread);
     });
-    told.recv_timeout(PATIENCE).ok()?
 }
 
 fn open(target: &Target) -> Option<File> {

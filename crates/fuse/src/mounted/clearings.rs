@@ -19,9 +19,9 @@ use shoal_node::{Attr, FileType, Result};
 
 use super::Mounted;
 use crate::clearers::Clearing;
-use crate::outside;
 use crate::owners::Asker;
 use crate::reach::Target;
+use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_micros(250);
 /// How long a program waits for our look. Without root that may need a directory's lock which the program holds.
@@ -55,6 +55,19 @@ impl Mounted {
             self.guard(thread, attr).await
         };
         Box::pin(showing).await
+    }
+
+    /// The same, for a lookup. A call that changes a name needs no size, and has a directory's lock which our look may need.
+    pub async fn before_entry(&self, thread: u32, attr: Attr) -> (Attr, Option<Clearing>) {
+        if !outside::can_look()
+            && self.may_clear_now(thread, &attr)
+            && !outside::is_calling(thread)
+            && self.node.env().blocking(move || callers::changes_a_name(thread)).await
+        {
+            self.revoker.drop_attributes(attr.ino);
+            return (attr, None);
+        }
+        self.before_showing(thread, attr).await
     }
 
     /// [`Self::get_mode`], and then the same.

@@ -95,7 +95,7 @@ impl Mounted {
     }
 
     /// Has the kernel write back a file's dirty pages, by dropping them all.
-    pub(super) async fn collect_stores(&self, ino: Ino) {
+    async fn collect_stores(&self, ino: Ino) {
         let gate = self.held.fillers.gate_if_pinned(&self.node, self.mapped(ino)).await;
         OptionFuture::from(gate.as_ref().map(|gate| gate.wait_until_unpinned(&self.node))).await;
         self.node.drop_tail(ino, 0).await;

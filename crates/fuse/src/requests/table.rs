@@ -107,7 +107,7 @@ impl Filesystem for Requests {
         self.run(async move {
             let answer = match unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await {
                 Ok(attr) => {
-                    let (attr, _clearing) = fs.before_showing(asker.thread, attr).await;
+                    let (attr, _clearing) = fs.before_entry(asker.thread, attr).await;
                     fs.entry(reply, dir, &name, &attr);
                     Ok(attr.ino)
                 }
