@@ -22,9 +22,10 @@ and then every run lost its append. An independent tester had shown further gaps
 An answer to a program has the size that the kernel surely has (`fuse/sure_size.rs`), or comes after such a look, which makes the kernel disregard it.
 An answer that it never disregards, as to `chmod`, comes after a look under the same lock, and so changes nothing.
 
-**What is left,** by reading. The node stops waiting for a look that is *asleep at a page*, after a lease, or if a truncation on that node is waiting for other nodes. And a fence takes the lock away.
+**What is left.** By reading, the node stops waiting for a look that is *asleep at a page*, after a lease, or if a truncation on that node is waiting for other nodes. And a fence takes the lock away.
 If another node appends before that page is given, the look can still clear those bytes. To wait on would deadlock: the page can need that truncation, which needs other nodes' looks, which need the lock.
-No trial reaches that: nothing that we know of keeps a page locked at will while the lock moves.
+The trial `append-beside-a-fenced-clearing`, which is expected to fail, shows the fence: it starves the look in the kernel, stops the node, and appends on another. All 100 appended bytes become zeros.
+Holding the page's read back wouldn't mend it, by reasoning: the kernel locks the page first, so the look would wait for that read and then clear its bytes. The other two cases have no trial.
 
 **Test.** The trials `append-beside-a-clearing` and `users-append-beside-a-clearing`. Each failed 3 times of 3 without the first fix.
 `append-beside-a-slow-clearing` and `users-append-beside-a-slow-clearing` fail without the second.

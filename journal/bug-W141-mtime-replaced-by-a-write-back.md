@@ -4,12 +4,15 @@
 
 **Cause.** The node hears of a store only at its write-back, and moves the mtime then. The kernel writes nothing back before it sets times.
 
-**Fix.** Before it sets a given mtime, the mount drops the file's pages if they may be dirty, which writes them back (`fuse/mounted/attrs.rs`). It waits for direct reads into them, as `syncfs` does.
+**Fix.** Before it sets a given mtime, the mount has the file's pages written back if they may be dirty (`fuse/mounted/attrs.rs`). At first it did so by dropping them, which lost direct reads ([L190](bug-L190-read-lost-to-a-set-mtime.md)). It now uses a handle of its own.
 
 Sparing the next write-back of each page instead would hide a store that came after the time was set, and a backup would miss it.
 
 Setting the present time drops nothing: the write-back only makes that later, as it would without the call. Nor does setting a size and a time in one request, which only the kernel's own servers do, since nothing is written back during a truncation.
 
-**Test.** The trial `mtime-set-after-store`, seen to fail.
+**What is left.** Nothing is written back if the node can't open the file: on a user's mount if that user may not read it, or the way to it is locked for a second, and if it has a write lease ([H192](bug-H192-own-handle-breaks-a-lease.md)).
+A drop would do there, but a wrong mtime is better than a lost read. By reading, a kernel before 6.16 doesn't wait for the node to take a write-back in, which may then still come after the time is set.
 
-**Cost.** Such a call takes as long as the write-back, and the mapping then faults its pages in again. It is one more drop that an asynchronous direct read can be lost to ([L13](bug-L13-read-into-mapping.md)).
+**Test.** The trial `mtime-set-after-store`, seen to fail, and `users-mtime-set-after-store`. `users-mtime-of-an-unreadable-file` is expected to fail.
+
+**Cost.** Such a call takes as long as the write-back.

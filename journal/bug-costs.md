@@ -34,6 +34,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 - A user's mount, or one with no loop device or on Linux before 6.18, syncs each change and lends no rings, unless it has `--only-fsync-saves` (L9).
 - An append to a file that another node has open for reading takes a commit (W24). So does one to a file that is open only for appending on a user's mount, or outside a node's process namespace (W20). A truncation or copy keeps a file that is open for reading for about a millisecond longer (H27).
 - The first `stat` or lookup after another node has resized a file takes a thread, as does the first after an outage, or after another thread's write (L40, L91). If the file is open for reading it can take its lock too, and hold appends up for a moment (W110).
+  In the top directory of a user's mount, that look can hold up a `link` or an `O_EXCL` open for 100 ms, or any change of a name by a caller that can't be seen (H191).
 - Once a mapped file has had a direct read from elsewhere, each dirty page that is dropped takes a thread and an `open`, and an `mmap` can wait a lease for such a read (L13).
 - After a truncation elsewhere, a mapped file's pages may be read one at a time (H36).
 - While a file on a mount is mapped through `O_RDWR`, a cached read of 4 KiB took 63 to 173 µs on a busy machine, against 12 to 22 (L13).
@@ -81,7 +82,7 @@ What is now refused:
 
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`, and so does an original whose copy was served by the same machines while it was stopped. After the first store moves, added disks must be named once. A copy that changes its address on its original's machine can need `--accept-rollback` (L43), as can one whose disk has been served in its original's place (L44).
-- **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes back and drops such a file's pages (W141).
+- **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes such a file's pages back, through an `open` that `inotify` shows (W141, L190).
 - `shoal up` draws new addresses at its first start by this build, so added disks must be named once (L36). They must be named to check a copy (W134). An original needs `--accept-rollback` after its own idle server has served an up-to-date copy (L38), or its stopped store's machine an accepted backup (L131).
 - **Looks of the mount's own.** One follows a lookup of a moved directory's old name (W142), and one comes before the answer to setting an ACL that changes the mode (S144).
 - **`fallocate`.** One that may extend a file gives the kernel the size first. Other nodes wait for the whole of a punch or a zeroing, if its node has the file open for reading (L146).

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_format::Ino;
 
-use crate::outside;
 use crate::reach::Target;
+use crate::{callers, outside};
 
 /// No other file's handle has this number.
 pub const HANDLE: FileHandle = FileHandle(0);
@@ -91,10 +91,30 @@ fn start(target: &Target, with: impl FnOnce(Option<&File>) + Send + 'static) {
 }
 
 fn open(target: &Target) -> Option<File> {
-    let way = target.by_any_way(None)?;
+    let way = target.by_any_way(None).filter(|_| !has_write_lease(target))?;
     let path = format!("/proc/thread-self/fd/{}", way.as_raw_fd());
-    // It mustn't wait for a program's lease.
+    // It mustn't wait for a lease that we have missed.
     let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).ok()?;
     let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
     Some(file)
+}
+
+/// Whether a program is seen to have one (`F_SETLEASE`). Our `open` would break it, with a signal that kills by default.
+fn has_write_lease(target: &Target) -> bool {
+    let Some((major, minor)) = target.entrance.device.get() else { return false };
+    let file = format!(" {major:02x}:{minor:02x}:{} ", target.ino.0);
+    // Reading the machine's list holds up all its locking, and can be slow.
+    let locks = about_descriptor(target).or_else(|| std::fs::read_to_string("/proc/locks").ok());
+    let is_lease = |line: &str| [" LEASE ", " WRITE ", &file].iter().all(|word| line.contains(word));
+    locks.is_some_and(|locks| locks.lines().any(is_lease))
+}
+
+/// The `fdinfo` of one that the target's thread has the file open by. A write lease is only ever on a file's sole handle, so this shows it.
+fn about_descriptor(target: &Target) -> Option<String> {
+    std::fs::read_dir(format!("/proc/{}/fd", target.thread)).ok()?.flatten().find_map(|entry| {
+        target.entrance.file_at(&entry.path()).filter(|ino| *ino == target.ino)?;
+        let about = callers::read(target.thread, &format!("fdinfo/{}", entry.file_name().to_str()?)).ok()?;
+        let flags = about.lines().find_map(|line| line.strip_prefix("flags:"))?;
+        (i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_PATH == 0).then_some(about)
+    })
 }
