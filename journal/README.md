@@ -225,6 +225,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
 - [L121](bug-L121-spare-of-a-remounted-mount.md): `syncfs` lost stores on a detached mount that had begun with `--ro`
 - [L122](bug-L122-hold-of-a-moved-mount.md): and on one that had been moved
+- [L182](bug-L182-mount-after-a-move.md): after a move or a restore, a mount's notes no longer gave an old disk away (partly open)
+- [L184](bug-L184-backup-beside-a-store-left-behind.md): a store that a move had left behind made any backup pass for a copy
+- [L185](bug-L185-older-id-and-a-new-server.md): a backup with an older id passed stores and mounts, and the true disk was then refused (partly open)
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [L190](bug-L190-read-lost-to-a-set-mtime.md): after the fix of W141, setting an mtime lost a direct read into a mapping
@@ -374,6 +377,10 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H147](bug-H147-allocation-beside-a-fault.md): `posix_fallocate` of a mapped file stalled it, and ended in `SIGBUS`
 - [H148](bug-H148-lchmod-of-a-replaced-name.md): `lchmod` gives `ESTALE` for a name that is being replaced (open)
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
+- [H180](bug-H180-mistyped-store.md): one mistyped `shoal up --store` made every later start fail
+- [H181](bug-H181-mount-that-met-only-a-copy.md): a machine that has mounted only a copy refuses the original (open)
+- [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused
+- [H186](bug-H186-move-to-where-a-copy-was.md): the true disk was refused at the address where a plain copy had been tried out (partly open)
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
 - [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)

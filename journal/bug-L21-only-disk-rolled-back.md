@@ -25,5 +25,7 @@ Such a machine refuses an older copy while the original's store is stopped, and 
 
 **Still open, and no fix is possible:** the store, all servers and all mounts are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
 The disk and the machines are the same in both, byte for byte, and in the second the volume must be served. To ask the operator in both would be a warning, and no more.
+Two narrower cases have expected failures too: `ceph-server-that-missed-a-restore` and `backup-from-before-an-undated-acceptance`.
+An independent tester found gaps in the mounts' notes ([L182](bug-L182-mount-after-a-move.md)), and that they can refuse an original ([H181](bug-H181-mount-that-met-only-a-copy.md)).
 
 A later independent check found three ways to have [a sound copy or its original refused](bug-H38-sound-copies-refused.md), and that [a purge could remove a disk](bug-L34-purge-removes-a-disk.md).

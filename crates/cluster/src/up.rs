@@ -117,8 +117,10 @@ impl Cluster {
         let mut spare_nodes = old.as_ref().map_or_else(Vec::new, |old| old.live_nodes(plan.nodes));
         let (manifest, was_running) = Self::make_way(&dir, old.as_ref(), plan)?;
         spare_nodes.retain(|&name| !old.as_ref().is_some_and(|old| old.has_saved_silently(name)));
+        let proven = old.as_ref().filter(|old| old.manifest.site == manifest.site);
+        let proven = proven.map_or_else(Vec::new, |old| old.manifest.added.clone());
         let mut cluster = Self::new(dir, manifest)?;
-        let launched = cluster.launch(plan);
+        let launched = cluster.launch(plan, proven);
         if launched.is_err() && !was_running {
             let _ = cluster.stop_all();
         }
@@ -191,9 +193,16 @@ impl Cluster {
         Ok((new, running))
     }
 
-    fn launch(&mut self, plan: &Plan) -> Result<()> {
-        self.manifest.save(&self.dir)?;
-        self.manifest.save_config(&self.config_path())?;
+    fn record(&self, manifest: &Manifest) -> Result<()> {
+        manifest.save(&self.dir)?;
+        manifest.save_config(&self.config_path())
+    }
+
+    /// `proven` are the names of added disks that an earlier start has checked. Later starts use what is recorded,
+    /// so new names take their place only once they too have been checked.
+    fn launch(&mut self, plan: &Plan, proven: Vec<String>) -> Result<()> {
+        let has_new_names = proven != self.manifest.added;
+        self.record(&Manifest { added: proven, ..self.manifest.clone() })?;
         self.save_prometheus()?;
         for part in ["log", "mnt", "run", "store"] {
             crate::dirs().recursive(true).create(self.dir.join(part))?;
@@ -221,6 +230,9 @@ impl Cluster {
             // What goes wrong here, the servers meet too, and report.
             let _ =
                 block_on(crate::seen::servers::settle(&env, &self.dir.join("seen"), &*devices[0], &volume));
+        }
+        if has_new_names {
+            self.record(&self.manifest)?;
         }
 
         self.start_all(Role::Server, None)?;

@@ -72,6 +72,17 @@ async fn hold_to(disk: &dyn Disk, notes: &[Note]) -> shoal_disk::Result<bool> {
     Ok(true)
 }
 
+/// The start of its store that `progress` belongs to, and no flushes.
+fn line_from(progress: Progress) -> Progress {
+    Progress { boot: progress.boot, boot_id: progress.boot_id, ..Progress::default() }
+}
+
+/// Whether `disk` went through that start. Of one that it has forgotten, a disk says so whatever the id.
+async fn is_on(disk: &dyn Disk, start: Progress) -> shoal_disk::Result<bool> {
+    let another = Progress { boot_id: !start.boot_id, ..start };
+    Ok(disk.has_reached(start).await? && !disk.has_reached(another).await?)
+}
+
 /// Whether one disk can have left the `earlier` notes, and then one of the `later`.
 fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
     later.iter().any(|(later, _)| {

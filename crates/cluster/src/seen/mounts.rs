@@ -1,21 +1,32 @@
 //! What a mount's machine remembers of a volume's first disk, in `mount-DISK-ADDRESS-N`. That is for when the store and
 //! all the servers have lost their notes.
 //!
-//! A mount may meet a copy long after its original has stopped, so it judges less than a server does, and marks nothing.
-//! A disk must have come as far as the notes of its address, or of one that it may have moved from. At a new address it is also
-//! taken for a copy, if a former one is in use.
+//! A mount may meet a copy long after its original has stopped, so it judges less than a server does.
+//! A disk must have come as far as the notes of its address, or of one that it may have moved from and that no later move has
+//! overtaken. At a new address it is taken for a copy if a former one is in use.
+//!
+//! | In place of `N` | Says |
+//! |---|---|
+//! | `copy` | That it was taken for a copy, at this start of its store. Its notes overtake none, and speak of no other disk |
+//! | `replaced` | That a disk with a rollback accepted later has been mounted from this address. The notes excuse nothing |
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use shoal_disk::{Access, Device, Disk, Error, Volume};
+use shoal_disk::{Access, Device, Disk, Error, Progress, Volume};
 use shoal_env::Env;
+use shoal_format::reservation::was_accepted_after;
+use shoal_format::superblock;
 
-use super::{INTERVAL, Note, PATIENCE, Seen, claim, has_reached, hold_to, may_follow, read_note};
+use super::{
+    INTERVAL, Note, PATIENCE, Seen, claim, has_reached, hold_to, is_on, line_from, may_follow, read_note,
+    touch,
+};
 
 /// For a store at a former address to answer.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
@@ -33,39 +44,89 @@ pub async fn recall(env: &Env, dir: &Path, devices: &[Arc<dyn Device>]) -> Resul
     if shoal_disk::is_rbd(first.name()) {
         return Ok(None);
     }
-    let (prefix, address) =
-        (format!("mount-{:016x}-", first.progress().disk), first.name().replace('/', "_"));
-    let mut notes = notes_by_address(dir, &prefix);
-    let is_sound = match notes.remove(&address) {
+    let (disk, address) = (first.progress().disk, first.name().replace('/', "_"));
+    let here = |ending: &str| file(disk, &address, ending);
+    let copy_start = |address: &str| Some(read_note(&dir.join(file(disk, address, "copy")))?.0);
+    let is_of_volume = |(_, written): Note| written.is_some_and(|written| written.volume == volume.id());
+    let mut notes = BTreeMap::<_, Vec<_>>::new();
+    for (address, note, _) in list(dir).filter(|(_, note, _)| note.0.disk == disk) {
+        notes.entry(address).or_default().push(note);
+    }
+    let mut own = notes.remove(&address);
+    if let Some(start) = copy_start(&address)
+        && !is_on(&**first, start).await?
+        && !notes.is_empty()
+    {
+        own = None;
+    }
+    drop_overtaken(&mut notes, copy_start);
+    let is_copy = own.is_none() && is_any_served(env, &*devices[0], &volume, &notes).await;
+    // An id that is new to us may yet be from before one that was mounted here.
+    let later_id = list(dir)
+        .filter(|(at, note, _)| own.is_none() && notes.is_empty() && *at == address && is_of_volume(*note))
+        .map(|(_, (theirs, _), _)| theirs.disk)
+        .find(|&theirs| was_accepted_after(theirs, disk, env.wall_time()));
+    let is_sound = match &own {
         Some(own) => {
-            notes.retain(|_, theirs| !may_follow(&own, theirs));
-            hold_to(&**first, &own).await? || reaches_any(&**first, &notes).await?
-        }
-        None => {
-            notes.is_empty()
+            notes.retain(|_, theirs| !may_follow(own, theirs));
+            !dir.join(here("replaced")).exists() && hold_to(&**first, own).await?
                 || reaches_any(&**first, &notes).await?
-                || is_any_served(env, &*devices[0], &**first, &notes).await
         }
+        None if notes.is_empty() => later_id.is_none(),
+        None => is_copy || reaches_any(&**first, &notes).await?,
     };
-    ensure!(is_sound, super::rolled_back(&**first, "a mount on this machine"));
-    let mut free = (0..).filter_map(|number| claim(dir, &format!("{prefix}{address}-{number}")).transpose());
+    ensure!(
+        is_sound,
+        "{}; if what this machine mounted was only a copy, delete its notes instead: {}",
+        super::rolled_back(&**first, "a mount on this machine"),
+        dir.join(format!("mount-{:016x}-*", later_id.unwrap_or(disk))).display()
+    );
+
+    // A directory that can't be written is reported below.
+    let _ = std::fs::remove_file(dir.join(here("replaced")));
+    for (_, note @ (theirs, _), path) in list(dir).filter(|(at, ..)| *at == address) {
+        if theirs.disk == disk && own.is_none() {
+            let _ = std::fs::remove_file(path);
+        } else if is_of_volume(note) && was_accepted_after(disk, theirs.disk, env.wall_time()) {
+            let _ = touch(dir, &file(theirs.disk, &address, "replaced"));
+        }
+    }
+    if is_copy {
+        let mark: Note = (line_from(first.progress()), None);
+        let _ = touch(dir, &here("copy")).and_then(|file| file.write_all_at(&superblock::seal(&mark), 0));
+    } else if own.is_none() {
+        let _ = std::fs::remove_file(dir.join(here("copy")));
+    }
+    let mut free = (0u32..).filter_map(|number| claim(dir, &here(&number.to_string())).transpose());
     let file = free.next().expect("no machine has so many mounts").inspect_err(|error| {
         tracing::warn!(%error, "can't keep a note of the disk, so a rollback may go unnoticed; give --state-dir")
     });
     Ok(file.ok().map(|file| Seen::new(env, dir, first, file)))
 }
 
-fn notes_by_address(dir: &Path, prefix: &str) -> BTreeMap<String, Vec<Note>> {
-    let mut notes = BTreeMap::<_, Vec<_>>::new();
-    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
-        if let Some(name) = entry.file_name().to_str()
-            && let Some((address, _)) = name.strip_prefix(prefix).and_then(|rest| rest.rsplit_once('-'))
-            && let Some(note) = read_note(&entry.path())
-        {
-            notes.entry(address.into()).or_default().push(note);
-        }
-    }
-    notes
+fn file(disk: u64, address: &str, ending: &str) -> String {
+    format!("mount-{disk:016x}-{address}-{ending}")
+}
+
+/// Every note, with its address and its path.
+fn list(dir: &Path) -> impl Iterator<Item = (String, Note, PathBuf)> {
+    std::fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|entry| {
+        let name = entry.file_name().into_string().ok()?;
+        let (_, place) = name.strip_prefix("mount-")?.split_once('-')?;
+        let (address, number) = place.rsplit_once('-')?;
+        number.parse::<u32>().ok()?;
+        Some((address.into(), read_note(&entry.path())?, entry.path()))
+    })
+}
+
+/// Leaves out the addresses that the original has moved on from.
+fn drop_overtaken(notes: &mut BTreeMap<String, Vec<Note>>, copy_start: impl Fn(&str) -> Option<Progress>) {
+    let mut originals = notes.clone();
+    originals.retain(|address, _| copy_start(address).is_none());
+    notes.retain(|address, earlier| {
+        let overtakes = |later: &Vec<Note>| may_follow(later, earlier) && !may_follow(earlier, later);
+        !(originals.contains_key(address) && originals.values().any(overtakes))
+    });
 }
 
 /// Whether `first` may have moved from one of these addresses.
@@ -82,19 +143,31 @@ async fn reaches_any(first: &dyn Disk, notes: &BTreeMap<String, Vec<Note>>) -> R
 async fn is_any_served(
     env: &Env,
     device: &dyn Device,
-    first: &dyn Disk,
+    volume: &Volume,
     notes: &BTreeMap<String, Vec<Note>>,
 ) -> bool {
-    let serves_another = async |address: &String| {
+    let ours = volume.arbiter().progress();
+    let serves_another = async |(address, notes): (&String, &Vec<Note>)| {
         let Some(other) = device.neighbour(address) else { return false };
-        match env.timeout(STORE_PATIENCE, other.open(Access::Observer)).await {
-            Ok(Ok(other)) => other.progress().boot_id != first.progress().boot_id,
+        let asking = async {
+            let other = other.open(Access::Observer).await?;
+            // After a restore it has another id.
+            let is_the_volumes = match other.progress().disk == ours.disk {
+                true => has_reached(&*other, notes).await?,
+                false => {
+                    other.lead().await.is_ok() && other.written().is_some_and(|it| it.volume == volume.id())
+                }
+            };
+            Ok(is_the_volumes && other.progress().boot_id != ours.boot_id)
+        };
+        match env.timeout(STORE_PATIENCE, asking).await {
+            Ok(Ok(is_served)) => is_served,
             // It has other keys.
             Ok(Err(Error::Volume(_))) => true,
             _ => false,
         }
     };
-    join_all(notes.keys().map(serves_another)).await.contains(&true)
+    join_all(notes.iter().map(serves_another)).await.contains(&true)
 }
 
 /// For a node that has joined. It may never flush the first disk itself, so it asks for the progress when the journal has grown.

@@ -27,7 +27,9 @@ use shoal_env::Env;
 use shoal_format::reservation::was_accepted_after;
 use shoal_format::{VolumeId, superblock};
 
-use super::{Note, Seen, claim, has_reached, hold_to, images, may_follow, read_note, touch};
+use super::{
+    Note, Seen, claim, has_reached, hold_to, images, is_on, line_from, may_follow, read_note, touch,
+};
 
 /// For a store at a former address to answer.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -52,16 +54,6 @@ impl Place {
 
 /// The start of a store with which a copy began to go its own way, and no flushes. `None` for the original.
 type Line = Option<Progress>;
-
-fn line_from(progress: Progress) -> Progress {
-    Progress { boot: progress.boot, boot_id: progress.boot_id, ..Progress::default() }
-}
-
-/// Whether `disk` went through that start. Of one that it has forgotten, a disk says so whatever the id.
-async fn is_on(disk: &dyn Disk, start: Progress) -> Result<bool> {
-    let another = Progress { boot_id: !start.boot_id, ..start };
-    Ok(disk.has_reached(start).await? && !disk.has_reached(another).await?)
-}
 
 /// What a disk is to the places of its line, from the least evidence of a copy to the most.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -217,7 +209,10 @@ impl<'a> Memory<'a> {
     ) -> Kinship {
         let first = &**volume.arbiter();
         let shows = async |place: Place| {
-            let notes = self.notes(&place);
+            // A disk that a move left behind has all that its own place has noted, but is no original.
+            let peers =
+                self.places_of(volume.id()).filter(|it| it.disk == place.disk && self.speaks_for(it, line));
+            let notes = Vec::from_iter(peers.flat_map(|peer| self.notes(&peer)));
             if place.address == here.address || self.is(&place, "replaced") {
                 return Kinship::Same;
             }
@@ -322,7 +317,7 @@ pub async fn refuse_served_rollback(
 ) -> Result<()> {
     let first = volume.arbiter();
     if shoal_disk::is_rbd(first.name()) {
-        return images::refuse_replaced(dir, &**first);
+        return images::refuse_replaced(dir, volume);
     }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
     memory.part_copies_of_format_8(&**first, &here).await?;
@@ -355,7 +350,7 @@ pub async fn recall(
 ) -> Result<Option<Arc<Seen>>> {
     let first = volume.arbiter();
     if shoal_disk::is_rbd(first.name()) {
-        images::refuse_replaced(dir, &**first)?;
+        images::refuse_replaced(dir, volume)?;
         if let Err(error) = images::enter(dir, volume) {
             tracing::warn!(%error, "can't write to the state directory, so a rollback may go unnoticed");
         }
