@@ -207,7 +207,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L70](bug-L70-small-mapped-files-eat-the-reserve.md): stores to small mapped files used up a full volume's reserve
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
-- [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, couldn't be emptied (open: it now can, slowly)
+- [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, couldn't be emptied (open: most now can, slowly, but one stops for good)
 - [L100](bug-L100-too-many-chunks-to-begin.md): on a full volume, compaction chose more chunks than it could begin with
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
@@ -386,6 +386,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)
 - [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
+- [H101](bug-H101-deletion-waits-for-held-work.md): a deletion on a full volume waits for a compaction that is held (open)
 - [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open)
 - [H191](bug-H191-unlink-waits-for-a-look.md): after a fix of L40, `unlink` and `rename` took 100 ms on a user's mount
 - [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease (open for a holder that it can't see)
