@@ -231,6 +231,8 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [L190](bug-L190-read-lost-to-a-set-mtime.md): after the fix of W141, setting an mtime lost a direct read into a mapping
+- [L193](bug-L193-read-into-an-unreadable-file.md): a direct read into a mapping is lost silently if the node can't open the file (open)
+- [L194](bug-L194-long-read-into-holes.md): one long direct read into a sparse mapping lost pages
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process

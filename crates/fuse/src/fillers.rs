@@ -47,6 +47,8 @@ const TIMES_ASLEEP: u32 = 5;
 /// Looking at all of a file's threads may take this long every time. Beyond that it rests for so many times as long.
 const QUICK: Duration = Duration::from_micros(500);
 const REST: u32 = 4;
+/// A long read has its pages written back each time that it has passed so many bytes.
+const STRIDE: u64 = 2 << 20;
 const MOST_THREADS: usize = 4096;
 const MOST_REMEMBERED: usize = 8;
 /// Fillers are forgotten once so many looks in a row have found none reading. Each look may wait for them to have a millisecond on a processor.
@@ -77,6 +79,8 @@ struct Known {
     is_watching: bool,
     /// Until then a page may be clean though a read has changed it.
     settles_at: Instant,
+    /// The same, for pages that we know to have been cleaned during a read. It stays until a sync has written them back.
+    dirty_again_at: Option<Instant>,
     /// If a clean page has gone during a read into it: the handles whose syncs have failed since.
     told_of_loss: Option<BTreeSet<u64>>,
     next_census: Instant,
@@ -212,6 +216,9 @@ impl Fillers {
             }
         }
         let is_one_page = bytes.end - bytes.start <= rustix::param::page_size() as u64;
+        if is_one_page && bytes.start.is_multiple_of(STRIDE) {
+            self.fill_holes_behind(node, into, thread, bytes).await;
+        }
         let Some(file) = self.file(into.ino).filter(|file| !is_one_page || file.has_gate()) else {
             return Ok(());
         };
@@ -237,6 +244,20 @@ impl Fillers {
             node.before_reading_pages(into.ino, bytes.clone(), opening).await;
         }
         Ok(())
+    }
+
+    /// One long read would reach the bound on holes, and could outlast the drop's wait. So what it has passed is written back.
+    async fn fill_holes_behind(&self, node: &Node, into: Mapped, thread: u32, bytes: &Range<u64>) {
+        let Some(file) = self.file(into.ino).filter(|_| bytes.start > 0) else { return };
+        let behind = bytes.start - STRIDE..bytes.start;
+        let has_passed =
+            move |read: DirectRead| read.share_of(&behind).map(|it| it.end - it.start).sum::<u64>() >= STRIDE;
+        let finding =
+            file.look(node, move |_| DirectRead::of(thread, into, PATIENCE).is_some_and(has_passed));
+        if finding.await == Some(true) {
+            let writing = node.env().timeout(node.lease().1, self.write_back_in_place(node, into.ino));
+            node.before_reading_pages(into.ino, bytes.clone(), writing).await;
+        }
     }
 
     /// Comes before a write-back, and may give it newer `data`. Fails if its pages are being dropped, and may be pinned.
@@ -285,12 +306,15 @@ impl Fillers {
     /// Has a file's stores written back without a drop, so no read into its pages is lost. A failure is kept for its syncs too.
     pub async fn write_back_in_place(&self, node: &Node, ino: Ino) -> Result<()> {
         let Some(file) = self.file(ino) else { return Ok(()) };
-        let target = file.target.clone();
-        if node.env().blocking(move || page_copies::write_back(&target)).await {
-            return Ok(());
-        }
-        file.known.lock().note_loss();
-        Err(Error::ReadUnfinished)
+        // The note is made even if our caller has stopped waiting.
+        let write_back = move || {
+            if page_copies::write_back(&file.target) {
+                return Ok(());
+            }
+            file.known.lock().note_loss();
+            Err(Error::ReadUnfinished)
+        };
+        node.env().blocking(write_back).await
     }
 
     /// For a close. The next `open` drops the file's pages, and it would then be too late to see that they had outlasted their read.
@@ -298,6 +322,19 @@ impl Fillers {
         if let Some(file) = self.file(into.ino) {
             file.review_now(node, into).await;
         }
+    }
+
+    /// Comes before a sync. The kernel's own write-back may have passed over pages that a worker had yet to make dirty again.
+    /// True if they have been written back.
+    pub async fn catch_up(&self, node: &Node, into: Mapped) -> bool {
+        let Some(file) = self.file(into.ino) else { return false };
+        file.review_now(node, into).await;
+        let Some(due) = file.known.lock().dirty_again_at else { return false };
+        node.env().sleep(due - node.env().now().min(due)).await;
+        // A failure is noted, for `check_sync`.
+        let _ = self.write_back_in_place(node, into.ino).await;
+        file.known.lock().dirty_again_at.take_if(|latest| *latest == due);
+        true
     }
 
     /// Fails once for each handle, if a clean page has gone during a read into it.
@@ -407,6 +444,7 @@ impl File {
             if is_lost || !goes_on {
                 known.cleaned.retain(|it| *it != cleaned);
                 known.settles_at = now + SETTLING;
+                known.dirty_again_at = Some(known.settles_at);
             }
         }
     }

@@ -185,6 +185,9 @@ impl Mounted {
 
     pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {
         let lapses = self.warden.lapses();
+        if Box::pin(self.held.fillers.catch_up(&self.node, self.mapped(ino))).await {
+            OptionFuture::from(self.held.last()).await;
+        }
         self.node.sync_file(ino).await?;
         self.report_losses(by)
             .and(self.held.check(ino))
