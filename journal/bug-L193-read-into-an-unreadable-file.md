@@ -3,7 +3,7 @@
 **How it showed.** An independent tester of the fix of [L13](bug-L13-read-into-mapping.md) found it. On a user's mount, direct reads filled a file of mode 0200 while another process mapped it. 10 rounds of 2,597 lost a read, and `fsync` returned 0.
 
 **Cause,** by reading. A read can end after the kernel has copied a dropped page for its write-back, and before the node looks. The node covers that by reading the page anew, through a handle of its own.
-If it can't open the file, it writes the older bytes, and reports nothing. A write lease keeps it from opening one too ([H192](bug-H192-own-handle-breaks-a-lease.md)).
+If it can't open the file, it writes the older bytes, and reports nothing. A write lease keeps it from opening one too ([H192](bug-H192-own-handle-breaks-a-lease.md)), and the tester then lost 4 rounds of 603.
 
 **It is open.** Two fixes were weighed, and neither was built.
 
