@@ -228,6 +228,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L182](bug-L182-mount-after-a-move.md): after a move or a restore, a mount's notes no longer gave an old disk away (partly open)
 - [L184](bug-L184-backup-beside-a-store-left-behind.md): a store that a move had left behind made any backup pass for a copy
 - [L185](bug-L185-older-id-and-a-new-server.md): a backup with an older id passed stores and mounts, and the true disk was then refused (partly open)
+- [L126](bug-L126-held-mount-turns-read-only.md): and on a bind mount whose original had turned read-only (a rest is open)
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [L190](bug-L190-read-lost-to-a-set-mtime.md): after the fix of W141, setting an mtime lost a direct read into a mapping
@@ -307,6 +308,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W124](bug-W124-new-mount-cuts-a-wardens-wait.md): mounting again at once gave the dead mount a false end
 - [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
 - [W143](bug-W143-quoted-tag-in-a-query.md): a tag in quotes changed its meaning beside a bare `and`
+- [W127](bug-W127-quote-across-arguments.md): a quote in one argument of a search closed in another
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

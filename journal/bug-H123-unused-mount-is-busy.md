@@ -5,6 +5,8 @@
 - Right after a program has exited with 500 unnamed files open with `O_RDWR`: 6 times in 8. With one file it never did.
 - For as long as a file is open with `O_RDWR` through a bind mount, the original is busy: 8 times in 8.
 
+Since the fix of [L126](bug-L126-held-mount-turns-read-only.md), every writable bind mount is held too, and is busy in the same way.
+
 **Cause.** A node that can make no copy of its mount [holds the mount itself](bug-L09-unheard-syncfs.md#a-spare-way-to-the-bell) while any file could be mapped for writing. `umount` counts that like any other use.
 
 **Why it is open.** These were weighed, from reading, and none was built:

@@ -74,7 +74,7 @@ What waits longer:
 - When every node is dead, each server steps aside once before they are fenced (H52). A node or leader whose data is stuck on its way to a store for about 20 s loses its lease or the lead (H53, H54).
 - Pages that the kernel won't give up hold up other nodes without bound, where the mount used to end.
 - On a mount that commits each change, `munmap` of a file with stores waits out an outage, and a `write` over dirty mapped pages takes a commit for each.
-- While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. Where user namespaces are forbidden, or if it began with `--ro` (L121), a user's mount stays busy for a moment after the last `munmap`, or `close` of a file that is open with `O_RDWR`, and while one is open through a bind mount (H123). The first such `open` reads the table of mounts (L122). Such a node has one more thread, and ends up to 20 ms later after `umount` (L9).
+- While such a mount has a file mapped for writing, `syncfs` waits for its node, and those pages are dropped at each `syncfs` and each periodic write-back. Where user namespaces are forbidden, or if it began with `--ro` (L121), a user's mount stays busy for a moment after the last `munmap`, or `close` of a file that is open with `O_RDWR`, and while one is open through a bind mount (H123). So do its bind mounts, used or not. Each such `open` reads the table of mounts, and the node keeps a descriptor for each mount that it finds until no such file is open (L122, L126). Such a node has one more thread, and ends up to 20 ms later after `umount` (L9).
 - Each write-back of a mapping looks into `/proc`, and waits up to a lease for the source of a direct read into its pages.
 - When most nodes die at once, the others wait one more lease for their locks. After a failover, a dead node's locks come a little later.
 - Deleted files that a dead node may have had open keep their space for `absence_timeout`, and after a failover that is most files (L28). `give-up` reads every inode.

@@ -38,6 +38,15 @@ impl Wanted {
             !self.exact && texts.iter().any(|text| is_joint(text) || text.eq_ignore_ascii_case(b"not"));
         let (mut filters, mut doubts) = (Vec::new(), Vec::new());
         if is_split {
+            let is_unclosed =
+                |text: &&Vec<u8>| !self.query && leaves_a_quote_open(text) && !needs_quotes(text);
+            if let Some(text) = texts.iter().find(is_unclosed) {
+                let why = "a quote must close in the argument that opens it, except with --query";
+                return Err(Exit::with(
+                    Exit::USAGE,
+                    format!("{:.60}: {why}", text.escape_ascii().to_string()),
+                ));
+            }
             texts = vec![self.join(&texts, &mut doubts)];
         }
         for text in &texts {
@@ -67,6 +76,7 @@ impl Wanted {
     }
 
     /// Makes one query of its parts. A part that is a tag by itself stays that tag, unless only as a piece, such as `b=2 )`, it makes a good query.
+    /// One that leaves a quote open is never a piece, since that would swallow the next parts.
     fn join(&self, parts: &[Vec<u8>], doubts: &mut Vec<String>) -> Vec<u8> {
         let join = |is_spelt: &dyn Fn(&[u8]) -> bool| {
             let whole = parts.iter().map(|part| match Filter::from_argument(part) {
@@ -75,7 +85,8 @@ impl Wanted {
             });
             whole.collect::<Vec<_>>().join(&b' ')
         };
-        let (as_tags, as_pieces) = (join(&|part| is_trimmed(part) || needs_quotes(part)), join(&is_trimmed));
+        let as_tags = join(&|part| is_trimmed(part) || needs_quotes(part));
+        let as_pieces = join(&|part| is_trimmed(part) || leaves_a_quote_open(part));
         if Filter::parse(&as_tags).is_err() && Filter::parse(&as_pieces).is_ok() {
             return as_pieces;
         }
@@ -95,6 +106,19 @@ fn needs_quotes(text: &[u8]) -> bool {
     Filter::parse(text).is_err()
         && Filter::from_argument(text).is_ok()
         && (text.iter().any(is_special) || text.ends_with(b"="))
+}
+
+fn leaves_a_quote_open(text: &[u8]) -> bool {
+    let (mut open, mut bytes) = (None, text.iter());
+    while let Some(&byte) = bytes.next() {
+        match open {
+            None if matches!(byte, b'"' | b'\'') => open = Some(byte),
+            Some(quote) if byte == quote => open = None,
+            Some(_) if byte == b'\\' => _ = bytes.next(),
+            _ => {}
+        }
+    }
+    open.is_some()
 }
 
 fn doubt(text: &[u8]) -> Option<String> {

@@ -50,13 +50,14 @@ impl Entrance {
         Some((held?, Self { device: self.device.clone(), ..Self::new(at.as_ref()) }))
     }
 
-    /// The top of the mount or of a bind mount, wherever our namespace has one now. We prefer one that can be written.
-    pub fn open_in_tree(&self) -> Option<OwnedFd> {
-        let mut writable = self.mounts_of("self").filter(|(_, is_read_only)| !is_read_only);
-        writable.find_map(|(way, _)| self.open_dir(&way)).or_else(|| self.open_dir(&self.at))
+    /// The tops of the mount and of its bind mounts, wherever our namespace has one now that can be written.
+    pub fn open_in_tree(&self) -> impl Iterator<Item = OwnedFd> {
+        let writable = self.mounts_of("self").filter(|(_, is_read_only)| !is_read_only);
+        writable.filter_map(|(way, _)| self.open_dir(&way))
     }
 
-    fn open_dir(&self, way: &Path) -> Option<OwnedFd> {
+    /// `None` unless the way leads to a directory of the mount.
+    pub fn open_dir(&self, way: &Path) -> Option<OwnedFd> {
         self.open_if_ours(way).filter(|(.., kind)| *kind == FileType::Directory).map(|(dir, ..)| dir)
     }
 

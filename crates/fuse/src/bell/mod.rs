@@ -91,7 +91,7 @@ impl Bell {
             steps.insert(ino, channel.0.clone());
             let _ = orders.send(wound);
             let keep = move || {
-                if outside::call(|| winding::keep(&entrance, bell.spare.way(), ino, given, channel))
+                if outside::call(|| winding::keep(&entrance, bell.spare.ways(), ino, given, channel))
                     != Some(true)
                 {
                     warn!("for now `syncfs` on this mount may not wait for stores to mappings; `msync` does");

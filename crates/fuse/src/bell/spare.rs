@@ -4,10 +4,12 @@
 //! ending. So we let go of it once the mount has left the tree and nothing is open.
 //!
 //! A user who may make no copy that can be written holds the mount itself instead, while any file is open with `O_RDWR`.
-//! We hear of the last `close` only afterwards, and never which bind mount a file is on. So the mount can be busy though unused (H123).
+//! It holds each bind mount too, since only the one that the file is on is sure to stay writable (L126).
+//! We never hear which that is, and hear of the last `close` only afterwards. So a mount can be busy though unused (H123).
 //!
 //! Only for a mount that commits each change. On any other, `umount` saves only if it takes the last copy.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -19,7 +21,7 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::CWD;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
 
 use crate::entrance::Entrance;
@@ -40,7 +42,15 @@ pub struct Spare {
 #[derive(Default)]
 struct Hold {
     writables: usize,
-    root: Option<OwnedFd>,
+    /// By the number of each mount, which no other gets while we hold it.
+    roots: BTreeMap<u64, OwnedFd>,
+}
+
+impl Hold {
+    fn add(&mut self, root: OwnedFd) {
+        let found = statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID);
+        self.roots.entry(found.map_or(0, |it| it.stx_mnt_id)).or_insert(root);
+    }
 }
 
 impl Spare {
@@ -59,7 +69,7 @@ impl Spare {
         });
         let _ = awaited.recv_timeout(PATIENCE);
         // Root's may be on a block device, and whoever lets go of that last waits for our own answer.
-        if self.way().is_none() && !crate::is_root() {
+        if self.ways().is_empty() && !crate::is_root() {
             self.hold.get_or_init(Mutex::default);
         }
     }
@@ -68,7 +78,12 @@ impl Spare {
     pub fn add_writable(&self, entrance: &Entrance) {
         if let Some(mut hold) = self.hold.get().map(Mutex::lock) {
             hold.writables += 1;
-            hold.root = hold.root.take().or_else(|| entrance.open_in_tree());
+            entrance.open_in_tree().for_each(|root| hold.add(root));
+            if hold.roots.is_empty()
+                && let Some(root) = entrance.open_dir(&entrance.at)
+            {
+                hold.add(root);
+            }
         }
     }
 
@@ -76,16 +91,18 @@ impl Spare {
         if let Some(mut hold) = self.hold.get().map(Mutex::lock) {
             hold.writables -= 1;
             if hold.writables == 0 {
-                hold.root = None;
+                hold.roots.clear();
             }
         }
     }
 
-    /// It leads to the top of the mount, unless that has just been let go.
-    pub fn way(&self) -> Option<PathBuf> {
-        let held =
-            || Some(format!("/proc/self/fd/{}", self.hold.get()?.lock().root.as_ref()?.as_raw_fd()).into());
-        self.copy.lock().clone().or_else(held)
+    /// Each leads to the top of a mount, unless that has just been let go.
+    pub fn ways(&self) -> Vec<PathBuf> {
+        let mut ways = Vec::from_iter(self.copy.lock().clone());
+        if let Some(hold) = self.hold.get().map(Mutex::lock) {
+            ways.extend(hold.roots.values().map(|root| format!("/proc/self/fd/{}", root.as_raw_fd()).into()));
+        }
+        ways
     }
 }
 

@@ -42,12 +42,12 @@ pub fn page() -> u64 {
 /// Opens the bell, and winds it for each order. False if it couldn't, and has given up.
 pub fn keep(
     entrance: &Entrance,
-    spare: Option<PathBuf>,
+    spares: Vec<PathBuf>,
     ino: u64,
     orders: Receiver<Sender<()>>,
     steps: (Sender<Step>, Receiver<Step>),
 ) -> bool {
-    let mut bell = spare.and_then(|way| open_by_name(entrance, &way, ino));
+    let mut bell = spares.iter().find_map(|way| open_by_name(entrance, way, ino));
     for open in [open_by_name, open_sparing_leases, open_by_number] {
         if bell.is_some()
             || entrance.try_ways(|way| {
