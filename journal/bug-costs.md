@@ -99,4 +99,5 @@ What is now refused:
 - **Rings.** A program that takes one of our hooks' functions from the C library by `dlsym` uses no ring (H145). A node needs its own `pagemap` in `/proc` to lend any. `shoal run` stands aside under an overlay, in a directory that the program may not list, and under a seccomp filter that it hasn't tried: in a sandbox, or with a bare `LD_PRELOAD`.
   A node without `CAP_SYS_NICE` lends them only to root and its own user, and any other copies another user's ring once (S11).
 - **Names.** A look at a file waits until whoever has just removed one of its names has run (W42). An unseen root can clear a set-ID bit that another node has just set (S25). Python's `Mount` makes a `stat` for each `tag` or `remove` (L52), reads a link for each hit, and can't search once no path leads to it (W40). Making a program in a set-group-ID directory reads the caller's system call (H43).
+  A query that the shell has split within its quotes needs `--query` (W127).
   A node that isn't root's refuses other users' searches unless it can read their descriptors (S8).
