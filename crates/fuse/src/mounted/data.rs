@@ -239,29 +239,26 @@ impl Mounted {
     ) -> Result<Option<Resizer>> {
         let _request = self.under_lock(ino);
         let drop_privileges = !self.keeps_privileges(asker, ino);
-        if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            self.node
-                .allocate(
-                    ino,
-                    offset,
-                    len,
-                    !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
-                    drop_privileges,
-                )
-                .await?;
-        }
         let (end, extends) = (offset.saturating_add(len), !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE));
-        self.size_known(ino).await?;
-        if extends {
-            Box::pin(self.raise_before_answering(ino, end)).await?;
-        }
         let is_zeroing =
             how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        if !how.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+            self.node.allocate(ino, offset, len, extends && !is_zeroing, drop_privileges).await?;
+        }
+        self.size_known(ino).await?;
         let mut resizer = None;
         if is_zeroing {
             // The kernel zeroes its pages again once it has the answer. No other node may see the hole, and fill it, before that.
             resizer = Box::pin(self.keep_size(asker.thread, ino)).await.map(|(_, resizer)| resizer);
             self.node.punch_hole_as(ino, offset, len, drop_privileges).await?;
+            // The file grows last, since whoever sees the new size may write there at once.
+            if extends {
+                Box::pin(self.node.allocate(ino, end, 0, true, drop_privileges)).await?;
+                Box::pin(self.size_known(ino)).await?;
+            }
+        }
+        if extends {
+            Box::pin(self.raise_before_answering(ino, end)).await?;
         }
         self.sync_if_asked(by).await?;
         if is_zeroing && extends {
