@@ -220,6 +220,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L139](bug-L139-ceph-image-that-a-restore-replaced.md): on Ceph the image that a restore had replaced was served again
 - [L146](bug-L146-cleared-after-growing.md): bytes in a mapped file's new room, or in a new hole, became zeros (open for a store into a hole on the same node)
 - [L170](bug-L170-flush-skips-a-dropped-write.md): a flush could skip a write that had been dropped
+- [L172](bug-L172-zeroed-after-growing.md): zeroing a range past the end wiped another node's write
 - [L160](bug-L160-ceph-copy-leads-true-mounts.md): on Ceph a copy's leader acknowledged the syncs of its original's mounts
 - [L161](bug-L161-store-copied-in-part.md): a partial copy of a store's directory was served, and the true one was then refused for good
 - [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
