@@ -25,6 +25,8 @@ def prepare(c):
         for path in layout.PAGES:
             put(path, struct.pack("Q", 1) * 1024)
             sets |= {f"word:{path}:0": 1, f"bytes:{path}:{layout.BESIDE}": 1}
+        for node in layout.ROOM_NODES:
+            put(f"rooms/{node}", bytes(8192)), put(f"holes/{node}", b""), os.truncate(f"holes/{node}", layout.ROOM_BYTES)
         for path in layout.PROGRAMS:
             put(path, get("/bin/cat"), 0o755)
         put(layout.RAGGED, struct.pack("Q", 1) * (layout.RAGGED_LEAST // 8))

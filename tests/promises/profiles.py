@@ -51,11 +51,16 @@ CREWS = {
     "resizer": dict(resize=1),
     "last_loader": dict(load_last_page=1),
     "last_sender": dict(send_last_page=1),
+    "grower": dict(grow_room=1),
+    "settler": dict(use_room=1),
+    "puncher": dict(make_hole=1),
+    "plugger": dict(use_hole=1),
+    "packer": dict(fill_by_mapping=1),
     "library": dict(node_write=20, node_ingest=0.5, node_look=30, node_read_replaced=10, node_retag=14, node_remove=8, node_sync=2, node_search=5),
 }  # fmt: skip
 SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3, "dealer": 0.1, "claimer": 0.1, "guard": 0.3, "squatter": 0.1,
           "ouster": 0.1, "borrower": 0.1, "trier": 3, "annotator": 0.1, "asker": 100, "keeper": 10, "intruder": 0.1, "onlooker": 0.1, "patcher": 3, "mover": 2,
-          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1}  # fmt: skip
+          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1, "puncher": 0.1, "plugger": 0.1}  # fmt: skip
 WITHOUT_ROOT = CREWS | {"cells": CREWS["cells"] | dict(turn_gate=0)}
 
 # Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
@@ -208,6 +213,8 @@ PROFILES = {
                      faults=dict(cut_flows=20, kill=1, pause=1)),
     "stalls": Profile("the stores' flushes stall, while servers fail", nodes=5, stores=2, gap=2, at_once=2, aims=dict(leader=3, standby=1),
                       drawn=dict(leader_locks_per_s=["0", "1G"]), faults=dict(stall_disk=4, kill=1, pause=1, terminate=1), **SHORT_LEASE),
+    "rooms": Profile("mapped files grow and get holes beside stores, and new ones are counted and given a time", ("no-hang", "mappings", "fresh-attributes"), is_narrow=True, nodes=3,
+                     faults={}, seats=(["grower", "settler", "puncher", "plugger", "packer"],) * 2 + (["plugger", "packer"],)),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip

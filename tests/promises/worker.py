@@ -12,10 +12,11 @@ import jobs
 import layout
 import library
 import rivals
+import rooms
 import syscalls
 from client import Client, Failed
 
-JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(crowds) | vars(library)
+JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(library)
 
 
 def become(user, group):
