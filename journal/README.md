@@ -211,7 +211,6 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L100](bug-L100-too-many-chunks-to-begin.md): on a full volume, compaction chose more chunks than it could begin with
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
-- [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes can become zeros as a file is mapped for the first time (open)
 - [L130](bug-L130-mount-outlives-a-restore.md): a mount that outlived a restore wrote to the restored added disk
 - [L131](bug-L131-abandoned-disk-and-another-server.md): the disk from before a restore was served by a server that had missed the restore
 - [L132](bug-L132-old-disk-after-a-rehearsed-move.md): after a move to where a copy had been tried out, old disks were served
@@ -393,6 +392,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
 - [H101](bug-H101-deletion-waits-for-held-work.md): a deletion on a full volume waits for a compaction that is held (open)
 - [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open)
+- [H173](bug-H173-deleting-slows-after-a-crash.md): a minute after a crash, deleting from a full volume nearly stops (open)
 - [H191](bug-H191-unlink-waits-for-a-look.md): after a fix of L40, `unlink` and `rename` took 100 ms on a user's mount
 - [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease (open for a holder that it can't see)
 - [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs keep other nodes from the file (open)
