@@ -13,6 +13,6 @@ A file that is open for writing keeps its own mount from turning read-only. So o
 **Cost.** On such a mount, each `open` with `O_RDWR` reads the table of mounts. Until no such file is open, the node keeps a descriptor for each mount that it has found, even one that was detached since.
 Unused bind mounts are busy for that long, which widens [H123](bug-H123-unused-mount-is-busy.md).
 
-**What is open.** The file's own mount may be none that the node can hold a directory of: a bind mount of the file alone, or by reading one that is covered or in another namespace.
+**What is open.** The file's own mount may be none that the node can hold a directory of: a bind mount of the file alone, one beneath another FUSE mount (an independent tester showed that), or by reading one that is covered or in another namespace.
 If all the others are read-only, and no process has a writable directory, `syncfs` still doesn't wait. The node logs that. The trial `users-syncfs-of-a-bound-file` is expected to fail.
 A user can't open the bell by its number, as root does. Left to try: open the bell at the `open`, while a mount is still writable. That would make root's remount fail with `EBUSY`, and not help if the remount came first.
