@@ -12,16 +12,21 @@ A deleted file frees little until its removals meet its tags, which takes a comp
 - A segment's first and last position are cut to about 128 bytes, where that still tells it from its neighbours (`tags/bounds.rs`). A leaf's bound is tight only if that costs under 128 bytes. Shorter tags are stored as before.
   With that the tester's volume is emptied. Three tighter ones could delete every file too, but the index kept all the space.
 - So an index is rebuilt from the inodes if it is nearly all dead, has no space for a purge, and the new one is sure to fit (`is_better_rebuilt` in `server/compact/purge.rs`).
-- Compaction may have deleting's last share when deleting can't use it, because the checkpoints are owed it, and nothing is left to merge (`need_of_compacting` in `server/space/budget.rs`). A volume that an earlier build left half compacted then deletes again. It can still stop: see below.
+- Compaction may have deleting's last share when deleting can't use it, because the checkpoints are owed it, and nothing is left to merge (`need_of_compacting` in `server/space/budget.rs`). A volume that an earlier build left half compacted then deletes again. That was not enough: see below.
 
 **Tests.** The trials `emptied-backlog-of-format-7` and `stopped-compaction-of-format-7` fail without the second and the third fix. `cases::` in `tags` bounds the overhead, and searches between slices of long tags.
 
-**What is left.** Such a volume deletes 0.2 to 40 files a second, a commit for each, and may give no space back before nearly all tagged files have gone. Not every one gets that far. [Adding a disk](../docs/deploying.md#add-a-disk) is the quick way out.
+**What is left.** Such a volume deletes 0.2 to 40 files a second, a commit for each, and may give no space back before nearly all tagged files have gone. Nothing proves that every one gets that far. [Adding a disk](../docs/deploying.md#add-a-disk) is the quick way out.
 The trial `held-backlog-of-format-7` allows two minutes, and takes about 90 s on a busy machine, so it is still listed.
 
-**One volume stops for good.** An independent tester of full volumes had eight threads delete in random order from the volume of `stopped-compaction-of-format-7`. After 211 of 3,339 files every `unlink` gave `ENOSPC`.
-Restarts don't help, and `shoal check` finds nothing. That state is kept, and the trial `spent-reserve-of-format-7` is expected to fail on it.
-While the stopped compaction holds tier 1's lane, each deleting commit leaves one more small file there: 53 in the end. Above tier 0, `due_jobs` takes 24 files or none, and those don't fit. Nor does a purge.
-Deleting has spent its last share, and too much of the index is alive for a rebuild.
+**One volume stopped for good.** An independent tester of full volumes had eight threads delete in random order from the volume of `stopped-compaction-of-format-7`. After 211 of 3,339 files every `unlink` gave `ENOSPC`.
+Restarts didn't help, and `shoal check` found nothing.
+While the stopped compaction holds tier 1's lane, each deleting commit leaves one more small file there: 53 in the end. Above tier 0, `due_jobs` took 24 files or none, and those didn't fit. Nor did a purge.
+Deleting had spent its last share, and too much of the index was alive for a rebuild. It took three rules:
+- Every lane cuts its job to the files that fit. With that alone, 37 more files went in 25 s, and no purge had the space to begin.
+- Where compaction may have deleting's last share, it may have merging's too, which is idle then. The purge began, but lost those shares whenever it had freed a little. 94 files went in two minutes.
+- A compaction that has begun has those shares as soon as its own is gone, if nothing is left to merge (`need_of_finishing`). All 3,128 files then went in 21 s.
 
-**The cost.** A search for a tag of over 128 bytes can read one more leaf in each sorted file. The format is the same: a segment's positions never had to be those of entries.
+The trial `spent-reserve-of-format-7` empties that volume, and fails without these rules.
+
+**The cost.** On a full volume, a deletion can wait while a compaction borrows its share. A search for a tag of over 128 bytes can read one more leaf in each sorted file. The format is the same: a segment's positions never had to be those of entries.

@@ -55,7 +55,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **An attribute or a link's target of more than 2 KiB is in pieces** (L60, format 9): up to 32 items, and one more round trip to read it. **`ENOSPC` can come ten seconds later** just after deletions, and middle levels and the index are then rewritten sooner (H60, protocol 11).
 - **Protocol 12** has `Call::FreeSpace` (H62). On a full volume a node keeps the pages of only 24 small files that have no sector, and faults the others in again (L70).
-- **A search for a tag of over 128 bytes** can read one more leaf in each sorted file, whose bounds are now short (L73).
+- **A search for a tag of over 128 bytes** can read one more leaf in each sorted file, whose bounds are now short (L73). On a full volume, a deletion can wait while a compaction that has begun borrows its share of the reserve.
 - **A mapped small file can give `SIGBUS` on a full volume** once the tree has no room to grow, after two seconds, and one that is written back then takes a sector (L70). A shard that is stuck for space reads all its runs once in each lease (L71).
 - **The index can hold a file that has no name** (L29, format 9). While it has entries for any, searches without paths and `shoal tags` read those too, and the leader doesn't match for them.
   A snapshot names each body's sorted file (W16), and nodes give back the reserve by `Call::ReturnSpace` (protocol 11).

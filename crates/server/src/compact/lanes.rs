@@ -107,8 +107,13 @@ fn due_jobs(compactor: &Compactor, tier: u8) -> Vec<Job> {
         if is_due || budget.is_short() { share_out(chunks, settings) } else { Vec::new() }
     } else {
         let ready = of_tier(catalog, tier).take_while(|file| !file.is_unfinished());
-        let job = Job::of(ready.take(most_inputs(settings) as usize));
-        job.filter(|job| job.inputs.len() as u64 >= settings.compact_fan_in).into_iter().collect()
+        let ready = Vec::from_iter(ready.take(most_inputs(settings) as usize));
+        if (ready.len() as u64) < settings.compact_fan_in {
+            return Vec::new();
+        }
+        // If not even two fit, the lane must still have a job, or it wouldn't look again when space comes.
+        let count = affordable(ready.iter().copied(), compactor.tools.allocator.budget()).count().max(2);
+        Job::of(ready.into_iter().take(count)).into_iter().collect()
     }
 }
 

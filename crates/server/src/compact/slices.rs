@@ -108,7 +108,10 @@ pub async fn compact(
     stretch: Duration,
 ) -> Result<()> {
     let allocator = &compactor.tools.allocator;
-    let loan = Arc::new(Loan::new(allocator, allocator.budget().need_of_compacting()));
+    let budget = allocator.budget();
+    let is_begun = jobs.iter().all(|job| job.begun);
+    let need = if is_begun { budget.need_of_finishing() } else { budget.need_of_compacting() };
+    let loan = Arc::new(Loan::new(allocator, need));
     let (sender, receiver) = unbounded();
     let writing = write(compactor, &loan, jobs.to_vec(), settings, stretch, sender);
     let (written, published) = join(writing, publish(compactor, &loan, receiver)).await;

@@ -109,10 +109,17 @@ impl Budget {
     }
 
     /// Compaction may have that share only when it is of no use to deleting, and no merge will change that.
-    /// Nothing else can then make room.
+    /// Nothing else can then make room. Merging's share is idle then too, and deleting may have spent all of its own.
     pub fn need_of_compacting(&self) -> Need {
         let is_stuck = !self.sizes.can_merge && self.spare(Need::DeletingLast) == 0;
-        if is_stuck { Need::DeletingLast } else { Need::Compacting }
+        if is_stuck { Need::Merging } else { Need::Compacting }
+    }
+
+    /// One that has begun may have those shares as soon as its own is gone. It holds its lane and its space until it ends,
+    /// and deleting would meanwhile spend all the rest.
+    pub fn need_of_finishing(&self) -> Need {
+        let is_stuck = !self.sizes.can_merge && self.spare(Need::Compacting) == 0;
+        if is_stuck { Need::Merging } else { Need::Compacting }
     }
 
     /// What a compaction may count on. With that share it leaves nothing for what the checkpoints are owed: only it can shrink the state.
