@@ -309,6 +309,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
 - [W143](bug-W143-quoted-tag-in-a-query.md): a tag in quotes changed its meaning beside a bare `and`
 - [W127](bug-W127-quote-across-arguments.md): a quote in one argument of a search closed in another
+- [W174](bug-W174-append-into-a-zeroed-range.md): a range that had just been zeroed held another node's appends
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
 - [H2](bug-H02-pool-of-threads.md): many threads deadlocked a mount, with no fault
 - [H3](bug-H03-answer-too-long.md): under a backlog a search hung

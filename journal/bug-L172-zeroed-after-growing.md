@@ -4,8 +4,8 @@
 
 **Cause.** The call grew the file in one transaction, and zeroed the range in later ones. [L146's fix](bug-L146-cleared-after-growing.md) put a wait between them, in which the lock could go to another node. Before that it never showed.
 
-**Fix.** The range is zeroed first, and the file grows last (`Mounted::allocate`). Room is still checked before anything changes.
+**Fix.** The range is zeroed first, and the file grows in the last step of that (see [W174](bug-W174-append-into-a-zeroed-range.md)). Room is still checked before anything changes.
 
 **Test.** The trial `write-into-zeroed-new-room`, which fails without the fix.
 
-**Cost.** One more transaction for such a call.
+**Cost.** None.

@@ -250,10 +250,8 @@ impl Mounted {
         if is_zeroing {
             // The kernel zeroes its pages again once it has the answer. No other node may see the hole, and fill it, before that.
             resizer = Box::pin(self.keep_size(asker.thread, ino)).await.map(|(_, resizer)| resizer);
-            self.node.punch_hole_as(ino, offset, len, drop_privileges).await?;
-            // The file grows last, since whoever sees the new size may write there at once.
+            self.node.punch_hole_as(ino, offset, len, extends, drop_privileges).await?;
             if extends {
-                Box::pin(self.node.allocate(ino, end, 0, true, drop_privileges)).await?;
                 Box::pin(self.size_known(ino)).await?;
             }
         }

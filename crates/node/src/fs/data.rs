@@ -346,11 +346,19 @@ impl Node {
 
     /// Makes a range read as zeros, and frees its space. The size stays.
     pub async fn punch_hole(&self, ino: Ino, offset: u64, len: u64) -> Result<()> {
-        self.punch_hole_as(ino, offset, len, false).await
+        self.punch_hole_as(ino, offset, len, false, false).await
     }
 
-    /// The same, for a writer that may have to clear the set-ID bits.
-    pub async fn punch_hole_as(&self, ino: Ino, offset: u64, len: u64, drop_privileges: bool) -> Result<()> {
+    /// The same, for a writer that may have to clear the set-ID bits. With `extend`, the last step also makes the file
+    /// reach the range's end. Any sooner, and a write into the new room could be zeroed; any later, and an append could land in the range.
+    pub async fn punch_hole_as(
+        &self,
+        ino: Ino,
+        offset: u64,
+        len: u64,
+        extend: bool,
+        drop_privileges: bool,
+    ) -> Result<()> {
         let (mut next, end) = (Some(offset), end_of(offset, len)?);
         while let Some(from) = next {
             let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
@@ -358,6 +366,9 @@ impl Node {
                     file.drop_privileges();
                 }
                 let next = file.punch(txn, from..end)?;
+                if extend && next.is_none() && end > file.size {
+                    file.resize(txn, end)?;
+                }
                 txn.overtakes = Some((ino, from..next.unwrap_or(end)));
                 Ok(next)
             });
