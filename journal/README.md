@@ -208,6 +208,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
 - [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, couldn't be emptied (open: it now can, slowly)
+- [L102](bug-L102-shared-prefixes-of-format-7.md): a volume that format 7 filled with tags that share prefixes can't be emptied (open)
 - [L100](bug-L100-too-many-chunks-to-begin.md): on a full volume, compaction chose more chunks than it could begin with
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
