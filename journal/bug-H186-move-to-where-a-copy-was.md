@@ -1,13 +1,10 @@
-# H186: the true disk was refused at the address where a plain copy had been tried out (partly open)
+# H186: the true disk was refused at the address where a plain copy had been tried out (open)
 
 **How it showed.** An independent tester of the disks found it. A move was rehearsed with a copy beside the running original. When the true disk moved there, the server that had served both refused it. Since the fix of [L21](bug-L21-only-disk-rolled-back.md), so did the mount's machine.
 
 **Cause.** The address keeps the copy's notes, and both disks have one id.
 
-**Fix.** A mount marks a copy with the start of its store. A disk that didn't go through that start is judged as at a new address (`cluster/seen/mounts.rs`).
+**What was tried.** A mount judged a disk that didn't go through the copy's start as at a new address. That caused [L188](bug-L188-move-that-a-mount-took-for-a-copy.md), a loss, and was undone. The same rule for servers would serve a disk that a move left behind, so it wasn't built.
+Accept a rollback on the rehearsal's copy, which gives it another id.
 
-**Test.** The trial `move-to-where-a-copy-was-mounted`.
-
-**Cost.** If a move was [taken for a copy](bug-L38-old-disk-of-a-copy.md), only servers and stores give away the disk left behind when it comes to the new address.
-
-**Still open:** servers (`move-to-where-a-copy-was`, expected to fail). The same rule there would serve that disk, and so trade an error for a loss. It wasn't built. Accept a rollback on the rehearsal's copy, which gives it another id.
+**Test.** The trials `move-to-where-a-copy-was` and `move-to-where-a-copy-was-mounted`, which are expected to fail.

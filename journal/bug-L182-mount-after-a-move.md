@@ -11,3 +11,5 @@
 **Cost.** A first mount from a new address asks the former ones, which takes up to five seconds if one is silent. A machine that first met a copy while the original's store was stopped takes that for a move. Until it has mounted the original again, it may refuse that at a new address. The refusal names the notes to delete.
 
 **Still open:** the disk that a move left behind, at its own address (`mount-of-a-disk-left-behind`, expected to fail). The mount sees the same when it has tried a copy out while the original was stopped, and must then mount the original. So no fix was tried. By reading, the disk from before a restore also passes if the two are at different addresses.
+
+Also open: a mount takes a move for a copy if the former store still runs. That address's stale note then excuses a later backup at a third one (`backup-after-a-move-taken-for-a-copy`, expected to fail). An independent tester of the notes found it. No fix has been tried. Left to try: give mounts the servers' test of whether a store was left behind (`was_left`).

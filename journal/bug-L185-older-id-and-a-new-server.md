@@ -4,9 +4,11 @@
 
 **Cause.** [L162](bug-L162-backup-from-before-an-acceptance.md) was mended only for servers. And the fix of [L131](bug-L131-abandoned-disk-and-another-server.md) marked every other id as replaced, even a later one.
 
-**Fix.** A store marks no id that was accepted later than its disk's (`cluster/seen/stores.rs`). A mount refuses an unknown id that is older than one that it has mounted from the same address (`cluster/seen/mounts.rs`).
+**Fix.** A mount refuses an unknown id that is older than one that it has mounted from the same address (`cluster/seen/mounts.rs`).
 
-**Test.** The trial `older-id-and-a-known-mount`.
+**Test.** The trial `older-id-refused-by-a-mount`.
+
+**Undone.** For a while a store marked no id that was accepted later than its disk's. That caused [L187](bug-L187-copy-of-a-rehearsal.md), so the true disk's refusal is open again, as [H189](bug-H189-true-disk-after-an-older-id.md).
 
 **Cost.** A machine that has mounted only an accepted copy refuses the original at that copy's address, as in [H181](bug-H181-mount-that-met-only-a-copy.md).
 

@@ -8,7 +8,7 @@
 //! | In place of `N` | Says |
 //! |---|---|
 //! | `copy` | That it was taken for a copy, at this start of its store. Its notes overtake none, and speak of no other disk |
-//! | `replaced` | That a disk with a rollback accepted later has been mounted from this address. The notes excuse nothing |
+//! | `replaced` | That a disk with another id has been mounted from this address, after a move or a later acceptance. The notes excuse nothing |
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
@@ -24,8 +24,7 @@ use shoal_format::reservation::was_accepted_after;
 use shoal_format::superblock;
 
 use super::{
-    INTERVAL, Note, PATIENCE, Seen, claim, has_reached, hold_to, is_on, line_from, may_follow, read_note,
-    touch,
+    INTERVAL, Note, PATIENCE, Seen, claim, has_reached, hold_to, line_from, may_follow, read_note, touch,
 };
 
 /// For a store at a former address to answer.
@@ -52,13 +51,7 @@ pub async fn recall(env: &Env, dir: &Path, devices: &[Arc<dyn Device>]) -> Resul
     for (address, note, _) in list(dir).filter(|(_, note, _)| note.0.disk == disk) {
         notes.entry(address).or_default().push(note);
     }
-    let mut own = notes.remove(&address);
-    if let Some(start) = copy_start(&address)
-        && !is_on(&**first, start).await?
-        && !notes.is_empty()
-    {
-        own = None;
-    }
+    let own = notes.remove(&address);
     drop_overtaken(&mut notes, copy_start);
     let is_copy = own.is_none() && is_any_served(env, &*devices[0], &volume, &notes).await;
     // An id that is new to us may yet be from before one that was mounted here.
@@ -84,10 +77,12 @@ pub async fn recall(env: &Env, dir: &Path, devices: &[Arc<dyn Device>]) -> Resul
 
     // A directory that can't be written is reported below.
     let _ = std::fs::remove_file(dir.join(here("replaced")));
-    for (_, note @ (theirs, _), path) in list(dir).filter(|(at, ..)| *at == address) {
-        if theirs.disk == disk && own.is_none() {
-            let _ = std::fs::remove_file(path);
-        } else if is_of_volume(note) && was_accepted_after(disk, theirs.disk, env.wall_time()) {
+    let has_moved_here = own.is_none() && !is_copy;
+    for (_, note @ (theirs, _), _) in list(dir).filter(|(at, ..)| *at == address) {
+        if is_of_volume(note)
+            && theirs.disk != disk
+            && (has_moved_here || was_accepted_after(disk, theirs.disk, env.wall_time()))
+        {
             let _ = touch(dir, &file(theirs.disk, &address, "replaced"));
         }
     }

@@ -5,8 +5,7 @@
 //! `store-DISK-ADDRESS-N`. That excuses it only at that address: anywhere else it may be standing in for its original.
 //!
 //! Accepting a rollback gives a disk a new id. When a leader first writes to it, the volume's other ids that aren't being
-//! served get the mark `store-DISK-replaced`: they lack all that follows. An id that was accepted later gets none, since
-//! it may be the true disk's.
+//! served get the mark `store-DISK-replaced`: they lack all that follows.
 //!
 //! The note can be a second behind, and so pass a disk that the servers then refuse. It must not turn against the true one
 //! for that, so it changes only once a leader has written.
@@ -17,7 +16,6 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use shoal_disk::{Access, Disk};
 use shoal_env::Env;
-use shoal_format::reservation::was_accepted_after;
 use shoal_store::Store;
 
 use super::{INTERVAL, Seen, claim, hold_to, read_note, touch};
@@ -32,17 +30,15 @@ async fn is_latest(dir: &Path, disk: &dyn Disk) -> shoal_disk::Result<bool> {
 }
 
 /// For a disk that a leader has written to. It does nothing once that has a note.
-fn replace_other_ids(seen: &Seen) {
-    let (dir, disk) = (&seen.dir, &*seen.disk);
+fn replace_other_ids(dir: &Path, disk: &dyn Disk) {
     let ours = name(disk);
     let Some(written) = disk.written().filter(|_| read_note(&dir.join(&ours)).is_none()) else { return };
     let names = std::fs::read_dir(dir).into_iter().flatten().flatten();
     for other in names.filter_map(|entry| entry.file_name().into_string().ok()) {
         if other.starts_with("store-")
             && other.len() == ours.len()
-            && let Some((progress, Some(theirs))) = read_note(&dir.join(&other))
+            && let Some((_, Some(theirs))) = read_note(&dir.join(&other))
             && theirs.volume == written.volume
-            && !was_accepted_after(progress.disk, disk.progress().disk, seen.env.wall_time())
             && let Ok(Some(_)) = claim(dir, &other)
         {
             let _ = touch(dir, &format!("{other}-replaced")).and_then(|mark| mark.sync_all());
@@ -90,7 +86,7 @@ pub async fn keep_up(seen: Arc<Seen>, store: Store) {
         seen.env.sleep(INTERVAL / 4).await;
     }
     let _ = seen.disk.lead().await;
-    replace_other_ids(&seen);
+    replace_other_ids(&seen.dir, &*seen.disk);
     let asking = async {
         while seen.disk.lead().await.is_ok() {
             seen.env.sleep(INTERVAL / 4).await;
@@ -103,7 +99,7 @@ pub async fn keep_up(seen: Arc<Seen>, store: Store) {
 pub async fn finish(seen: Arc<Seen>, store: &Store) {
     let saving = async {
         if store.has_new_batch() && seen.disk.lead().await.is_ok() {
-            replace_other_ids(&seen);
+            replace_other_ids(&seen.dir, &*seen.disk);
             let _ = seen.clone().save().await;
         }
     };

@@ -1,0 +1,9 @@
+# H189: a store's machine that has served an older backup refuses the true disk (open)
+
+**How it showed.** An independent tester of the disks found it, as part of [L185](bug-L185-older-id-and-a-new-server.md). A backup from before an accepted rollback was served by mistake. With the true disk back, the store called that one old.
+
+**Cause.** The store marks the volume's other ids as replaced when a leader first writes to a new one ([L131](bug-L131-abandoned-disk-and-another-server.md)).
+
+**What was tried.** Sparing an id that was accepted later. That caused [L187](bug-L187-copy-of-a-rehearsal.md), a loss, and was undone. The store sees the same in both: a later id, then an earlier one that is written to, and then the later one again.
+
+**Test.** The trial `older-id-and-a-known-mount`, which is expected to fail.
