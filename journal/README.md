@@ -401,6 +401,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H191](bug-H191-unlink-waits-for-a-look.md): after a fix of L40, `unlink` and `rename` took 100 ms on a user's mount
 - [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease (open for a holder that it can't see)
 - [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs keep other nodes from the file (open)
+- [H196](bug-H196-sync-fails-after-a-long-read.md): after the fix of L194, a sync failed after a long direct read into a mapping (open for an `mmap` near the bound on holes)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once

@@ -4,7 +4,7 @@
 
 **Cause.** The read reached the bound on mapped holes, which asks for a drop. That waits for a lease at most, and the read took longer, since it gets its pages one at a time.
 
-**Fix.** Each time that such a read has passed 2 MiB, its next page waits while the file is written back in place (`fill_holes_behind` in `fuse/fillers.rs`). That fills the holes, so the bound isn't reached.
+**Fix.** Each time that such a read has passed 2 MiB, its next page waits while the file is written back in place (`fill_holes_behind` in `fuse/fillers.rs`). That fills the holes, so the bound isn't reached. Since [H196](bug-H196-sync-fails-after-a-long-read.md) that is done only when the bound is near.
 
 A write-back can clean a page that is still being read into, and a worker of the kernel's makes that dirty again only after the read. So a sync that follows such a read waits 100 ms for the worker, and has the file written back once more.
 

@@ -84,7 +84,7 @@ What is now refused:
 - **Space.** The reserve is a twelfth of the volume, from 8 to 512 MiB, and `df` leaves out what is owed. A hold of merging or compaction gives way while deletions lack space.
 - **Disks.** Restoring a backup needs `--accept-rollback`, and so does an original whose copy was served by the same machines while it was stopped. After the first store moves, added disks must be named once. A copy that changes its address on its original's machine can need `--accept-rollback` (L43), as can one whose disk has been served in its original's place (L44).
 - **Mapped files' attributes.** `st_blocks` counts holes that were only read through a writable mapping (W140). Setting a given mtime writes such a file's pages back, through an `open` that `inotify` shows (W141, L190).
-- **Direct reads into mappings.** A long one has its pages written back every 2 MiB. A sync waits up to 100 ms after a read whose pages were written back during it (L194).
+- **Direct reads into mappings.** A long one has its pages written back when it nears the bound on holes. A sync or a truncation waits up to 100 ms after a read whose pages were written back during it (L194, H196).
 - `shoal up` draws new addresses at its first start by this build, so added disks must be named once (L36). They must be named to check a copy (W134). An original needs `--accept-rollback` after its own idle server has served an up-to-date copy (L38), or its stopped store's machine an accepted backup (L131).
 - **Looks of the mount's own.** One follows a lookup of a moved directory's old name (W142), and one comes before the answer to setting an ACL that changes the mode (S144).
 - **`fallocate`.** One that may extend a file gives the kernel the size first. Other nodes wait for the whole of a punch or a zeroing, if its node has the file open for reading (L146).

@@ -47,7 +47,7 @@ const TIMES_ASLEEP: u32 = 5;
 /// Looking at all of a file's threads may take this long every time. Beyond that it rests for so many times as long.
 const QUICK: Duration = Duration::from_micros(500);
 const REST: u32 = 4;
-/// A long read has its pages written back each time that it has passed so many bytes.
+/// Each time that a long read has passed so many bytes, its pages are written back if the bound on holes is near.
 const STRIDE: u64 = 2 << 20;
 const MOST_THREADS: usize = 4096;
 const MOST_REMEMBERED: usize = 8;
@@ -247,8 +247,12 @@ impl Fillers {
     }
 
     /// One long read would reach the bound on holes, and could outlast the drop's wait. So what it has passed is written back.
+    /// That is put off for as long as it can be, since a page that is cleaned during a read is at risk from the next `mmap`.
     async fn fill_holes_behind(&self, node: &Node, into: Mapped, thread: u32, bytes: &Range<u64>) {
         let Some(file) = self.file(into.ino).filter(|_| bytes.start > 0) else { return };
+        if node.has_room_for_holes(2 * STRIDE) {
+            return;
+        }
         let behind = bytes.start - STRIDE..bytes.start;
         let has_passed =
             move |read: DirectRead| read.share_of(&behind).map(|it| it.end - it.start).sum::<u64>() >= STRIDE;
@@ -321,6 +325,16 @@ impl Fillers {
     pub async fn review(&self, node: &Node, into: Mapped) {
         if let Some(file) = self.file(into.ino) {
             file.review_now(node, into).await;
+        }
+    }
+
+    /// Comes before a truncation, after which the kernel drops all pages. Those of a read that has ended are dirty again by then.
+    pub async fn settle(&self, node: &Node, into: Mapped) {
+        let Some(file) = self.file(into.ino) else { return };
+        file.review_now(node, into).await;
+        let (due, now) = (file.known.lock().dirty_again_at, node.env().now());
+        if let Some(due) = due.filter(|due| *due > now) {
+            node.env().sleep(due - now).await;
         }
     }
 

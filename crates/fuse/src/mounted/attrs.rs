@@ -77,6 +77,9 @@ impl Mounted {
             self.lease_reported().await?;
             return self.node.stat(ino).await;
         }
+        if set.size.is_some() {
+            Box::pin(self.held.fillers.settle(&self.node, self.mapped(ino))).await;
+        }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {
             self.use_handle(ino, by);
             let checking = self.node.while_truncating(ino, self.check_truncation(asker, ino, size));

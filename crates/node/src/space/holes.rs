@@ -17,6 +17,7 @@ use rangemap::RangeSet;
 use shoal_format::limits::SECTOR;
 use shoal_format::{Ino, Key, Kind};
 
+use crate::Node;
 use crate::state::State;
 use crate::txn::{Effect, Step};
 
@@ -86,9 +87,13 @@ impl State {
         }
     }
 
+    fn bound_on_holes(&self) -> u64 {
+        LEAST_BYTES.max(self.news.free_bytes / SHARE)
+    }
+
     /// True if more may be set aside. If not, the kernel has been asked to drop the pages.
     pub fn make_room_for_holes(&mut self) -> bool {
-        let bound = LEAST_BYTES.max(self.news.free_bytes / SHARE);
+        let bound = self.bound_on_holes();
         if self.purse.holes.bytes() > bound {
             self.forget_unmapped_holes();
         }
@@ -100,5 +105,15 @@ impl State {
             }
         }
         has_room
+    }
+}
+
+impl Node {
+    /// Whether so many more bytes of holes can be mapped before the kernel is asked to drop them.
+    pub fn has_room_for_holes(&self, bytes: u64) -> bool {
+        self.core.with(|state| {
+            state.forget_unmapped_holes();
+            state.purse.holes.bytes() + bytes <= state.bound_on_holes()
+        })
     }
 }
