@@ -237,6 +237,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L190](bug-L190-read-lost-to-a-set-mtime.md): after the fix of W141, setting an mtime lost a direct read into a mapping
 - [L193](bug-L193-read-into-an-unreadable-file.md): a direct read into a mapping is lost silently if the node can't open the file (open)
 - [L194](bug-L194-long-read-into-holes.md): one long direct read into a sparse mapping lost pages
+- [L197](bug-L197-write-back-exposes-a-long-read.md): after the fix of L194, a long direct read lost bytes beside another process's `mmap` (open near the bound on holes)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -305,6 +306,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
 - [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
 - [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time (open for a file that the node can't open)
+- [W198](bug-W198-way-through-an-ended-thread.md): after the fix of L190, an mtime was replaced on a user's mount if the thread that had stored was gone
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
 - [W135](bug-W135-check-after-an-added-disk-moved.md): `check --dir` went to an added disk's former address

@@ -259,7 +259,7 @@ impl Fillers {
         let finding =
             file.look(node, move |_| DirectRead::of(thread, into, PATIENCE).is_some_and(has_passed));
         if finding.await == Some(true) {
-            let writing = node.env().timeout(node.lease().1, self.write_back_in_place(node, into.ino));
+            let writing = node.env().timeout(node.lease().1, self.write_back_in_place(node, into.ino, None));
             node.before_reading_pages(into.ino, bytes.clone(), writing).await;
         }
     }
@@ -308,11 +308,11 @@ impl Fillers {
     }
 
     /// Has a file's stores written back without a drop, so no read into its pages is lost. A failure is kept for its syncs too.
-    pub async fn write_back_in_place(&self, node: &Node, ino: Ino) -> Result<()> {
+    pub async fn write_back_in_place(&self, node: &Node, ino: Ino, caller: Option<u32>) -> Result<()> {
         let Some(file) = self.file(ino) else { return Ok(()) };
         // The note is made even if our caller has stopped waiting.
         let write_back = move || {
-            if page_copies::write_back(&file.target) {
+            if page_copies::write_back(&file.target, caller) {
                 return Ok(());
             }
             file.known.lock().note_loss();
@@ -346,7 +346,7 @@ impl Fillers {
         let Some(due) = file.known.lock().dirty_again_at else { return false };
         node.env().sleep(due - node.env().now().min(due)).await;
         // A failure is noted, for `check_sync`.
-        let _ = self.write_back_in_place(node, into.ino).await;
+        let _ = self.write_back_in_place(node, into.ino, None).await;
         file.known.lock().dirty_again_at.take_if(|latest| *latest == due);
         true
     }

@@ -53,9 +53,10 @@ pub fn lacks_any(target: &Target, bytes: RangeSet<u64>) -> Option<bool> {
 /// Has the kernel write the dirty pages back, and keep them. Unlike `fsync`, that doesn't take the inode's lock. It blocks.
 ///
 /// False if a write-back has failed, which the kernel now takes to be reported. If we can't open the file, it does nothing.
-pub fn write_back(target: &Target) -> bool {
+/// The target's thread may have ended, so the `caller`'s descriptor is preferred, if it has one.
+pub fn write_back(target: &Target, caller: Option<u32>) -> bool {
     let ((begin, begun), (end, ended)) = (mpsc::sync_channel(0), mpsc::channel());
-    start(target, move |file| {
+    start(target, caller, move |file| {
         let Some(file) = file.filter(|_| begin.send(()).is_ok()) else { return };
         let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
@@ -73,16 +74,17 @@ fn with_handle<T: Send + 'static>(
     with: impl FnOnce(&File) -> T + Send + 'static,
 ) -> Option<T> {
     let (tell, told) = mpsc::channel();
-    start(target, move |file| _ = tell.send(file.map(with)));
+    start(target, None, move |file| _ = tell.send(file.map(with)));
     told.recv_timeout(PATIENCE).ok()?
 }
 
-fn start(target: &Target, with: impl FnOnce(Option<&File>) + Send + 'static) {
+fn start(target: &Target, caller: Option<u32>, with: impl FnOnce(Option<&File>) + Send + 'static) {
     let target = target.clone();
     outside::start(move || {
         let thread = nix::unistd::gettid().as_raw() as u32;
         READERS.lock().insert(thread, target.ino);
-        let file = open(&target);
+        let by_caller = caller.map(|thread| Target { thread, ..target.clone() });
+        let file = open(&by_caller.filter(|it| about_descriptor(it).is_some()).unwrap_or(target));
         // Before Linux 5.16, closing it waits for the write-back.
         with(file.as_ref());
         drop(file);

@@ -89,7 +89,7 @@ impl Mounted {
         }
         // A later write-back of earlier stores would replace this time. During a truncation the kernel writes nothing back.
         if matches!((set.mtime, set.size), (Some(SetTime::To(_)), None)) && self.node.may_have_stores(ino) {
-            Box::pin(self.held.fillers.write_back_in_place(&self.node, ino)).await?;
+            Box::pin(self.held.fillers.write_back_in_place(&self.node, ino, Some(asker.thread))).await?;
             OptionFuture::from(self.held.last()).await;
         }
         let setting = self.set_and_tell(asker, ino, set);
