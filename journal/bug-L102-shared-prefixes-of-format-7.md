@@ -6,5 +6,5 @@ A volume that format 9 filled in the same way is emptied.
 
 **The cause, not verified.** A shared prefix is stored once, so a scattered deletion frees almost nothing, while its commit takes whole tags. That uses up the little that format 7 kept.
 
-**What is left.** No fix has been tried, and it was seen before the last rules of [L73](bug-L73-held-backlog-of-format-7.md). It has no trial yet: that needs such a volume in `crates/cli/tests/volumes`.
+**What is left.** No fix has been tried. It remains with the last rules of [L73](bug-L73-held-backlog-of-format-7.md): 146 files could be deleted. The trial `shared-prefixes-of-format-7` is expected to fail.
 Deleting in order of creation, larger volumes and adding a disk were not tried.
