@@ -238,6 +238,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L193](bug-L193-read-into-an-unreadable-file.md): a direct read into a mapping is lost silently if the node can't open the file (open)
 - [L194](bug-L194-long-read-into-holes.md): one long direct read into a sparse mapping lost pages
 - [L197](bug-L197-write-back-exposes-a-long-read.md): after the fix of L194, a long direct read lost bytes beside another process's `mmap` (open near the bound on holes)
+- [L199](bug-L199-long-read-into-touched-holes.md): a long direct read into a sparse mapping loses pages if some were there before (open)
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
