@@ -231,6 +231,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L185](bug-L185-older-id-and-a-new-server.md): a backup with an older id passed stores and mounts, and the true disk was then refused (partly open)
 - [L187](bug-L187-copy-of-a-rehearsal.md): after the fix of L185, a rehearsal's copy was served in place of the true disk
 - [L188](bug-L188-move-that-a-mount-took-for-a-copy.md): after the fix of H186, a mount took a backup from before a move
+- [L189](bug-L189-replaced-image-under-a-later-name.md): after the fix of H183, a replaced image in Ceph was served under the true one's later name
 - [L126](bug-L126-held-mount-turns-read-only.md): and on a bind mount whose original had turned read-only (a rest is open)
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
@@ -390,9 +391,9 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H180](bug-H180-mistyped-store.md): one mistyped `shoal up --store` made every later start fail
 - [H181](bug-H181-mount-that-met-only-a-copy.md): a machine that has mounted only a copy refuses the original (open)
-- [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused
+- [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused (open)
 - [H186](bug-H186-move-to-where-a-copy-was.md): the true disk was refused at the address where a plain copy had been tried out (open)
-- [H189](bug-H189-true-disk-after-an-older-id.md): a store's machine that has served an older backup refuses the true disk (open)
+- [H187](bug-H187-true-disk-after-an-older-id.md): a store's machine that has served an older backup refuses the true disk (open)
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
 - [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)

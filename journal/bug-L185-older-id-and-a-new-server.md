@@ -8,7 +8,7 @@
 
 **Test.** The trial `older-id-refused-by-a-mount`.
 
-**Undone.** For a while a store marked no id that was accepted later than its disk's. That caused [L187](bug-L187-copy-of-a-rehearsal.md), so the true disk's refusal is open again, as [H189](bug-H189-true-disk-after-an-older-id.md).
+**Undone.** For a while a store marked no id that was accepted later than its disk's. That caused [L187](bug-L187-copy-of-a-rehearsal.md), so the true disk's refusal is open again, as [H187](bug-H187-true-disk-after-an-older-id.md).
 
 **Cost.** A machine that has mounted only an accepted copy refuses the original at that copy's address, as in [H181](bug-H181-mount-that-met-only-a-copy.md).
 

@@ -8,4 +8,4 @@
 
 **Test.** The trials `copy-of-a-rehearsal-comes-back` and `copy-of-a-rehearsal-and-a-new-store`.
 
-**Cost.** [H189](bug-H189-true-disk-after-an-older-id.md). By reading, a mount likewise refuses a restored disk after it has followed the one from before the restore to that address. The refusal names the notes to delete.
+**Cost.** [H187](bug-H187-true-disk-after-an-older-id.md). By reading, a mount likewise refuses a restored disk after it has followed the one from before the restore to that address. The refusal names the notes to delete.

@@ -50,7 +50,7 @@ Nothing was profiled, so we don't know each fix's share. Users' mounts and separ
   An inode's mode has one more bit, for a file that was executable (W19).
 - **The stores' protocol, 2 to 3,** and their state have the journal's end, which also goes with each `News` (L19). A store has a `--state-dir`, and `D/stores-seen` is new (L21).
 - **The stores' protocol, 3 to 4:** a store tells of a long write while it arrives (H59). A mount has a `--state-dir`, with two more connections and a local write each second (L21). `cluster.toml` has one more field, which an earlier build refuses (L36). A chunk's header has its length, at one more sector for each flush while it grows (L161).
-- **A first mount from a new address** asks the volume's former ones, for up to five seconds. A machine that has mounted a copy may refuse the original until its notes are deleted (L182, L185, H181, H186). Where two ids have taken turns at one address, the first to be used there is refused, even if it is the true disk (L187, H189).
+- **A first mount from a new address** asks the volume's former ones, for up to five seconds. A machine that has mounted a copy may refuse the original until its notes are deleted (L182, L185, H181, H186). Where two ids have taken turns at one address, the first to be used there is refused, even if it is the true disk (L187, H187).
 - **Ring 2 to 4,** with a new handshake and layout. The preloaded library must be of the node's build.
 - **A new record, `SegmentCut`** (L4, format 9). Deleting much from a full volume can make compaction stop to cut its inputs, at two flushes for each.
 - **An attribute or a link's target of more than 2 KiB is in pieces** (L60, format 9): up to 32 items, and one more round trip to read it. **`ENOSPC` can come ten seconds later** just after deletions, and middle levels and the index are then rewritten sooner (H60, protocol 11).

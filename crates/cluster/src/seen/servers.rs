@@ -317,7 +317,7 @@ pub async fn refuse_served_rollback(
 ) -> Result<()> {
     let first = volume.arbiter();
     if shoal_disk::is_rbd(first.name()) {
-        return images::refuse_replaced(dir, volume);
+        return images::refuse_replaced(dir, &**first);
     }
     let (mut memory, here) = (Memory::list(dir), Place::of(&**first, first.name()));
     memory.part_copies_of_format_8(&**first, &here).await?;
@@ -350,7 +350,7 @@ pub async fn recall(
 ) -> Result<Option<Arc<Seen>>> {
     let first = volume.arbiter();
     if shoal_disk::is_rbd(first.name()) {
-        images::refuse_replaced(dir, volume)?;
+        images::refuse_replaced(dir, &**first)?;
         if let Err(error) = images::enter(dir, volume) {
             tracing::warn!(%error, "can't write to the state directory, so a rollback may go unnoticed");
         }

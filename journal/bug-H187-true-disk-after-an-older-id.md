@@ -1,4 +1,4 @@
-# H189: a store's machine that has served an older backup refuses the true disk (open)
+# H187: a store's machine that has served an older backup refuses the true disk (open)
 
 **How it showed.** An independent tester of the disks found it, as part of [L185](bug-L185-older-id-and-a-new-server.md). A backup from before an accepted rollback was served by mistake. With the true disk back, the store called that one old.
 
