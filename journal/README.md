@@ -229,7 +229,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L182](bug-L182-mount-after-a-move.md): after a move or a restore, a mount's notes no longer gave an old disk away (partly open)
 - [L184](bug-L184-backup-beside-a-store-left-behind.md): a store that a move had left behind made any backup pass for a copy
 - [L185](bug-L185-older-id-and-a-new-server.md): a backup with an older id passed stores and mounts, and the true disk was then refused (partly open)
-- [L187](bug-L187-copy-of-a-rehearsal.md): after the fix of L185, a rehearsal's copy was served in place of the true disk
+- [L187](bug-L187-copy-of-a-rehearsal.md): after the fix of L185, a rehearsal's copy was served in place of the true disk (open in two cases)
 - [L188](bug-L188-move-that-a-mount-took-for-a-copy.md): after the fix of H186, a mount took a backup from before a move
 - [L189](bug-L189-replaced-image-under-a-later-name.md): after the fix of H183, a replaced image in Ceph was served under the true one's later name
 - [L126](bug-L126-held-mount-turns-read-only.md): and on a bind mount whose original had turned read-only (a rest is open)

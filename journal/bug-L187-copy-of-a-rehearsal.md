@@ -9,3 +9,5 @@
 **Test.** The trials `copy-of-a-rehearsal-comes-back` and `copy-of-a-rehearsal-and-a-new-store`.
 
 **Cost.** [H187](bug-H187-true-disk-after-an-older-id.md). By reading, a mount likewise refuses a restored disk after it has followed the one from before the restore to that address. The refusal names the notes to delete.
+
+**What is left,** as another independent tester showed. The mount still takes the copy, and then refuses the true disk, if the former store ran when it first met the true disk at the new address, or if the disk has moved on to a third. By reading, a move that is taken for a copy marks no ids, and marks made at other addresses aren't consulted. No fix was tried. The trial `copy-of-a-rehearsal-after-a-doubtful-move` is expected to fail.

@@ -9,3 +9,5 @@
 **Left to try.** Act at any fault of such a read, once it has added 2 MiB of holes since the last write-back. Better, give the holes their sectors without a write-back, which would mend [L197](bug-L197-write-back-exposes-a-long-read.md) too.
 
 **Test.** The trial `long-direct-read-into-touched-holes`, which is expected to fail.
+
+**A second way,** which another independent tester found: three such reads at once, each into a file of its own. Each looks only every 2 MiB, and together they pass the 4 MiB of slack. The fix of H196 made that worse, since before it four readers were safe. `long-direct-reads-at-once` is expected to fail too.
