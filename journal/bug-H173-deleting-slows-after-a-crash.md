@@ -6,4 +6,4 @@
 
 **What was tried.** Three simpler scripts, with one dead node and one deleter, didn't show it. So that cause isn't confirmed, and no fix was built. Left to try: let only a few such jobs run while space is short.
 
-**Test.** The trial `deleting-slows-after-a-crash` is expected to fail.
+**Test.** The trial `deleting-slows-after-a-crash` is expected to fail. It repeats that run, but hasn't shown the refusals in its own first two tries.

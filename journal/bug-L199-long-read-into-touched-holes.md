@@ -10,4 +10,4 @@
 
 **Test.** The trial `long-direct-read-into-touched-holes`, which is expected to fail.
 
-**A second way,** which another independent tester found: three such reads at once, each into a file of its own. Each looks only every 2 MiB, and together they pass the 4 MiB of slack. The fix of H196 made that worse, since before it four readers were safe. `long-direct-reads-at-once` is expected to fail too.
+**A second way,** which another independent tester found: three such reads at once, each into a file of its own. Each looks only every 2 MiB, and together they pass the 4 MiB of slack. The fix of H196 made that worse, since before it four readers were safe. With four readers and default settings, a release build from before L194's fix lost nothing, and a dev build with both fixes lost pages in 4 runs of 4. The fixes stay because L194 took only one reader. `long-direct-reads-at-once` is expected to fail too.
