@@ -412,3 +412,4 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T3](bug-T03-starved-setters.md): the test of starved setters without a lease failed now and then
 - [T40](bug-T40-rename-between-lookup-and-change.md): the races through a ring allowed too little
 - [T125](bug-T125-seeker-that-did-not-starve.md): the test of a starved seek failed once (cause not found)
+- [T175](bug-T175-reader-that-seldom-finds-bytes.md): a test of truncations depended on luck to end in time

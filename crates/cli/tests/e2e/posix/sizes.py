@@ -104,9 +104,11 @@ def what_was_truncated_is_never_sent_as_zeros():
             change(log)
 
     def rotate(log):
-        time.sleep(random.random() / 200)
+        # Truncations can fall in step with appends, so that the reader seldom finds any bytes. If that lasts, they make way.
+        time.sleep(random.random() / (200 if time.monotonic() < began + 120 else 5))
         os.ftruncate(log, 0)
 
+    began = time.monotonic()
     writers = [Child(repeat, lambda log: os.write(log, b"x" * random.randrange(1, 3000))), Child(repeat, rotate)]
     for _ in range(500):
         same(eventually(lambda: by_sendfile(fd, 0)).count(0), 0)
