@@ -29,3 +29,5 @@ Two narrower cases have expected failures too: `ceph-server-that-missed-a-restor
 An independent tester found gaps in the mounts' notes ([L182](bug-L182-mount-after-a-move.md)), and that they can refuse an original ([H181](bug-H181-mount-that-met-only-a-copy.md)).
 
 A later independent check found three ways to have [a sound copy or its original refused](bug-H38-sound-copies-refused.md), and that [a purge could remove a disk](bug-L34-purge-removes-a-disk.md).
+
+`backup-from-before-an-undated-acceptance` once couldn't test, because the mount's own notes refused a disk. Its subject is the server, so each of its mounts is now on a new machine.
