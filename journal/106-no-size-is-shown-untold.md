@@ -58,7 +58,7 @@ and it begins just as the lock moves on to the next appender. A test in `untold.
 | **Raise a size only once the last `lseek` that we answered has run** | Chosen (`fuse/seekers.rs`). It costs nothing unless one was answered since the last raise |
 
 We see that in `/proc`, as for setters, or by the file's next `lseek`. An answer that a larger size overtakes before it is sent is worked out again; no test holds a node up at that point.
-For a caller that `/proc` doesn't show we fall back on the second option, for 250 ms at most. The price is that a follower's starved `lseek` holds up the file's appenders.
+For a caller that `/proc` doesn't show we fall back on the second option, for 250 ms at most (since [made longer](bug-W23-silent-node-keeps-pages.md#an-unseen-seeker)). The price is that a follower's starved `lseek` holds up the file's appenders.
 
 Appends of 100 bytes a second, in three runs each, alternately, on a very busy machine. The noise is greater than any difference:
 

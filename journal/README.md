@@ -207,8 +207,15 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L70](bug-L70-small-mapped-files-eat-the-reserve.md): stores to small mapped files used up a full volume's reserve
 - [L71](bug-L71-no-space-for-any-merge.md): a volume that format 7 filled couldn't delete after the upgrade
 - [L72](bug-L72-up-with-fewer-nodes.md): `shoal up` with fewer nodes lost changes, and exited with 0
-- [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, couldn't be emptied (open: it now can, slowly)
-- [L102](bug-L102-shared-prefixes-of-format-7.md): a volume that format 7 filled with tags that share prefixes can't be emptied (open)
+- [L73](bug-L73-held-backlog-of-format-7.md): a volume that format 7 filled with long tags, under a hold, couldn't be emptied
+- [L102](bug-L102-shared-prefixes-of-format-7.md): a volume that format 7 filled with tags that share prefixes couldn't be emptied
+- [L220](bug-L220-truncations-spend-the-reserve.md): truncations that freed nothing used up a full volume's reserve
+- [L324](bug-L324-sync-just-after-a-direct-read.md): `fsync` returned without saving a direct read into a mapping
+- [L325](bug-L325-close-just-after-a-direct-read.md): a direct read into a mapping was lost if the file was closed just after it (open for a slow read into a file that has no descriptor)
+- [L380](bug-L380-opens-beside-a-direct-read.md): another program's `open` lost a direct read into a mapping, and a sync succeeded
+- [L520](bug-L520-more-than-eight-fillers.md): of more than eight programs that lost direct reads into one file, some weren't told
+- [L521](bug-L521-read-into-anothers-page.md): a direct read into a page that another program faulted in is lost silently (open)
+- [L222](bug-L222-tiny-slices.md): very short slices can still stop a volume of shared prefixes from deleting (open)
 - [L100](bug-L100-too-many-chunks-to-begin.md): on a full volume, compaction chose more chunks than it could begin with
 - [L90](bug-L90-cleared-before-a-new-mapping.md): appended bytes still became zeros, if the file was mapped anew each time
 - [L91](bug-L91-cleared-before-a-first-mapping.md): appended bytes became zeros as a file was mapped for the first time
@@ -226,20 +233,29 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [L162](bug-L162-backup-from-before-an-acceptance.md): a backup whose id a server had never met passed for an accepted rollback
 - [L121](bug-L121-spare-of-a-remounted-mount.md): `syncfs` lost stores on a detached mount that had begun with `--ro`
 - [L122](bug-L122-hold-of-a-moved-mount.md): and on one that had been moved
-- [L182](bug-L182-mount-after-a-move.md): after a move or a restore, a mount's notes no longer gave an old disk away (partly open)
+- [L182](bug-L182-mount-after-a-move.md): after a move or a restore, a mount's notes no longer gave an old disk away
 - [L184](bug-L184-backup-beside-a-store-left-behind.md): a store that a move had left behind made any backup pass for a copy
 - [L185](bug-L185-older-id-and-a-new-server.md): a backup with an older id passed stores and mounts, and the true disk was then refused (partly open)
-- [L187](bug-L187-copy-of-a-rehearsal.md): after the fix of L185, a rehearsal's copy was served in place of the true disk (open in two cases)
+- [L187](bug-L187-copy-of-a-rehearsal.md): after the fix of L185, a rehearsal's copy was served in place of the true disk
 - [L188](bug-L188-move-that-a-mount-took-for-a-copy.md): after the fix of H186, a mount took a backup from before a move
 - [L189](bug-L189-replaced-image-under-a-later-name.md): after the fix of H183, a replaced image in Ceph was served under the true one's later name
+- [L300](bug-L300-marks-of-an-earlier-build.md): after the fix of L21, an upgrade forgot which image in Ceph a restore had replaced
+- [L304](bug-L304-move-after-an-idle-mount.md): one idle mount of a disk that a move left behind made a machine forget the moved one (partly open)
+- [L371](bug-L371-chore-on-a-disk-left-behind.md): a chore on the disk that a move left behind made a machine forget the moved one
+- [L372](bug-L372-change-that-was-never-recorded.md): a mount didn't try again to record where it had changed files
+- [L421](bug-L421-flipped-bit-in-a-stores-size.md): one flipped bit in a store's size stopped the volume
+- [L422](bug-L422-up-after-a-lazy-unmount.md): `shoal up` succeeded while a node that still ran had no mount
+- [L423](bug-L423-store-on-a-missing-device.md): a disk was made in memory if its block device was missing
+- [L232](bug-L232-backups-a-moment-apart.md): backups of three disks that were a moment apart were served, and were damaged
 - [L126](bug-L126-held-mount-turns-read-only.md): and on a bind mount whose original had turned read-only (a rest is open)
 - [L111](bug-L111-loss-forgotten-at-a-close.md): the loss of a direct read was forgotten when its file was closed
 - [L116](bug-L116-wait-that-was-used-up.md): a drop didn't wait for a direct read, a lease after another had
 - [L190](bug-L190-read-lost-to-a-set-mtime.md): after the fix of W141, setting an mtime lost a direct read into a mapping
-- [L193](bug-L193-read-into-an-unreadable-file.md): a direct read into a mapping is lost silently if the node can't open the file (open)
+- [L193](bug-L193-read-into-an-unreadable-file.md): a direct read into a mapping was lost silently if the node couldn't open the file
 - [L194](bug-L194-long-read-into-holes.md): one long direct read into a sparse mapping lost pages
-- [L197](bug-L197-write-back-exposes-a-long-read.md): after the fix of L194, a long direct read lost bytes beside another process's `mmap` (open near the bound on holes)
-- [L199](bug-L199-long-read-into-touched-holes.md): a long direct read into a sparse mapping loses pages if some were there before (open)
+- [L197](bug-L197-write-back-exposes-a-long-read.md): after the fix of L194, a long direct read lost bytes beside another process's `mmap`
+- [L199](bug-L199-long-read-into-touched-holes.md): a long direct read into a sparse mapping lost pages if some were there before
+- [L430](bug-L430-append-after-a-forced-size.md): an append landed behind zeros, after its own node had made the file shorter
 - [S1](bug-S01-chown-against-chmod.md): a user became root, by `fchmod` while root took the file on another node
 - [S2](bug-S02-mount-options.md): `ro`, `nosuid`, `nodev` and `noexec` were missing wherever the mount spread
 - [S3](bug-S03-lock-on-pid-file.md): a user made root's `shoal down` signal every process
@@ -299,7 +315,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W40](bug-W40-paths-of-a-moved-mount.md): `Mount.search` gave another file's path once its directory was renamed
 - [W41](bug-W41-large-file-in-a-moved-directory.md): `Node` put a large file in a directory that had been renamed away
 - [W42](bug-W42-unlink-counted-twice.md): `link` gave `ENOENT` for a file that had a name throughout
-- [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get (open for calls that can't be read)
+- [W43](bug-W43-bit-cleared-for-a-former-group.md): a new program lost its set-group-ID bit for a group that it didn't get
 - [W44](bug-W44-write-overtaken-by-close.md): `Mount.write` made its file in another `Mount`'s directory
 - [W45](bug-W45-values-that-no-range-finds.md): Python stored some numbers and dates as text that no range finds
 - [W46](bug-W46-replaced-directory-called-missing.md): after a fix of H41, a directory that was being replaced seemed to be missing
@@ -307,14 +323,26 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [W80](bug-W80-touched-pages.md): another node's read changed the mtime of a file, even a local one
 - [W90](bug-W90-append-by-many-rings.md): after a fix of W20, a program with many large rings got `EAGAIN` for appends
 - [W140](bug-W140-blocks-of-a-mapped-file.md): `tar --sparse` packed zeros for a file that was filled through a mapping
-- [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time (open for a file that the node can't open)
+- [W212](bug-W212-mount-answers-before-its-warden-is-known.md): a new mount answered before the leader knew of its warden
+- [W141](bug-W141-mtime-replaced-by-a-write-back.md): an mtime that was set after the last store to a mapping became the present time (open for a file that the node can neither open nor borrow)
 - [W198](bug-W198-way-through-an-ended-thread.md): after the fix of L190, an mtime was replaced on a user's mount if the thread that had stored was gone
+- [W250](bug-W250-ready-too-soon.md): a server said that it was ready, and then refused its disks
+- [W256](bug-W256-python-in-another-locale.md): in a locale that isn't UTF-8, a Python search gave another file's path
+- [W257](bug-W257-status-blames-the-servers.md): `shoal status` blamed the servers when an added disk's store was down
+- [W312](bug-W312-stat-beside-own-truncation.md): `stat` gave an old size beside its own node's `truncate`, after another node had shown the new one
+- [W331](bug-W331-df-after-emptying.md): `df` went on showing an emptied volume as full, while other changes kept coming
+- [W321](bug-W321-lock-from-the-end.md): a lock from `SEEK_END` covered the wrong bytes (open for a caller that the node can't see)
+- [W330](bug-W330-check-of-a-deleted-file.md): `shoal check` called a volume damaged for data that had been deleted
+- [W420](bug-W420-add-a-copy-of-a-disk.md): `add-disk` said that a copy of one of the volume's disks was part of it
+- [W411](bug-W411-unread-after-an-outage.md): on a user's mount, `FIONREAD` stayed wrong after an outage (open for a mount that has been detached)
+- [W410](bug-W410-leap-second.md): a leap second compared as the second before it
 - [W110](bug-W110-cleared-after-an-outage.md): after an outage, a mapping showed zeros for appended bytes
 - [W134](bug-W134-check-of-a-copy.md): the checker passed a backup by reading its original's added disk
 - [W135](bug-W135-check-after-an-added-disk-moved.md): `check --dir` went to an added disk's former address
 - [W124](bug-W124-new-mount-cuts-a-wardens-wait.md): mounting again at once gave the dead mount a false end
-- [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
+- [W142](bug-W142-moved-directory-seems-removed.md): after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment, if another node renames it)
 - [W143](bug-W143-quoted-tag-in-a-query.md): a tag in quotes changed its meaning beside a bare `and`
+- [W240](bug-W240-close-of-a-lost-file.md): under `shoal run`, `close` succeeded on a file that its dead node had lost
 - [W127](bug-W127-quote-across-arguments.md): a quote in one argument of a search closed in another
 - [W174](bug-W174-append-into-a-zeroed-range.md): a range that had just been zeroed held another node's appends
 - [H1](bug-H01-page-waits-for-its-own-drop.md): a short outage hung a shared log for good
@@ -372,7 +400,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H72](bug-H72-absurd-settings.md): absurdly large settings crashed a server as it started
 - [H50](bug-H50-standby-before-a-move.md): after the stores moved, a server that had started first never took over
 - [H51](bug-H51-copy-asks-true-wardens.md): after the fix of W23, a copy of a running volume hung for `absence_timeout` (partly open)
-- [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced (partly open)
+- [H52](bug-H52-cut-off-from-two-servers.md): nodes that reached only one server of three hung, and were fenced
 - [H53](bug-H53-node-loses-long-packets.md): a node whose long packets to a store were lost kept its locks for ever
 - [H54](bug-H54-leader-loses-long-packets.md): a leader whose long packets to a store were lost led for ever
 - [H55](bug-H55-setting-that-is-gone.md): a cluster's directory that named `kernel_cache_time` couldn't be used
@@ -388,24 +416,63 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [H145](bug-H145-programs-that-fail-under-run.md): some programs that work alone failed under `shoal run` (open for musl)
 - [H147](bug-H147-allocation-beside-a-fault.md): `posix_fallocate` of a mapped file stalled it, and ended in `SIGBUS`
 - [H148](bug-H148-lchmod-of-a-replaced-name.md): `lchmod` gives `ESTALE` for a name that is being replaced (open)
+- [H241](bug-H241-functions-that-the-library-lacks.md): `shoal run` offered functions that an older C library lacks
 - [H163](bug-H163-setting-that-is-now-refused.md): a value that an earlier build had taken locked its cluster's directory
 - [H180](bug-H180-mistyped-store.md): one mistyped `shoal up --store` made every later start fail
 - [H181](bug-H181-mount-that-met-only-a-copy.md): a machine that has mounted only a copy refuses the original (open)
 - [H183](bug-H183-ceph-scratch-name-used-again.md): on Ceph, a second restore under a scratch name got the live volume refused (open)
-- [H186](bug-H186-move-to-where-a-copy-was.md): the true disk was refused at the address where a plain copy had been tried out (open)
-- [H187](bug-H187-true-disk-after-an-older-id.md): a store's machine that has served an older backup refuses the true disk (open)
+- [H186](bug-H186-move-to-where-a-copy-was.md): the true disk was refused at the address where a plain copy had been tried out (partly open)
+- [H187](bug-H187-true-disk-after-an-older-id.md): a store's machine that has served an older backup refuses the true disk (partly open)
+- [H230](bug-H230-rehearsed-move-and-a-new-server.md): after the fix of L185, a new server refuses the true disk where a move was rehearsed (open)
+- [H301](bug-H301-stores-protocol-kept-its-number.md): the stores' protocol had new requests under its old number
+- [H302](bug-H302-copy-that-an-earlier-build-mounted.md): after the fix of L182, an upgraded machine refused a volume or its accepted copy
+- [H303](bug-H303-drill-after-a-missed-restore.md): after the fix of L182, a machine that missed a restore and mounted a copy refused the running volume
+- [H350](bug-H350-new-store-syncs-other-disks.md): a new store waited for the disks of other file systems
+- [H370](bug-H370-chores-counted-as-changes.md): a machine that had only read a backup refused the true disk
+- [H231](bug-H231-store-upgraded-too-soon.md): one start of the new store kept a cluster of format 7 from its own disk
 - [H112](bug-H112-seek-beside-a-truncation.md): `SEEK_HOLE` or `chattr` beside a truncation stalled the file on every node
 - [H113](bug-H113-truncation-behind-a-turn.md): a truncation queued behind a turn that waited for it
 - [H123](bug-H123-unused-mount-is-busy.md): after the fix of L9, a user's mount can be busy though nobody uses it (open)
 - [H114](bug-H114-sync-beside-preadv.md): a sync beside `preadv` into a mapping stalled for a lease
 - [H115](bug-H115-sync-fails-with-no-loss.md): a sync beside a direct read into a mapping failed, though nothing was lost
-- [H101](bug-H101-deletion-waits-for-held-work.md): a deletion on a full volume waits for a compaction that is held (open)
-- [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open)
-- [H173](bug-H173-deleting-slows-after-a-crash.md): a minute after a crash, deleting from a full volume nearly stops (open)
+- [H101](bug-H101-deletion-waits-for-held-work.md): a deletion on a full volume waited for a compaction that was held
+- [H171](bug-H171-truncation-behind-a-fault-that-waits.md): a truncation waits behind a store that lacks space (open on a user's mount)
+- [H210](bug-H210-fault-beside-an-overdue-look.md): after the last fix of L40, a fault can give `SIGBUS` where bytes would have become zeros (open)
+- [H211](bug-H211-sqlite-at-a-former-end.md): SQLite gave "disk I/O error" on nodes that can't trace their callers (partly open)
+- [H290](bug-H290-an-open-for-each-dropped-page.md): after a fix of L13, plain reads from a local disk make a recall slow (open)
+- [H291](bug-H291-append-waits-for-a-stuck-probe.md): after the fix of H211, appends stalled for half a second beside a mapping (open beside `O_APPEND`)
+- [H173](bug-H173-deleting-slows-after-a-crash.md): a minute after a crash, deleting from a full volume nearly stopped (open)
+- [H221](bug-H221-outage-ends-a-wait-for-space.md): an outage turned a wait for a deleted file's space into `ENOSPC`
 - [H191](bug-H191-unlink-waits-for-a-look.md): after a fix of L40, `unlink` and `rename` took 100 ms on a user's mount
 - [H192](bug-H192-own-handle-breaks-a-lease.md): the node's own handle broke a program's write lease (open for a holder that it can't see)
-- [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs keep other nodes from the file (open)
-- [H196](bug-H196-sync-fails-after-a-long-read.md): after the fix of L194, a sync failed after a long direct read into a mapping (open for an `mmap` near the bound on holes)
+- [H251](bug-H251-server-before-its-route.md): a server with `--wait` exited if it had no route to its stores yet
+- [H195](bug-H195-write-backs-keep-a-drop-waiting.md): direct reads into a mapping and frequent write-backs kept other nodes from the file (open if the reads hardly pause)
+- [H196](bug-H196-sync-fails-after-a-long-read.md): after the fix of L194, a sync failed after a long direct read into a mapping
+- [H200](bug-H200-sync-fails-after-a-flushed-read.md): a sync fails after a direct read that the kernel wrote back, and an `mmap` (open)
+- [H201](bug-H201-sync-fails-for-an-unreadable-file.md): after the fix of L193, a sync can fail needlessly if the node can't open the file (open)
+- [H252](bug-H252-unread-searches.md): a Python program that had begun many searches waited for itself
+- [H253](bug-H253-log-that-stalls.md): a leader whose log blocked kept the lead and served nobody
+- [H254](bug-H254-name-server-down.md): with one name server down, no store could be reached by name
+- [H258](bug-H258-truncation-during-a-clean-up.md): after the fix of L220, truncating a tiny file can give `ENOSPC` on a full volume (open)
+- [H259](bug-H259-up-after-a-restore.md): after a restore, `shoal up` with two servers started no mounts
+- [H255](bug-H255-python-crashes-at-exit.md): Python crashed at its exit while a daemon thread read a search
+- [H311](bug-H311-path-call-crosses-two-chmods.md): an unseen user's call by path gives `ESTALE` if it crosses two changes of a directory's mode (open)
+- [H323](bug-H323-link-beside-a-first-fault.md): on a user's mount, a fault, a write and a `link` can stall one another for three leases (open)
+- [H310](bug-H310-outage-while-tags-are-purged.md): a store's outage turned a wait for the space of deleted tags into `ENOSPC`
+- [H460](bug-H460-sync-after-anothers-lost-read.md): one program's lost direct read failed another program's sync of another file
+- [H450](bug-H450-outage-fails-a-deletion.md): a store's outage made a deletion on a full volume fail with `ENOSPC`
+- [H322](bug-H322-append-under-a-limit.md): under a limit on file sizes, an append failed after another node had emptied the log (open for a limit that is set after the `open`)
+- [H412](bug-H412-append-under-a-limit-in-an-outage.md): under a limit on file sizes, an append during an outage gets `SIGXFSZ` (open)
+- [H400](bug-H400-syncs-after-a-failed-write-back.md): after one failed write-back, every new descriptor of the file fails its sync (open)
+- [H401](bug-H401-read-after-a-failed-write-back.md): a failed write-back of a mapping makes the next `read` of the file fail (open)
+- [H510](bug-H510-direct-read-stalls-beside-opens.md): a direct read into a mapping can stall for a lease beside other programs' opens (open)
+- [H511](bug-H511-errors-after-a-quick-direct-read.md): after a quick direct read into a mapping, other programs' reads and syncs can fail (open)
+- [H320](bug-H320-ingests-at-once.md): `ingest(skip_existing=True)` raised `FileExistsError` beside another run
+- [H271](bug-H271-hellos-that-arrive-slowly.md): a failover can fence nodes whose locks take over a lease to send (open)
+- [H260](bug-H260-lock-after-a-set-mtime.md): after a fix of W141, a lock can outlast its `close` for a moment (open)
+- [H305](bug-H305-fill-that-never-ends.md): writers that filled a volume once got no `ENOSPC` in 100 s (open)
+- [H270](bug-H270-hellos-with-many-locks.md): with many file locks held, one failover stalled the whole cluster
+- [H431](bug-H431-ftruncate-beside-a-stat.md): an unseen `ftruncate` gets `EAGAIN` on a lone node, beside a `stat` (open)
 - [K1 to K5](bug-K-the-kernels-own.md): wrong answers that are the kernel's own
 - [T1](bug-T01-starved-lookup.md): the test of a starved lookup on a paused node failed now and then
 - [T2](bug-T02-sigbus-on-a-full-volume.md): the test of `SIGBUS` on a full volume failed once
@@ -413,3 +480,5 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T40](bug-T40-rename-between-lookup-and-change.md): the races through a ring allowed too little
 - [T125](bug-T125-seeker-that-did-not-starve.md): the test of a starved seek failed once (cause not found)
 - [T175](bug-T175-reader-that-seldom-finds-bytes.md): a test of truncations depended on luck to end in time
+- [T306](bug-T306-trials-on-a-slow-disk.md): five trials failed when the machine's disk was slow
+- [T480](bug-T480-late-stop-in-a-trial.md): a trial could deadlock itself if a stop came late

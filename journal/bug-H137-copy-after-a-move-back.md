@@ -4,7 +4,7 @@
 
 **Cause.** A server asked only the places that had begun on the disk's line whether they still ran, and not one that the line had joined.
 
-**Fix.** It asks every place that speaks for the line (`cluster/seen/servers.rs`).
+**Fix.** It asks every place that speaks for the line (`cluster/seen/places.rs`).
 
 **Test.** The trial `copy-after-a-move-back`.
 

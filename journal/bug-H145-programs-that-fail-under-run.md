@@ -9,7 +9,9 @@ An independent tester of the clients found each case.
 | A program with AddressSanitizer refused to start | It wants to be the first library, lest another hide its `malloc` | Our library turns that check off, by the sanitizer's function for default options. A program that has such a function of its own needs `ASAN_OPTIONS=verify_asan_link_order=0` |
 
 **Open.** A program that is linked dynamically to musl exits with 127. Its loader obeys `LD_PRELOAD` too, and can't load our library, which needs the GNU loader and `libgcc_s`. None of our code has run by then.
-Leaving the variable out when the program itself is musl's would do nothing for a child. A library without Rust's standard one, or a path that only the GNU loader can expand, might mend it. Neither was tried.
+Leaving the variable out when the program itself is musl's would do nothing for a child. A library without Rust's standard one would still need `dlvsym`, which musl lacks.
+A path that only the GNU loader can expand worked by hand on Debian: with `LD_PRELOAD='/usr/$LIB/../../../PATH'` a musl child started, and a GNU program had the library.
+It wasn't adopted. The variable would no longer be a plain path, which `packaging/build-deb` and several trials take it for, and every program would complain in a root that has no `/usr/$LIB`.
 
 `dlvsym`, `dlmopen` and `RTLD_DEEPBIND` still go past the hooks, as a system call of the program's own does.
 

@@ -11,4 +11,4 @@ By reading, a lease that is taken between the check and the `open` is broken too
 
 **Test.** The trial `lease-beside-a-write-back`, seen to fail. `unseen-lease-beside-a-set-mtime` is expected to fail.
 
-**Cost.** A file with a write lease gets nothing from that handle: W141 and [L193](bug-L193-read-into-an-unreadable-file.md) are open for it.
+**Cost.** A file with a write lease gets nothing from that handle: see W141 and [L193](bug-L193-read-into-an-unreadable-file.md).

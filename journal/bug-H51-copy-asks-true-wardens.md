@@ -13,3 +13,4 @@
 **Still open.** The trial `copy-asks-a-stopped-mounts-warden` shows the first of those waits, and is expected to fail.
 No safe fix is known. A stopped warden says nothing, so the copy's leader sees just what the original's next leader would: the same journal, and a port that accepts. That one must wait, or [W23](bug-W23-silent-node-keeps-pages.md) is back.
 Only the disk's mark as a copy differs, and [a disk that has merely moved can have that too](bug-L38-old-disk-of-a-copy.md). To go by it would trade this wait for a stale page.
+Left to try: an original that is still *led* would be proof, since its mounts stay with it. But a volume records its first store's address only once it has an added disk, so the copy's leader wouldn't know where to look.

@@ -13,4 +13,6 @@ So such a successor now steps aside unless it has had its own turn in this round
 
 **Cost.** When every node is dead, each server steps aside once before they are fenced. The flag in the checkpoint is now a count. By reading, once the lead has come round it stays, even if a cut moves to it afterwards.
 
-**Still open.** A leader with no members never steps aside. The trial `first-node-cut-off-from-the-leader` is expected to fail. The node would have to tell it through the store; that wasn't tried.
+**A leader with no members** missed nobody, and so never stepped aside. Now a node that has had no answer for a lease *knocks* on the first disk. A leader with no members asks for knocks, and steps aside if nobody has joined a lease after one (`server/members/knocks.rs`).
+That doesn't count turns, since there is nobody to fence. So nodes that were fenced after the lead had come round find their server too. The trial is `first-node-cut-off-from-the-leader`.
+While a node reaches the store but no server at all, and there are no members, the lead changes about every ten seconds.

@@ -58,5 +58,14 @@ Where user namespaces are forbidden, a user's node holds the mount itself instea
 
 Without a copy, `fusermount -u` fails if it comes before the node has heard of the last `close`. Run right behind that `close`, on two cores beside three busy loops, it failed 0 times in 60. It does after an exit with hundreds of files, or beside a bind mount: [H123](bug-H123-unused-mount-is-busy.md).
 
-**Still open.** A file can be opened after the mount was detached, when the node has no spare. The bell is then found only if some process that the node can see has a directory of the mount at the first fault, or by root beside a file.
-The trial `users-syncfs-of-a-reopened-file` is expected to fail. No whole fix is possible: the kernel doesn't tell a daemon of `O_PATH` descriptors or working directories, so a node that kept its spare for those could never know that it may end. And from a regular file a user can get to no directory.
+## A file that is opened after the detaching
+
+The node let go of its spare once nothing was open, but a working directory or an `O_PATH` descriptor can still lead to a file. The kernel tells a daemon of neither.
+So the node now looks for those in `/proc`, and keeps the spare while any process has one, or has the mount in its own namespace. Such a process keeps the file system from ending anyway.
+
+**Tests.** The trial `users-syncfs-of-a-reopened-file`, which failed before, and `users-node-ends-after-its-last-path`. **Cost.** One search of `/proc` before the node ends.
+
+**Still open.** That does nothing where user namespaces are forbidden, or for a process that the node can't see. From a regular file a user can get to no directory.
+The trial `users-syncfs-of-a-file-reopened-with-no-copy` is expected to fail.
+
+Making the mapped file its own bell [was tried, and taken back](bug-L126-held-mount-turns-read-only.md#an-attempt-that-was-taken-back).

@@ -29,7 +29,11 @@ A page that was cleaned during the read is watched instead ([L80](bug-L80-a-clea
 | Reads of 1 MiB, of 8,192 | 8 | 0 | 0 | 0 |
 | Reads of 64 KiB with 3 ms of computing between, of 2,048 | 2 | 0 | 1 | 0 |
 
-**What is left.** A file's first read that is ever seen, if it begins after the look, on pages that are still there, and ends before the write-back's look, is lost silently. The trial `direct-read-beside-a-recall` aims at that, and may fail.
+**A file's first read** was still lost silently, if it began after the look, on pages that were still there, and ended before the write-back's look. The trial `first-direct-read-beside-a-recall` lost 9 of 2,349 so.
+The page is now read anew whenever a process that has faulted in the file's pages has lately read from a disk, which `/proc` counts (`fuse/late_reads.rs`). The trial then lost none of 7,104. It slows recalls beside plain reads ([H290](bug-H290-an-open-for-each-dropped-page.md)).
+
+**What is left.** That count misses a read from another FUSE mount, and one by any but the last eight such processes. It is no help if the node can't open the file, or if a look misses a read whose thread is waiting for a processor.
+So that trial and `direct-read-beside-a-recall` may still fail, and such a read is lost silently.
 So is one that the node can't see: by AIO (the trial `direct-read-by-aio`, which is expected to fail) or `io_uring`, in a process that it may not trace, or in a child that has faulted in no page, on a kernel that doesn't list children.
 A process with very many threads isn't searched every time, and a look gives up if it waits for the caller's own `mmap`. Another FUSE file system counts as a source only with `O_DIRECT`.
 A program that keeps reading into pages that it already has never faults, and one whose buffers share pages never does at a first page. By reading, each can hold a drop up for a lease, and its sync then fails.
@@ -41,6 +45,7 @@ The sync also fails if the reader is asleep at a page during such a drop, unless
 - `fuse_file_mmap` calls `invalidate_inode_pages2` for every handle that passes the cache by, and sends no request first. That removes a clean page whoever has it pinned, and calls us only for a dirty one. Handles that use the cache were [worse](67-one-rule-for-mapped-pages.md).
 - The node could keep each such page, by splicing it into a pipe, and later write what has changed in it. But the program would meanwhile load other bytes than its read gave, and could store over them.
 - An asynchronous read leaves no thread in a call, and no interface shows a pin. The one drop that spares a pinned page, `POSIX_FADV_DONTNEED`, spares every mapped page too. So a recall would have to wait for `munmap`, or go ahead.
+- Holding a write-back's answer until the read ends would keep an `mmap` from the cleaned pages behind it. But the drop would then hold a page's lock, for which the kernel's worker may wait before it makes the others dirty. They would go unheard, where now the sync fails. This was not built.
 
 **Test.** The trials `read-into-own-mapping`, `read-into-mapping-from-elsewhere`, `direct-read-into-own-mapping`, `direct-read-beside-an-mmap` and `direct-read-outlasts-a-lease`, and in `posix::mappings` `reads_into_a_mapping_outlast_another_nodes_reads` and `a_read_into_a_mapping_outlasts_an_open`. The latter was a case in `limits.py`.
 

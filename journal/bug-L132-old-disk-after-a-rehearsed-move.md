@@ -4,7 +4,7 @@
 
 **Cause.** Any disk with another id at a copy's address was taken for that copy. So the true volume joined a dead line, and its notes spoke for none of its own old disks.
 
-**Fix.** That shortcut is gone. A disk is on a line only if it went through that line's start (`cluster/seen/servers.rs`).
+**Fix.** That shortcut is gone. A disk is on a line only if it went through that line's start (`cluster/seen/places.rs`).
 
 **Test.** The trial `old-disk-after-a-rehearsed-move`.
 

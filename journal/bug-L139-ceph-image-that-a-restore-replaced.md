@@ -4,8 +4,8 @@
 
 **Cause.** The only witness was the image's record, and each image has its own.
 
-**Fix.** A server records each history that it meets under the volume's name, and marks the earlier ones as replaced (`cluster/seen/images.rs`).
+**Fix.** A server records each history that it meets under the volume's name, and marks the earlier ones as replaced.
 
 **Test.** The trial `ceph-image-that-a-restore-replaced`.
 
-**Cost.** Servers on Ceph use their `--state-dir`, and warn if they can't. A backup under another name is a copy, and goes its own way ([L38](bug-L38-old-disk-of-a-copy.md)). A server that missed the restore knows nothing ([L21](bug-L21-only-disk-rolled-back.md)).
+**Cost.** A backup under another name is a copy, and goes its own way ([L38](bug-L38-old-disk-of-a-copy.md)). The marks have since moved to the pool (`disk/rbd/names.rs`), for servers that missed the restore ([L21](bug-L21-only-disk-rolled-back.md)).

@@ -16,6 +16,12 @@
 
 **What is left.** On the node that makes a hole, another thread can see it, store there before the call has returned, and lose that store. `read` waits only once the call has its answer, and a load through the mapping can't: the call waits for the page that the load has locked.
 
+**A try that failed** (the commit "Try holding a hole's pages back until its maker waits for them (L146)", and its revert). Reads of the hole's pages were held back until the call had left the kernel or slept at a page.
+Reading ahead was then failed, so that the call might get the page first. `store-into-a-new-hole` still lost its byte. A loop in C that loads until it sees the zero, and then stores, lost 38 stores of 100, against 54.
+The faulting thread holds the page's lock or is first in its queue, and needs microseconds, while the call has yet to wake. A local file system keeps faults out with `invalidate_lock`, which FUSE takes only for DAX.
+
+Giving such a page its *old* bytes would be right, if the call is sure to clear it. But with two reads waiting, nothing says which pages it has passed, and one of those would keep the old bytes after the call had returned. That wasn't built.
+
 By reading, the waits have bounds. Other nodes wait for a lease. The same node waits as long for a truncation that is starved or asleep at a page, but otherwise for 200 ms at most, and 100 if it can't see the caller: whoever is waiting may have taken the inode's lock. A call that doesn't ask, such as `FIONREAD` or a fault, doesn't wait.
 Nor is there a turn if the file is first opened for reading after the answer.
 

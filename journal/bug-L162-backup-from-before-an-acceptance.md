@@ -4,8 +4,8 @@
 
 **Cause.** Any unknown id of a known volume was taken for a later one.
 
-**Fix.** The id that accepting draws holds the time. A server refuses an unknown id that is older than one that it knows (`cluster/seen/servers.rs`).
+**Fix.** The id that accepting draws holds the time. A server refuses an unknown id that is older than one that it knows (`cluster/seen/places.rs`).
 
 **Test.** The trial `backup-from-before-an-acceptance`.
 
-**Cost.** If a store's clock is behind the last acceptance, a new one is refused until it is set. A server that has only served an accepted copy refuses the original, unless that copy still runs or it is given another `--state-dir`. What an earlier build accepted has no time, and images in Ceph have none.
+**Cost.** If a store's clock is behind the last acceptance, a new one is refused until it is set. A server that has only served an accepted copy refuses the original, unless that copy still runs or it is given another `--state-dir`. What an earlier build accepted has no time ([L21](bug-L21-only-disk-rolled-back.md) says what follows), and images in Ceph have none.

@@ -4,7 +4,7 @@
 
 **Cause.** A store was taken for the running original if it had all that its own address had noted.
 
-**Fix.** It must have all that any place of its line has noted (`cluster/seen/servers.rs`). Mounts ask no address that a move has overtaken.
+**Fix.** It must have all that any place of its line has noted (`cluster/seen/places.rs`). Mounts ask no address that a move has overtaken.
 
 **Test.** The trial `backup-beside-a-store-left-behind`.
 

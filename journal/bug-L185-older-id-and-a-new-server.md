@@ -4,13 +4,16 @@
 
 **Cause.** [L162](bug-L162-backup-from-before-an-acceptance.md) was mended only for servers. And the fix of [L131](bug-L131-abandoned-disk-and-another-server.md) marked every other id as replaced, even a later one.
 
-**Fix.** A mount refuses an unknown id that is older than one that it has mounted from the same address (`cluster/seen/mounts.rs`).
+**Fix.** A mount refuses an unknown id that is older than one that it knows, at any address (`cluster/seen/places.rs`).
+A store's machine can't tell such a backup from the true disk that follows a rehearsal with an accepted copy. So it only tells the servers that it knows a later id (`cluster/seen/stores.rs`), and a server refuses the disk unless it has itself served that id before.
 
-**Test.** The trial `older-id-refused-by-a-mount`.
+**Test.** The trials `older-id-refused-by-a-mount`, `older-id-and-a-new-server`, `older-id-and-a-known-mount` and `mount-after-a-restore-elsewhere`.
 
-**Undone.** For a while a store marked no id that was accepted later than its disk's. That caused [L187](bug-L187-copy-of-a-rehearsal.md), so the true disk's refusal is open again, as [H187](bug-H187-true-disk-after-an-older-id.md).
+**Undone.** For a while a store marked no id that was accepted later than its disk's. That caused [L187](bug-L187-copy-of-a-rehearsal.md).
 
-**Cost.** A machine that has mounted only an accepted copy refuses the original at that copy's address, as in [H181](bug-H181-mount-that-met-only-a-copy.md).
+**Cost.** [H230](bug-H230-rehearsed-move-and-a-new-server.md). A machine that has mounted only an accepted copy refuses the original once that copy is gone, as in [H181](bug-H181-mount-that-met-only-a-copy.md). A store has one more question to answer.
 
-**Still open:** the store's machine doesn't give the backup away (`older-id-and-a-new-server`, expected to fail). Its notes are the same when a move was rehearsed there with an accepted copy, and the true disk then arrives, which must be served (`old-disk-after-a-rehearsed-move`).
-Left to try: keep the disk's list of starts in the note, and refuse an unknown id that has done nothing beyond it.
+**Still open, and no fix is possible:** a server that knew the older id, and missed the restore (`older-id-and-its-own-server`, expected to fail).
+That trial has the very commands with which `copy-of-a-rehearsal-comes-back` begins. A copy is accepted and used at a new address under another server. Then the earlier disk comes there under its own.
+If the copy was a rehearsal that disk must be served, and if it was a restore it must not be. Only the operator knows which.
+The list of starts doesn't help, since in both the earlier disk has done nothing since the copy was made.

@@ -4,10 +4,9 @@
 
 **Cause.** Since the fix of [L185](bug-L185-older-id-and-a-new-server.md), a store marked no id that was accepted later than its disk's. A mount never had. A rehearsal's copy has the later id.
 
-**Fix.** That part of L185's fix is undone (`cluster/seen/stores.rs`). A mount that follows a disk to a new address marks all the volume's other ids there as replaced (`cluster/seen/mounts.rs`).
+**Fix.** That part of L185's fix is undone (`cluster/seen/stores.rs`). A mount marked the other ids at the disk's new address. Another tester showed that to be too little, if the former store still ran or the disk moved on.
+Now mounts [judge as servers do](bug-L182-mount-after-a-move.md): an id that was replaced is refused at every address. They keep one exception, `forget_rehearsal`, so that the true disk can come to its rehearsal's address.
 
-**Test.** The trials `copy-of-a-rehearsal-comes-back` and `copy-of-a-rehearsal-and-a-new-store`.
+**Test.** The trials `copy-of-a-rehearsal-comes-back`, `copy-of-a-rehearsal-and-a-new-store` and `copy-of-a-rehearsal-after-a-doubtful-move`.
 
-**Cost.** [H187](bug-H187-true-disk-after-an-older-id.md). By reading, a mount likewise refuses a restored disk after it has followed the one from before the restore to that address. The refusal names the notes to delete.
-
-**What is left,** as another independent tester showed. The mount still takes the copy, and then refuses the true disk, if the former store ran when it first met the true disk at the new address, or if the disk has moved on to a third. By reading, a move that is taken for a copy marks no ids, and marks made at other addresses aren't consulted. No fix was tried. The trial `copy-of-a-rehearsal-after-a-doubtful-move` is expected to fail.
+**Cost.** [H187](bug-H187-true-disk-after-an-older-id.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Since the fix of [H183](bug-H183-ceph-scratch-name-used-again.md), an image that had been served under another name was refused only under the name that it left.
 
-**Fix.** That is undone: a replaced image is refused under any name (`cluster/seen/images.rs`).
+**Fix.** That is undone: a replaced image is refused under any name (`disk/rbd/names.rs`).
 
 **Test.** The trial `ceph-replaced-image-under-a-later-name`.
 

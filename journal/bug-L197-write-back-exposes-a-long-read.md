@@ -4,11 +4,11 @@
 
 **Cause,** by reading. That fix wrote the file back every 2 MiB of the read. This cleans pinned pages, and the kernel then drops them unheard ([L13](bug-L13-read-into-mapping.md)).
 
-**Fix.** The write-back is made only near the bound on mapped holes ([H196](bug-H196-sync-fails-after-a-long-read.md)). With it the tester's case, on a volume of 2 GiB, lost nothing and failed no sync.
+**Fix.** The node no longer writes the file back during a read. The bound on holes leaves it out instead ([L199](bug-L199-long-read-into-touched-holes.md)).
+A first fix made the write-back only near the bound, where it still failed 6 syncs of 8.
 
-**It is open** for a read that comes within 4 MiB of that bound. On a volume of 256 MiB, the same read failed 6 syncs of 8 and lost bytes in one file. Before the fix of L194 it failed none. Every loss that was seen failed its sync.
-That fix is kept, since L194 lost pages of a lone program, and this takes a second one that maps or resizes the file during the read.
+**What is left,** as part of L13, and as before the fix of L194. The kernel itself writes pages back as the dirty ones near 16 MiB. So a read of 20 MiB beside those `mmap`s still fails its sync.
 
-**Left to try.** Give the holes their sectors without a write-back, so that no page is cleaned.
+**Test.** The trial `long-direct-read-beside-mmaps`, seen to fail.
 
-**Test.** The trial `call-after-a-direct-read` fails if a read far from the bound is written back. `long-direct-read-beside-mmaps` is expected to fail.
+**That trial can still fail by L13.** It did once in about 60 runs, on a busy machine. An independent check traced it: if the first `mmap` comes before the read has reached its disk, the reader sleeps at a page that the drop has locked, and the write-back is failed. A stall of 30 ms at that moment is enough. The trial is unchanged, and must still pass.

@@ -25,7 +25,13 @@ Such a machine refuses an older copy while the original's store is stopped, and 
 
 **Still open, and no fix is possible:** the store, all servers and all mounts are on new machines (`only-disk-and-new-machines`, expected to fail). Take a second history, in which the cluster stops for good when the copy is made, and its disk then moves to those machines.
 The disk and the machines are the same in both, byte for byte, and in the second the volume must be served. To ask the operator in both would be a warning, and no more.
-Two narrower cases have expected failures too: `ceph-server-that-missed-a-restore` and `backup-from-before-an-undated-acceptance`.
+
+Two narrower cases were once thought impossible too, and weren't:
+
+- On Ceph, a server that had missed a restore served the image that it had replaced. But the pool outlasts both images. The marks of [L139](bug-L139-ceph-image-that-a-restore-replaced.md) are now there, in `shoal.names` (`disk/rbd/names.rs`), and no longer on each server. The trial is `ceph-server-that-missed-a-restore`.
+- A backup from before an acceptance that had no date passed for a later one. But this build dates every acceptance. So an unknown id with no date is refused by whoever has seen the volume since format 8. The trial is `backup-from-before-an-undated-acceptance`.
+  A rollback that an earlier build accepts after that must be accepted again. A server whose notes are all of format 8 still can't tell which id came first.
+
 An independent tester found gaps in the mounts' notes ([L182](bug-L182-mount-after-a-move.md)), and that they can refuse an original ([H181](bug-H181-mount-that-met-only-a-copy.md)).
 
 A later independent check found three ways to have [a sound copy or its original refused](bug-H38-sound-copies-refused.md), and that [a purge could remove a disk](bug-L34-purge-removes-a-disk.md).

@@ -4,7 +4,7 @@
 
 **Cause.** A server's note goes by the disk's id, which accepting a rollback changes. The old id's note was still there, and the old disk had come as far as it said.
 
-**Fix.** A server records each id that a volume's first disk has had at its address. When it starts on one, it marks the others as replaced, and a replaced disk is refused until that is accepted (`cluster/seen/servers.rs`).
+**Fix.** A server records each id that a volume's first disk has had at its address. When it starts on one, it marks the others as replaced, and a replaced disk is refused until that is accepted (`cluster/seen/places.rs`).
 
 **Test.** The trial `only-disk-of-an-abandoned-past`, which fails without the fix.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A copy's notes spoke only at its own address. A disk elsewhere counted as that copy only if it had reached them, which an old one hasn't.
 
-**Fix.** The mark now records the start of the store with which the copy began. A disk that went through that start is on the copy's *line*, however far it has come, and all of that line's notes speak for it (`cluster/seen/servers.rs`).
+**Fix.** The mark now records the start of the store with which the copy began. A disk that went through that start is on the copy's *line*, however far it has come, and all of that line's notes speak for it (`cluster/seen/places.rs`).
 
 **Test.** The trial `old-disk-of-a-copy`.
 

@@ -22,13 +22,20 @@ and then every run lost its append. An independent tester had shown further gaps
 An answer to a program has the size that the kernel surely has (`fuse/sure_size.rs`), or comes after such a look, which makes the kernel disregard it.
 An answer that it never disregards, as to `chmod`, comes after a look under the same lock, and so changes nothing.
 
-**What is left.** By reading, the node stops waiting for a look that is *asleep at a page*, after a lease, or if a truncation on that node is waiting for other nodes. And a fence takes the lock away.
-If another node appends before that page is given, the look can still clear those bytes. To wait on would deadlock: the page can need that truncation, which needs other nodes' looks, which need the lock.
-The trial `append-beside-a-fenced-clearing`, which is expected to fail, shows the fence: it starves the look in the kernel, stops the node, and appends on another. All 100 appended bytes become zeros.
-Holding the page's read back wouldn't mend it, by reasoning: the kernel locks the page first, so the look would wait for that read and then clear its bytes. The other two cases have no trial.
+**That left the look's lock to be lost.** A fence takes it away. And the node gives it up for a look that is *asleep at a page*, after a lease, or if a truncation on that node is waiting for other nodes.
+To keep it would deadlock: the page can need that truncation, which needs other nodes' looks, which need the lock. If another node then appended, the look still cleared those bytes.
+
+**Third fix. The kernel gets no data beyond the size of a look that isn't through,** whatever has become of its lock (`fuse/clearers.rs`). Such a read waits while the look can run.
+If the look sleeps at a page, the read fails, since the kernel locks the page first and the look would clear it after any answer. That is [H210](bug-H210-fault-beside-an-overdue-look.md).
+To make it rarer, the warden withholds its word while a look can run, so the node isn't fenced meanwhile.
+
+**Only read.** No trial has the lock given up without a fence. A look that sleeps for 100 ms at something other than a page is still taken to be through, as is any sleeper on a kernel without `wchan`.
+A page with only zeros beyond that size is given, so a store there can be cleared, as in [L146](bug-L146-cleared-after-growing.md).
 
 **Test.** The trials `append-beside-a-clearing` and `users-append-beside-a-clearing`. Each failed 3 times of 3 without the first fix.
 `append-beside-a-slow-clearing` and `users-append-beside-a-slow-clearing` fail without the second.
+`append-beside-a-fenced-clearing` and `append-beside-a-stuck-clearing` lose all 100 appended bytes without the third.
 
 **Cost.** The first `stat` or lookup after another node has resized a file takes a look, on another thread. So does the first after an outage, or after a write by another thread or an unseen one.
 If the file is open for reading, such a look takes its exclusive lock for about a millisecond, unless the kernel is found to have the size already.
+A silent node keeps its locks while such a look can run, for `absence_timeout` at most.

@@ -4,7 +4,7 @@
 
 **Cause.** A disk's line was looked for only at a new place. The first address was known, so its notes went on speaking for the original alone.
 
-**Fix** (`cluster/seen/servers.rs`). A disk that comes to a known place from a later line is held to the notes of both. The place is marked as *joined*, and speaks for both from then on. Giving it to the later line alone would have let old disks of the earlier one pass.
+**Fix** (`cluster/seen/places.rs`). A disk that comes to a known place from a later line is held to the notes of both. The place is marked as *joined*, and speaks for both from then on. Giving it to the later line alone would have let old disks of the earlier one pass.
 
 **Test.** The trial `old-disk-after-a-move-back`.
 

@@ -15,7 +15,11 @@ Deletions then used up the reserve, and every `rm` gave `ENOSPC`, even after a r
 A merge's page that is longer than a sector may have the reserve's last large extents. And once those are under a quarter of the reserve, pages that can be split take single sectors, and leave the longer holes to those that can't.
 Two volumes that the trial had left stuck were then merged, filled four times more, and emptied. One is kept for the trial `whole-attributes-of-an-earlier-build`, which fails without these rules.
 
-**What is left.** Those rules keep no account of long extents. So, from reading, whole values could still outlast them all; adding a disk then helps, as it did on one of those volumes before the rules. The same goes for an `inline_data_bytes` and an `inline_xattr_bytes` that together pass 3 KiB.
+**Long inodes.** With `inline_data_bytes=4096` an inode needs two sectors together. 6,400 were accepted under a hold, on a volume whose free space was mostly single sectors, and could never be merged. Deleting then slowed to five files a second.
+Now, once the free tree has no large extent left, log space for long items is granted only while the long holes are twice what waits to be merged, and half the reserve besides (`spare_for_long_items` in `server/space/grants.rs`). The trial `long-inodes-on-a-full-volume` fails without that.
+
+**What is left.** The other rules keep no account of long extents. So, from reading, whole values could still outlast them all; adding a disk then helps, as it did on one of those volumes before the rules. So could long inodes, where the two `inline_` settings together pass 3 KiB: nothing counts the long holes in the free tree, so a backlog may be too large by the time that the rule applies, and a node may use an earlier grant for them.
+The whole cure is a block that can lie in several extents, which needs a new format. It wasn't built.
 The trial `whole-attributes-under-churn` tries for it: it has 211 whole values rewritten again and again on the full volume. It has never shown the bug, even in 80 rounds, and nor did inodes of 8 KiB in a like run. It is listed as one that may fail.
 
 **The cost.** Format 9. A value of 64 KiB is 32 items, and reading it takes one more round trip. On a full volume with few large extents left, pages are smaller, and so take a little more room.

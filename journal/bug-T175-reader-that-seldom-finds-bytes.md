@@ -4,6 +4,9 @@
 
 **Cause.** The test needs 500 sends that find some bytes. But a truncation is nearly always waiting when an append gets the lock, so the reader mostly finds the file empty. In nine runs of that load for 24 s, on builds from before and after the latest fixes, it found bytes between 0.4 and 7 times a second. It needs two. The failed run kept no counts, so a hang isn't ruled out, but none showed in 18 runs.
 
-**Fix.** The first 120 s are as before. Once the reader has found bytes after that, the truncations come up to 200 ms apart, where they came up to 5. The 500 sends, the demand on each and the limit are the same, so a hang still fails. An independent reader agreed with the cause, and asked for that condition, lest the change of pace free a reader that was stuck. The sends that are left then meet fewer truncations each second.
+**Fix.** The appends and truncations are as they always were, for all 500 sends. So are the demand on each send, and the limits. The reader used to rest for 20 ms after an empty send. After a minute it now asks again at once.
+Where it found bytes 0.4 times a second with the rest, it found them 5 to 20 times without. It makes hundreds of times as many calls, and each is checked. Six runs took 9 to 77 s.
 
-**Not settled.** A second independent reader holds that this is less strict than before, in a run that lasts over 120 s. Such a run has had the former load for five times as long as a quick passing run, but not for all its 500 sends.
+**Checked.** An independent reader found it as strict as the original. With the guard on a file's last page taken out, 82% of the sends that found bytes had zeros without the rest, and 33% with it.
+
+**Tried first.** Slowing the truncations after 120 s. An independent reader held that to be less strict, since the remaining sends met fewer truncations. It has been taken back.

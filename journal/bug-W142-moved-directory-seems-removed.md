@@ -1,4 +1,4 @@
-# W142: after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment after the rename)
+# W142: after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment, if another node renames it)
 
 **How it showed.** An independent tester of the clients found it. One program looked at a path again and again, and another renamed a directory on that path. After one rename in four, a third that was in the directory got `ENOENT` from `getcwd`,
 until something looked the new name up. It took only one node. Another node's `RENAME_EXCHANGE` did it with no program looking.
@@ -11,13 +11,17 @@ For an exchange, the mount's own two lookups did that to each other.
 Such a request can reach us long after the move, and looks like any other lookup. So the mount remembers the names that directories have left, and suspects each thread whose previous request came before the move was seen to be over.
 For callers outside its PID namespace it can't wait, so it looks four times in three seconds.
 
-**What is left.** Between the drop and our lookup, `getcwd` still gives `ENOENT`. With two programs looking as fast as they could, that followed one rename in six on their own node, and none of a hundred on another.
+**The moment.** Between the drop and our lookup, `getcwd` still gives `ENOENT`. With two programs looking as fast as they could, that followed one rename in six on their own node, and none of a hundred on another.
 No answer avoids the drop. The kernel keeps the name only after `EINTR` or `ENOMEM`, which fail the caller, or if it is told that the directory is still there, which is false. And a caller can be held up before it has even sent its request.
 
-Holding back every path through the parent until the kernel has made the move would narrow it. That wasn't tried: those calls can hold locks that the rename needs.
+**The node's own renames.** Every path asks for the parent's permissions before it asks about the name. So those answers now wait, from before the rename until its caller has run, and whoever had passed already is answered first (`fuse/gates.rs`).
+A waiter can hold a lock that the rename needs, so that ends after a second. It can't be done for callers outside the PID namespace, of whom we can't tell when they have run.
+
+It doesn't serve for another node's rename. This node hears of that only once it is made, and a lookup that is then on its way must be told that the name has gone.
 
 By reading, the name stays lost if an unseen caller gets no processor for three seconds, if a user's mount has no way to the directory, or if a caller gets none while 16 directories leave that name or 4,096 are moved.
 
-**Tests.** The trials `working-directory-beside-a-poller` and `unseen-working-directory-beside-a-poller`, both seen to fail. `working-directory-gone-for-a-moment` is expected to fail.
+**Tests.** The trials `working-directory-beside-a-poller`, `unseen-working-directory-beside-a-poller` and `working-directory-gone-for-a-moment`, all seen to fail. `working-directory-gone-during-a-remote-rename` is expected to fail.
 
 **Cost.** The first lookup of a moved directory's old name by another thread is followed by a lookup of the mount's own, in the background, which keeps the mount busy for a moment.
+Paths through a directory wait while one of its subdirectories is renamed on that node.

@@ -55,7 +55,7 @@ The trials are `stopped-with-no-warden` and `mapping-with-no-warden`, which fail
 | `suspended-for-too-long` | With every store and a server in reach, every call must end. A warden may stay stopped for ever, so some bound must pass the locks on. An operator who prefers to wait can raise `absence_timeout` |
 | `mapping-with-no-guard` | Only a holder of the mount's connection can drop its pages, and none is left. However many we add, one signal to their cgroup kills them all. The pages stay for as long as the program likes, so no wait would do |
 | `unseen-setter-on-a-detached-mount` | With no way into the mount, nothing shows that mark. We took the bound of ten seconds out, and an append then hung though the caller had long since run. We also held the mount from before each such answer until its mark was seen. The trial then passed. But with no fault at all, `umount2` right after a `chmod` gave `EBUSY` 12 times in 12, against none, and a `chmod` took 1.5 ms, against 1.1. So that was undone. A copy of the mount won't do, since `umount` would then return without saving. To hold it only for files that are open, and have their `close` wait, wasn't tried: it would miss a file that is opened later |
-| `unseen-seeker-starves` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
+| `unseen-seeker-beside-a-waiting-call` | Such a thread is seen to be done only by the inode's lock, whose next holder may be waiting for the writer. We took the bound of 250 ms out, and appends deadlocked with a loop of `lseek` and one of `setxattr` |
 
 An `lseek` that sleeps at a page is known only from reading. The trial `seeker-at-a-page` aims at it, and passes: the kernel drops pages only for an answer with another size than its own, and the trial couldn't bring that about.
 A follower has no pages during a notice but those whose reads wait for the writer's lock, so to wait for that thread would be a deadlock.
@@ -116,3 +116,17 @@ Meanwhile it fails every request, so no call hangs, except that it lets its own 
 **Tests.** The trials `unseen-setter-on-a-dead-mount` and `unseen-setter-and-a-killed-warden`, which failed before. The second also kills a node amid calls that don't starve. No trial starves an unseen creator: its `open` fails on a dead mount anyway.
 
 **Cost.** Such a node's locks stay until the thread has run, or `absence_timeout`. It takes root, a way into the mount, and Linux 6.9.
+
+## An unseen seeker
+
+**How it showed.** A thread outside the node's process namespace starved in `lseek` for over 250 ms, and showed an end that another node's kernel lacked.
+
+**Cause.** The node waits for the inode's lock, and gave up after that time in case the next holder was waiting for the writer.
+
+**Fix.** Such a holder waits in a request, or for one. So the node now gives up only if some request on its mount has been waiting for 250 ms, or it has no way to the lock, or after a minute (`fuse/seekers.rs`).
+
+**What is left.** A `stat` of that file, which waits for the writer too, can't be told from the check of permissions that `setxattr` makes under the lock. So any call that waits still ends the wait.
+
+**Tests.** The trial `unseen-seeker-starves`, which failed before. `unseen-seeker-beside-a-waiting-call` is expected to fail.
+
+**Cost.** Such a thread holds other nodes' appends up for a minute at most.

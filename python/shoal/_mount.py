@@ -58,12 +58,12 @@ class _Paths:
         weakref.finalize(self, os.close, table).atexit = False
         self._mounts.register(table, select.POLLPRI)
 
-    def __call__(self, found: str) -> Path:
+    def __call__(self, found: bytes) -> Path:
         if self._mounts.poll(0):
             self._is_tried = False
         root = self._top.path() if self._is_tried else self._top.tried_path()
         self._is_tried = True
-        return root / found
+        return root / os.fsdecode(found)
 
 
 class Mount(Volume[Path]):
@@ -103,7 +103,8 @@ class Mount(Volume[Path]):
             for name in os.listxattr(place):
                 try:
                     if name.startswith(_PREFIX):
-                        tags[name.removeprefix(_PREFIX)] = os.getxattr(place, name).decode("utf-8", "surrogateescape")
+                        key = os.fsencode(name.removeprefix(_PREFIX)).decode("utf-8", "surrogateescape")
+                        tags[key] = os.getxattr(place, name).decode("utf-8", "surrogateescape")
                 except OSError as error:
                     # Unless it has just been removed.
                     if error.errno != errno.ENODATA:
@@ -268,7 +269,7 @@ class Mount(Volume[Path]):
             raise ValueError(f"{os.fspath(path)} is not a directory of {self._opened}")
         return found.st_ino
 
-    def _paths(self) -> Callable[[str], Path]:
+    def _paths(self) -> Callable[[bytes], Path]:
         return _Paths(self._hold())
 
 

@@ -14,7 +14,7 @@ from pathlib import Path, PurePosixPath
 from ._contents import load
 from ._native import Index, Library
 from ._values import Tags
-from ._volume import AnyPath, Files, Volume
+from ._volume import AnyPath, Files, Volume, skipping_existing
 
 #: How many seconds a node that was never closed may hold up the exit. A failover takes less.
 _LAST_SYNC = 10
@@ -80,8 +80,9 @@ class Node(Volume[PurePosixPath]):
                     continue
                 conveyor.drain()
                 if not (skip_existing and self.exists(path)):
-                    self._create_in_pieces(path, data, tags)
-                    large += 1
+                    with skipping_existing(skip_existing):
+                        self._create_in_pieces(path, data, tags)
+                        large += 1
         except Exception:
             # The files before this one are still written, and a failure among them comes first.
             conveyor.drain()
@@ -106,11 +107,11 @@ class Node(Volume[PurePosixPath]):
     def _directory(self, path: AnyPath) -> int:
         return self._library.directory(os.fspath(path))
 
-    def _paths(self) -> Callable[[str], PurePosixPath]:
+    def _paths(self) -> Callable[[bytes], PurePosixPath]:
         return self._as_path
 
-    def _as_path(self, found: str) -> PurePosixPath:
-        return PurePosixPath(found)
+    def _as_path(self, found: bytes) -> PurePosixPath:
+        return PurePosixPath(found.decode("utf-8", "surrogateescape"))
 
 
 class _LastThread(threading.Thread):

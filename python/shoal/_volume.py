@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Generic, TypeAlias, TypeVar
 
@@ -18,6 +19,11 @@ if TYPE_CHECKING:
 AnyPath: TypeAlias = str | os.PathLike[str]
 Files: TypeAlias = Iterable[tuple[AnyPath, Contents, Tags]]
 P = TypeVar("P", bound=PurePath)
+
+
+def skipping_existing(skips: bool) -> AbstractContextManager[None]:
+    """Goes around a write. Asking first isn't enough, since somebody else can take the name meanwhile."""
+    return suppress(FileExistsError) if skips else nullcontext()
 
 
 class Volume(ABC, Generic[P]):
@@ -113,8 +119,9 @@ class Volume(ABC, Generic[P]):
         written = 0
         for path, contents, tags in files:
             if not (skip_existing and self.exists(path)):
-                self.write(path, contents, tags)
-                written += 1
+                with skipping_existing(skip_existing):
+                    self.write(path, contents, tags)
+                    written += 1
         return written
 
     def _create(self, path: AnyPath, contents: bytes, tags: Tags) -> None:
@@ -134,5 +141,5 @@ class Volume(ABC, Generic[P]):
         """Its inode number."""
 
     @abstractmethod
-    def _paths(self) -> Callable[[str], P]:
+    def _paths(self) -> Callable[[bytes], P]:
         """Makes the path of each hit of a search, and keeps open what that search needs."""

@@ -4,6 +4,7 @@
 //! threads run while we wait, and an interpreter that is busy or exiting holds up nothing in the cluster.
 
 mod batches;
+mod callback;
 mod conveyor;
 mod errors;
 mod fork;

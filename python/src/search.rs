@@ -4,24 +4,23 @@
 //! when it is handed over. So neither a retry nor an exception repeats or skips a file.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::executor::block_on;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyString};
+use pyo3::types::{PyBytes, PyDict, PyString};
 use shoal_format::filter::BadArgument;
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::{Filter, Ino, Tag};
 use shoal_node::{Caller, Count, Hit, Node, Query};
 
 use crate::batches::{Batches, Stream};
+use crate::callback::{self, Held};
 use crate::errors::{QueryError, io_error, value_error};
 use crate::text::{decode, encode, xattrs};
 
@@ -90,7 +89,11 @@ impl Index {
         as_path: Py<PyAny>,
     ) -> PyResult<Search> {
         let query = Query { under: under.map(Ino), limit, ..Query::new(filter(query)?) };
-        Ok(Search { batches: self.hits(query, timeout)?, hits: VecDeque::new(), as_path: Some(as_path) })
+        Ok(Search {
+            batches: self.hits(query, timeout)?,
+            hits: VecDeque::new(),
+            as_path: Some(Held::new(as_path)),
+        })
     }
 
     fn count(&self, query: &Bound<PyAny>, under: Option<u64>, timeout: Option<f64>) -> PyResult<usize> {
@@ -144,7 +147,7 @@ pub struct Search {
     batches: Batches<Hit>,
     hits: VecDeque<Hit>,
     /// `None` once the search is over, since it keeps a mount busy.
-    as_path: Option<Py<PyAny>>,
+    as_path: Option<Held>,
 }
 
 #[pymethods]
@@ -161,7 +164,7 @@ impl Search {
             self.as_path = None;
             return Ok(None);
         };
-        let path = as_path.call1(py, (OsStr::from_bytes(&hit.path),))?;
+        let path = callback::call(as_path.bind(py), &PyBytes::new(py, &hit.path))?.unbind();
         self.hits.pop_front();
         Ok(Some(path))
     }

@@ -165,6 +165,23 @@ def test_an_ingest_reports_the_earlier_of_two_failures_and_one_in_its_last_file(
     pytest.raises(FileExistsError, volume.ingest, [(own, b"", {})])
 
 
+@pytest.mark.parametrize("size", [10, 8 * MIB], ids=["small", "large"])
+def test_an_ingest_skips_a_file_that_is_made_while_it_reads_the_source(volume, own, tmp_path, size):
+    os.mkfifo(source := tmp_path / "source")
+
+    def feed():
+        with open(source, "wb") as pipe, shoal.Mount(OTHER) as other:
+            pipe.write(bytes(size))
+            other.write(f"{own}/first", b"theirs")
+
+    with ThreadPoolExecutor(1) as pool:
+        fed = pool.submit(feed)
+        files = [(f"{own}/first", source, {own: 1}), (f"{own}/second", b"ours", {own: 2})]
+        assert volume.ingest(files, skip_existing=True) == 1
+        fed.result()
+    assert volume.read(f"{own}/first") == b"theirs" and found_elsewhere(f"has {own}") == [f"{own}/second"]
+
+
 def test_an_ingest_holds_no_file_back_for_a_slow_source(volume, own):
     def files():
         for n in range(3):

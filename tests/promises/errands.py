@@ -27,6 +27,10 @@ def prepare(c):
             sets |= {f"word:{path}:0": 1, f"bytes:{path}:{layout.BESIDE}": 1}
         for node in layout.ROOM_NODES:
             put(f"rooms/{node}", bytes(8192)), put(f"holes/{node}", b""), os.truncate(f"holes/{node}", layout.ROOM_BYTES)
+            put(f"lengths/{node}", b"1"), put(f"direct/{node}", b""), os.truncate(f"direct/{node}", 1 << 32)
+            sets[f"size:lengths/{node}"] = 1
+        put(layout.LIMITED, b"")
+        sets["over:" + layout.LIMITED] = False
         for path in layout.PROGRAMS:
             put(path, get("/bin/cat"), 0o755)
         put(layout.RAGGED, struct.pack("Q", 1) * (layout.RAGGED_LEAST // 8))

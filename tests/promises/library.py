@@ -10,6 +10,7 @@ import layout
 from client import Failed, now
 from jobs import condition, known, place, post, some_data, some_tag, spell, tag_key
 from layout import digest, name_key, number_of, object_of
+from rivals import next_beat
 
 
 def join(c, pid_file):
@@ -64,6 +65,13 @@ def node_ingest(c):
     with asking(c, "ingest", sets={key: value for those in sets for key, value in those.items()}, apart=True, saves="sync-saves"):
         c.volume.ingest(files)
     post(c, files[-1][0])
+
+
+def node_ingest_same(c):
+    """All try for the same name at the same moment, and those who lose must skip it."""
+    path, data = f"copies/same{next_beat(c) // 5}", bytes([1]) * c.random.choice([100, (1 << 20) + 1])
+    with asking(c, "ingest_same"):
+        c.volume.ingest([(path, data, {})], skip_existing=True)
 
 
 def node_look(c):

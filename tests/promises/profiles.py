@@ -56,11 +56,21 @@ CREWS = {
     "puncher": dict(make_hole=1),
     "plugger": dict(use_hole=1),
     "packer": dict(fill_by_mapping=1),
+    "lengthener": dict(lengthen=1),
+    "measurer": dict(measure=1),
+    "end_locker": dict(lock_the_end=1),
+    "crosser": dict(cross_limit=1),
+    "limited": dict(append_under_limit=1),
+    "direct_reader": dict(read_directly=1),
+    "disturber": dict(disturb=1),
+    "auditor": dict(look_back=1),
+    "awaiter": dict(fill_and_await=1),
+    "toucher": dict(probe=1),
     "library": dict(node_write=20, node_ingest=0.5, node_look=30, node_read_replaced=10, node_retag=14, node_remove=8, node_sync=2, node_search=5),
 }  # fmt: skip
 SLOWER = {"searcher": 10, "counter": 20, "ring": 100, "hermit": 3, "tailer": 0.3, "dealer": 0.1, "claimer": 0.1, "guard": 0.3, "squatter": 0.1,
           "ouster": 0.1, "borrower": 0.1, "trier": 3, "annotator": 0.1, "asker": 100, "keeper": 10, "intruder": 0.1, "onlooker": 0.1, "patcher": 3, "mover": 2,
-          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1, "puncher": 0.1, "plugger": 0.1}  # fmt: skip
+          "resizer": 0.1, "last_loader": 0.1, "last_sender": 0.1, "puncher": 0.1, "plugger": 0.1, "direct_reader": 0.1, "disturber": 0.1, "auditor": 200, "toucher": 40}  # fmt: skip
 WITHOUT_ROOT = CREWS | {"cells": CREWS["cells"] | dict(turn_gate=0)}
 
 # Who works on a node. One that keeps to itself has much to lose, and one that only reads joins again after a fence.
@@ -215,6 +225,14 @@ PROFILES = {
                       drawn=dict(leader_locks_per_s=["0", "1G"]), faults=dict(stall_disk=4, kill=1, pause=1, terminate=1), **SHORT_LEASE),
     "rooms": Profile("mapped files grow and get holes beside stores, and new ones are counted and given a time", ("no-hang", "mappings", "fresh-attributes"), is_narrow=True, nodes=3,
                      faults={}, seats=(["grower", "settler", "puncher", "plugger", "packer"],) * 2 + (["plugger", "packer"],)),
+    "sizes": Profile("stat beside a truncation, locks from the end of a log, and appends under a limit", ("one-order", "end-asked", "fresh-attributes"), is_narrow=True, nodes=4, gap=4, at_once=1,
+                     seats=(["lengthener", "measurer", "appender"], ["lengthener", "measurer", "crosser"], ["measurer", "limited", "appender"], ["end_locker", "limited"])),
+    "direct": Profile("mappings are filled by direct reads while they are written back, and their nodes are killed", ("mappings", "msync-saves"), is_narrow=True, nodes=3, gap=3, at_once=1,
+                      seats=(["direct_reader", "disturber"],) * 2 + (["auditor"],), aims=dict(node=4, leader=1), faults=dict(kill=1), **SHORT_LEASE),
+    "emptied": Profile("df is watched after small files are deleted from a full volume, while commits keep coming", ("full-volume", "no-hang"), is_narrow=True, reaches=("volume_full",), nodes=2,
+                       size="64MiB", stores=1, least_secs=40, seats=(["awaiter"], ["toucher"]), aims=dict(leader=1), faults=dict(kill=1), gap=20, at_once=1),
+    "ingests": Profile("library nodes ingest the same names at once", ("python",), is_narrow=True, nodes=2, libraries=3, seats=LIGHT, gap=5, at_once=1,
+                       crews=CREWS | {"library": CREWS["library"] | dict(node_ingest_same=40)}, aims=dict(library=2, leader=2, store=1)),
     "selftest": Profile("a little of every call, for the selftest", nodes=6, faults={}, pause=0.02,
                         seats=(BUSY, BUSY + ["tailer"], QUIET + ["searcher"], BUSY, ["dealer", "claimer", "lender", "guard", "closer"], ["claimer", "storer", "copier", "commuter", "trier"])),
 }  # fmt: skip

@@ -24,10 +24,10 @@ def be_slow(c):
     c.state["nice"] = c.state.get("nice") or os.nice(19)
 
 
-def look_at(c, fd, path, at, blank=None):
+def look_at(c, fd, path, at, blank=None, kind="word"):
     with c.call("pread") as call:
         value = int.from_bytes(os.pread(fd, 8, at), "little") or blank
-        call["saw"] = {f"word:{path}:{at}": value}
+        call["saw"] = {f"{kind}:{path}:{at}": value}
     return value
 
 

@@ -7,6 +7,7 @@ import time
 
 import corners
 import crowds
+import edges
 import errands
 import jobs
 import layout
@@ -16,7 +17,7 @@ import rooms
 import syscalls
 from client import Client, Failed
 
-JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(library)
+JOBS = vars(jobs) | vars(errands) | vars(corners) | vars(rivals) | vars(rooms) | vars(crowds) | vars(edges) | vars(library)
 
 
 def become(user, group):

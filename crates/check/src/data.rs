@@ -22,6 +22,8 @@ pub struct Sector {
     pub ptr: Ptr,
     /// The bytes after this many lie past the end of the file.
     pub filled: usize,
+    /// Its file was deleted or cut short, and it only waits to be freed. Rot in it is no damage to the volume.
+    pub is_discarded: bool,
 }
 
 pub struct Verifier<'a> {
@@ -68,13 +70,14 @@ impl<'a> Verifier<'a> {
 
 async fn verify(volume: Volume, sectors: Vec<Sector>, mut problems: Problems) -> Result<Problems> {
     let stored = reads::stored(&volume, &Vec::from_iter(sectors.iter().map(|sector| sector.ptr))).await?;
-    for (Sector { ino, offset, ptr, filled }, bytes) in sectors.into_iter().zip(stored) {
+    for (Sector { ino, offset, ptr, filled, is_discarded }, bytes) in sectors.into_iter().zip(stored) {
         match bytes {
             Err(_) => found!(problems, Structure, "data of inode {ino} lies outside the volume"),
             Ok(bytes) if volume.id().verifies(ptr, &bytes) => {
                 let zeros = bytes[filled..].iter().all(|&byte| byte == 0);
                 demand!(problems, zeros, Inode, "inode {ino} has more than zeros past its end");
             }
+            Ok(_) if is_discarded => {}
             Ok(_) => found!(
                 problems,
                 Checksum,

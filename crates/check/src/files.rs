@@ -218,7 +218,9 @@ impl File {
             if tally.is_first_pass() {
                 // A dead sector keeps whatever it held.
                 let filled = if offset < size { (size - offset).min(SECTOR) } else { SECTOR };
-                data.push(Sector { ino, offset, ptr, filled: filled as usize });
+                let is_discarded =
+                    self.inode.as_ref().is_some_and(|it| it.nlink == 0 || it.trimming && offset >= size);
+                data.push(Sector { ino, offset, ptr, filled: filled as usize, is_discarded });
             }
         }
         Ok(())

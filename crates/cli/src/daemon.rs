@@ -68,6 +68,7 @@ impl Daemon {
         }
         let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
         signals.thread_block()?;
+        crate::log_queue::start()?;
         let (ask, stop) = oneshot::channel();
         std::thread::Builder::new().name("signals".into()).spawn(move || {
             let _ = signals.wait();

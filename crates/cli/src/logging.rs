@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use shoal_cluster::say;
 use tracing_subscriber::EnvFilter;
 
+use crate::log_queue;
+
 static IS_JSON: AtomicBool = AtomicBool::new(false);
 
 pub fn wants_json() -> bool {
@@ -17,7 +19,7 @@ pub fn wants_json() -> bool {
 pub fn start(is_daemon: bool) {
     let default = if is_daemon { "info,fuser=error" } else { "error,shoal_cluster=warn" };
     let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| default.into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| log_queue::Writer);
     let logger = logger.with_target(is_daemon).log_internal_errors(false);
     if is_daemon && wants_json() {
         IS_JSON.store(true, Relaxed);
@@ -31,6 +33,7 @@ pub fn start(is_daemon: bool) {
 pub fn last_words(why: &str) {
     if IS_JSON.load(Relaxed) && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!(event = "exit", "{why}");
+        log_queue::drain();
     } else {
         say(format_args!("shoal: {why}"));
     }

@@ -11,6 +11,7 @@ mod daemon;
 mod fstab;
 mod give_up;
 mod local;
+mod log_queue;
 mod logging;
 mod manuals;
 mod metrics;
@@ -189,7 +190,9 @@ fn main() -> ExitCode {
         if !matches!(command, Command::Run(_)) {
             raise_file_limit();
         }
-        command.run()
+        let outcome = command.run();
+        log_queue::drain();
+        outcome
     }) else {
         return ExitCode::SUCCESS;
     };

@@ -121,11 +121,9 @@ impl Mount {
         block_on(async {
             let state_dir = seen::mounts::state_dir(self.state_dir);
             let join = async || {
-                let seen = match &state_dir {
-                    Some(dir) => seen::mounts::recall(&env, dir, &devices).await?,
-                    None => None,
-                };
-                Ok((Node::join(&env, devices.clone(), &name, config.settings.clone()).await?, seen))
+                let joining =
+                    async { Ok(Node::join(&env, devices.clone(), &name, config.settings.clone()).await?) };
+                seen::mounts::recall(&env, state_dir.as_deref(), &devices, joining).await
             };
             let Some((node, seen)) =
                 daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
@@ -139,7 +137,8 @@ impl Mount {
                     bail!("can't mount on {at}: {error}");
                 }
             };
-            let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen::mounts::keep_up(seen)));
+            let _keeping =
+                seen.clone().map(|seen| env.start(Lane::Bulk, seen::mounts::keep_up(seen, node.clone())));
             let metered = node.clone();
             let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));
             tracing::info!("{name} is mounted at {at}");
@@ -161,7 +160,7 @@ impl Mount {
             // An abort takes the stores that the kernel hasn't written back.
             daemon.set_saved(!(node.has_unsaved() || node.has_writable_pages(None) && mount.is_aborted()));
             if let Some(seen) = seen {
-                seen::mounts::finish(seen).await;
+                seen::mounts::finish(seen, &node).await;
             }
             if let Err(error) = left {
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };

@@ -1,6 +1,7 @@
 //! `shoal server`: helps the leader, and leads when it can. SIGUSR1 holds its merging, or lets it go on again,
 //! and SIGUSR2 its compaction.
 
+use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,6 +22,9 @@ use shoal_server::{Witness, Work};
 use crate::daemon::{self, Daemon, listen, reach_stores};
 use crate::reach::Reach;
 use crate::{Exit, metrics};
+
+/// After this long, a server whose disks haven't all answered is taken to be waiting for them.
+const SLOW: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Server {
@@ -48,7 +52,7 @@ impl Server {
         let mut config = self.reach.config()?;
         let toggles = SigSet::from_iter([Signal::SIGUSR1, Signal::SIGUSR2]);
         toggles.thread_block()?;
-        let mut daemon = Daemon::start("server", &self.daemon)?;
+        let daemon = Daemon::start("server", &self.daemon)?;
         let mut threads = Threads::serving();
         if config.settings.server_threads > 0 {
             threads.bulk = config.settings.server_threads.min(1024) as usize;
@@ -61,15 +65,41 @@ impl Server {
         let (env, devices) = config.connect(threads)?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
-            let address =
-                self.advertise.unwrap_or_else(|| on_the_network(listener.address(), &config.stores));
+            let (stop, daemon) = (daemon.stop().shared(), RefCell::new(daemon));
+            let is_ready = Cell::new(false);
+            let set_ready = || {
+                if !is_ready.replace(true) {
+                    daemon.borrow_mut().set_ready();
+                }
+            };
+            // One that waits for a disk is ready, since the disk may only be started after it.
+            let open = async || {
+                let opening = Volume::open(&devices, Access::Observer, 0);
+                if !self.wait {
+                    return Ok(opening.await?);
+                }
+                let opened = if_slow(&env, set_ready, opening).await;
+                if matches!(opened, Err(shoal_disk::Error::Unreachable { .. })) {
+                    set_ready();
+                }
+                anyhow::Ok(opened?)
+            };
+
+            let mut address = self.advertise.or_else(|| on_the_network(listener.address(), &config.stores));
+            if address.is_none() && self.wait {
+                // The stores' names, or the routes to them, may not be there yet.
+                let reaching = Box::pin(reach_stores(&env, true, open));
+                let Either::Left((reached, _)) = select(reaching, stop.clone()).await else { return Ok(()) };
+                reached?;
+                address = on_the_network(listener.address(), &config.stores);
+            }
+            let address = address.unwrap_or_else(|| listener.address());
             if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
                 return Err(Exit::with(
                     Exit::USAGE,
                     format!("no node could connect to {address}; give --advertise"),
                 ));
             }
-            daemon.set_ready();
 
             let server = shoal_server::Server::new(&env, devices.clone(), config.settings);
             let metered = server.clone();
@@ -83,16 +113,26 @@ impl Server {
                     tracing::warn!(?work, held = steered.holds(work), "signalled");
                 }
             })?;
-            let (bound, mut first, stop) = (listener.address(), Some(listener), daemon.stop().shared());
+            let (bound, mut first) = (listener.address(), Some(listener));
             let lasting = (!self.listen.ends_with(":0")).then_some(address.as_str());
             let running = reach_stores(&env, self.wait, async || {
                 let listener = match first.take() {
                     Some(listener) => listener,
                     None => listen(&env, &bound).await?,
                 };
-                let recalling = Box::pin(recall(&env, &devices, self.state_dir.clone(), lasting));
+                let recalling = Box::pin(async {
+                    let volume = open().await?;
+                    if_slow(&env, set_ready, await_added_disks(&env, &volume)).await?;
+                    if_slow(
+                        &env,
+                        set_ready,
+                        recall(&env, &*devices[0], &volume, self.state_dir.clone(), lasting),
+                    )
+                    .await
+                });
                 let Either::Left((seen, _)) = select(recalling, stop.clone()).await else { return Ok(()) };
                 let seen = seen?;
+                set_ready();
                 let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen.keep_up()));
                 let witness =
                     seen.clone().map(|seen| Arc::new(move || seen.clone().note().boxed()) as Witness);
@@ -107,7 +147,7 @@ impl Server {
                 let mut term = None;
                 loop {
                     term = server.next_term(term).await;
-                    daemon.set_leading(term);
+                    daemon.borrow_mut().set_leading(term);
                 }
             };
             futures::select_biased! {
@@ -118,21 +158,30 @@ impl Server {
     }
 }
 
+/// Calls `tell` if `work` is kept waiting, and lets it go on.
+async fn if_slow<T>(env: &Env, tell: impl Fn(), work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    if let Ok(done) = env.timeout(SLOW, &mut work).await {
+        return done;
+    }
+    tell();
+    work.await
+}
+
 /// Refuses disks that have less than a server on this machine has seen of them.
 async fn recall(
     env: &Env,
-    devices: &[Arc<dyn Device>],
+    first: &dyn Device,
+    volume: &Volume,
     dir: Option<PathBuf>,
     address: Option<&str>,
 ) -> Result<Option<Arc<Seen>>> {
-    let volume = Volume::open(devices, Access::Observer, 0).await?;
-    await_added_disks(env, &volume).await?;
     // First, so that nothing is remembered of a disk that the others give away.
-    refuse_old_disks(&volume).await?;
+    refuse_old_disks(volume).await?;
     let dir = dir
         .or_else(|| default_state_dir("server"))
         .context("this user has no home directory; give --state-dir")?;
-    seen::servers::recall(env, &dir, address, &*devices[0], &volume).await
+    seen::servers::recall(env, &dir, address, first, volume).await
 }
 
 /// A leader may meanwhile record that one has moved, so each attempt reads the signposts anew.
@@ -157,16 +206,20 @@ async fn await_added_disks(env: &Env, observer: &Volume) -> shoal_disk::Result<(
     Ok(())
 }
 
-/// Puts a real address in place of a wildcard, if a route to a store shows one.
-fn on_the_network(bound: String, stores: &[String]) -> String {
+/// Puts a real address in place of a wildcard, if a route to a store shows one. `None` if one may yet.
+fn on_the_network(bound: String, stores: &[String]) -> Option<String> {
     let wildcard = bound.parse::<SocketAddr>().ok().filter(|bound| bound.ip().is_unspecified());
-    let Some(wildcard) = wildcard else { return bound };
+    let Some(wildcard) = wildcard else { return Some(bound) };
     // Connecting a datagram socket sends nothing.
     let source = |store| {
         let socket = UdpSocket::bind((wildcard.ip(), 0)).ok()?;
         Some(socket.connect(store).and_then(|()| socket.local_addr()).ok()?.ip().to_canonical())
     };
-    let stores = stores.iter().filter_map(|store| store.to_socket_addrs().ok()).flatten();
-    let ours = stores.filter_map(source).find(|ours| !ours.is_loopback());
-    ours.map_or(bound, |ours| SocketAddr::new(ours, wildcard.port()).to_string())
+    let routes =
+        |store: &String| Vec::from_iter(store.to_socket_addrs().into_iter().flatten().filter_map(source));
+    let sources = Vec::from_iter(stores.iter().map(routes));
+    match sources.iter().flatten().find(|ours| !ours.is_loopback()) {
+        Some(ours) => Some(SocketAddr::new(*ours, wildcard.port()).to_string()),
+        None => sources.iter().all(|sources| !sources.is_empty()).then_some(bound),
+    }
 }

@@ -13,13 +13,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::executor::block_on;
 use nix::unistd::{getegid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_disk::{Access, Device};
+use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::Settings;
 use shoal_format::status::Status;
@@ -122,10 +123,20 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
             env.sleep(settings.heartbeat / 4).await;
         }
     };
-    if let Ok(answer) = env.timeout(6 * settings.leader_timeout, asking).await {
-        return answer;
+    {
+        let mut asking = std::pin::pin!(asking);
+        // The names of the stores and of the leader may take five seconds each.
+        for _ in 0..4 {
+            if let Ok(answer) = env.timeout(6 * settings.leader_timeout, &mut asking).await {
+                return answer;
+            }
+            if !env.are_lookups_slow() {
+                break;
+            }
+        }
     }
     for device in devices {
+        let _ = env.look_up(device.name()).await;
         let opened = env.timeout(settings.leader_timeout, device.open(Access::Observer)).await;
         ensure!(
             opened.is_ok(),
@@ -133,7 +144,26 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
             device.name()
         );
     }
+    if let Some(store) = silent_added_store(env, devices, settings.leader_timeout).await {
+        bail!(
+            "the store at {store} doesn't answer, and no leader does; a server can't lead without every disk"
+        );
+    }
     bail!("can't reach a leader: {why}; check that a `shoal server` is running")
+}
+
+/// Where the first of the added disks that can't be reached was last known to be.
+async fn silent_added_store(env: &Env, devices: &[Arc<dyn Device>], patience: Duration) -> Option<String> {
+    let volume = env.timeout(patience, Volume::open(devices, Access::Observer, 0)).await.ok()?.ok()?;
+    loop {
+        let signpost = env.timeout(patience, volume.signpost()).await.ok()?.ok()??;
+        let _ = env.look_up(&signpost.address).await;
+        match env.timeout(patience, volume.reach(signpost.label.index)).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(shoal_disk::Error::Unreachable { .. })) | Err(_) => return Some(signpost.address),
+            Ok(Err(_)) => return None,
+        }
+    }
 }
 
 /// With errors of one line.

@@ -32,10 +32,15 @@ pub fn under(dir: &Path) -> Result<Vec<Mounted>> {
         .collect())
 }
 
+/// Whether there is a FUSE mount at `at`, dead or alive.
+pub fn is_listed(at: &Path) -> Result<bool> {
+    let Ok(at) = shoal_fuse::resolve(at) else { return Ok(false) };
+    Ok(under(&at)?.iter().any(|mount| mount.at == at))
+}
+
 /// Whether a FUSE mount at `at` has a daemon. This one waits for it, if it is paused.
 pub fn is_mounted(at: &Path) -> Result<bool> {
-    let Ok(at) = shoal_fuse::resolve(at) else { return Ok(false) };
-    Ok(under(&at)?.iter().any(|mount| mount.at == at) && nix::sys::statfs::statfs(&at).is_ok())
+    Ok(is_listed(at)? && nix::sys::statfs::statfs(at).is_ok())
 }
 
 impl Mounted {

@@ -21,6 +21,9 @@ pub const OUTAGE_PATIENCE: Duration = Duration::from_secs(3);
 /// A killed node that takes longer than this to die is taken to be waiting on its own mount.
 const DYING_TIME: Duration = Duration::from_secs(2);
 
+/// How long a node that has been unmounted is given to end, so that another can be started.
+const LEAVING_TIME: Duration = Duration::from_secs(5);
+
 /// For stores and servers, which share the cores with hundreds of mounts that all wait for them.
 const NICENESS: i32 = -15;
 
@@ -61,7 +64,7 @@ impl Cluster {
         // One starter at a time. This kind of lock is independent of the one that the process takes.
         let turn = pid_file::open(&self.pid_file(name))?;
         turn.lock()?;
-        if self.sight(name).is_alive() {
+        if self.is_in_service(name)? {
             return Ok(false);
         }
         self.await_death(name)?;
@@ -76,6 +79,23 @@ impl Cluster {
         // Explicitly, since a child that another thread is forking shares the descriptor.
         turn.unlock()?;
         Ok(true)
+    }
+
+    /// Whether it is alive. Fails for a node that outlives its mount, or its bare directory would be taken for one.
+    fn is_in_service(&self, name: Name) -> Result<bool> {
+        let (at, began) = (self.mount(name.index), Instant::now());
+        loop {
+            let seen = self.sight(name);
+            if name.role != Role::Node || !seen.is_alive() || !seen.record.ready || mounts::is_listed(&at)? {
+                return Ok(seen.is_alive());
+            }
+            ensure!(
+                began.elapsed() < LEAVING_TIME,
+                "{name} still runs, but nothing is mounted at {}; close the files that are open on it, or `shoal down` first",
+                at.display()
+            );
+            wait_until(Duration::from_millis(500), || !self.sight(name).is_alive());
+        }
     }
 
     /// Waits until a process that isn't alive has let go of all that it held.

@@ -14,6 +14,7 @@ use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
 use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
+use crate::pid_file::Sighting;
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
 use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
 
@@ -235,6 +236,13 @@ impl Cluster {
             self.record(&self.manifest)?;
         }
 
+        // The terms in their pid files serve only to tell a deposed leader. After a restore they are ahead of the disk's.
+        let files = std::fs::read_dir(self.dir.join("run")).into_iter().flatten().flatten();
+        let of_servers = files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"server-"));
+        let of_servers = Vec::from_iter(of_servers.map(|file| file.path()));
+        if of_servers.iter().all(|file| Sighting::of(file).life == Life::Gone) {
+            of_servers.iter().for_each(|file| _ = std::fs::remove_file(file));
+        }
         self.start_all(Role::Server, None)?;
         self.await_leader()?;
         self.start_all(Role::Node, None)

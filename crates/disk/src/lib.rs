@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_format::{Incarnation, Term};
+use shoal_format::{Incarnation, Term, VolumeId};
 
 pub use address::{device, devices, is_rbd};
 pub use cache::Caching;
@@ -116,9 +116,20 @@ pub trait Disk: Send + Sync {
     /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
     async fn has_reached(&self, progress: Progress) -> Result<bool>;
 
-    /// Whether the machine that serves the disk has seen it further on. Only for a volume's first disk must that matter.
+    /// Whether the machine or the pool that holds the disk has seen it further on, or replaced. Only for a volume's first disk must that matter.
     async fn is_outdated(&self) -> Result<bool> {
         Ok(false)
+    }
+
+    /// Whether that machine knows the volume only by an id from a later acceptance of a rollback.
+    async fn has_later_id(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// For an image in Ceph that is about to be served: the volume's others that have had its name are outdated from now on.
+    /// `met` has histories that had it, of which the pool may not know.
+    async fn take_name(&self, _: VolumeId, _met: Vec<u64>) -> Result<()> {
+        Ok(())
     }
 
     /// Waits while the store takes this process's connections, and yet its data doesn't get through, as with a wrong MTU.
@@ -165,6 +176,16 @@ pub trait Disk: Send + Sync {
     /// For the leader: changes the beat, which proves that it led at some time during the call.
     /// It never queues behind reads, writes or flushes.
     async fn confirm_lead(&self) -> Result<()>;
+
+    /// For a node: says that it can't reach the leader. The disk may forget that.
+    async fn knock(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// For the leader: whether any node has knocked since it last asked.
+    async fn take_knocks(&self) -> Result<bool> {
+        Ok(false)
+    }
 
     /// For the leader: tells standbys not to wait for it.
     async fn resign(&self) -> Result<()>;

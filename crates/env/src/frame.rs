@@ -16,6 +16,8 @@ use tokio::sync::mpsc;
 
 use crate::Stream;
 
+const PIECE: usize = 64 << 10;
+
 pub struct FrameReader<R = ReadHalf<Stream>>(BufReader<R>);
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -24,20 +26,31 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     pub async fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
-        self.read_up_to(MAX_MESSAGE).await
+        self.read_up_to(MAX_MESSAGE, || ()).await
     }
 
-    async fn read_up_to(&mut self, most: usize) -> io::Result<Vec<u8>> {
+    /// The same, calling `goes_on` whenever another [`PIECE`] has arrived and more is to come.
+    pub async fn read_bytes_with(&mut self, goes_on: impl FnMut()) -> io::Result<Vec<u8>> {
+        self.read_up_to(MAX_MESSAGE, goes_on).await
+    }
+
+    async fn read_up_to(&mut self, most: usize, mut goes_on: impl FnMut()) -> io::Result<Vec<u8>> {
         let len = self.0.read_u32_le().await? as usize;
         if len > most {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a message of {len} bytes")));
         }
         // The buffer grows as bytes arrive, so announcing a long message costs us nothing.
-        let mut bytes = Vec::with_capacity(len.min(64 << 10));
-        if (&mut self.0).take(len as u64).read_to_end(&mut bytes).await? < len {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let mut bytes = Vec::with_capacity(len.min(PIECE));
+        loop {
+            let piece = PIECE.min(len - bytes.len());
+            if (&mut self.0).take(piece as u64).read_to_end(&mut bytes).await? < piece {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            if bytes.len() == len {
+                return Ok(bytes);
+            }
+            goes_on();
         }
-        Ok(bytes)
     }
 
     /// Not safe to cancel: the stream is useless afterwards.
@@ -48,7 +61,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// The same for a standby that reads the leader's state, which grows with the backlog.
     pub async fn read_long<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        codec::decode(&self.read_up_to(usize::MAX).await?, "message")
+        codec::decode(&self.read_up_to(usize::MAX, || ()).await?, "message")
             .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))
     }
 }

@@ -10,6 +10,7 @@ mod frame;
 mod keys;
 mod lobby;
 mod marks;
+mod names;
 mod real;
 mod signal;
 mod socket;
@@ -112,6 +113,13 @@ pub trait Host: Send + Sync {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
     /// Runs something that blocks in the operating system, such as `fdatasync`.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// Waits for the name in `address` to be looked up, so that a `connect` just after this isn't kept waiting for that.
+    async fn look_up(&self, _address: &str) -> io::Result<()> {
+        Ok(())
+    }
+    fn are_lookups_slow(&self) -> bool {
+        false
+    }
     async fn connect(&self, address: &str) -> io::Result<Stream>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
     /// Accepts on a socket that is listening already. Only a real machine can.

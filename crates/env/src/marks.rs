@@ -50,6 +50,8 @@ pub enum Mark {
     LockReleased,
     /// A step of the work that was too much for the request that caused it.
     LockWorkDeferred,
+    /// A step in entering the locks of a hello, other than the first.
+    LongDeclarationStep,
     /// A node has looked whether it can answer a recall, or give up a lock unasked.
     RecallExamined,
     IdleLockExamined,

@@ -16,6 +16,7 @@ use shoal_format::Timestamp;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::names::Names;
 use crate::{Env, Host, Instant, Keys, Lane, Listener, Side, Stream, socket};
 
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
@@ -65,6 +66,7 @@ pub struct RealHost {
     /// Started when they are first needed, since most nodes never search.
     queries: [std::sync::OnceLock<Option<Background>>; 2],
     keys: Option<Keys>,
+    names: Names,
 }
 
 /// A runtime that can be dropped anywhere, even on one of its own threads.
@@ -121,7 +123,14 @@ impl RealHost {
         let prompt = (0..first_transfer + 3 * transfer).map(one).collect::<io::Result<_>>()?;
         let bulk = Background::new(&mut Builder::new_multi_thread(), "bulk", bulk, priorities[1], 0)?;
         Ok(Env::new(
-            Arc::new(Self { prompt, first_transfer, bulk, queries: Default::default(), keys }),
+            Arc::new(Self {
+                prompt,
+                first_transfer,
+                bulk,
+                queries: Default::default(),
+                keys,
+                names: Names::default(),
+            }),
             Arc::default(),
         ))
     }
@@ -211,8 +220,17 @@ impl Host for RealHost {
         self.prompt[0].1.spawn_blocking(work);
     }
 
+    async fn look_up(&self, address: &str) -> io::Result<()> {
+        self.names.look_up(self.here(), address).await.map(drop)
+    }
+
+    fn are_lookups_slow(&self) -> bool {
+        self.names.are_slow()
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Stream> {
-        let socket = self.on_runtime(TcpStream::connect(address.to_owned())).await?;
+        let addresses = self.names.look_up(self.here(), address).await?;
+        let socket = self.on_runtime(async move { TcpStream::connect(&addresses[..]).await }).await?;
         // Dialling a dead port on this machine often enough ends in being given that very port, and
         // so in talking to ourselves. That would keep its owner from coming back.
         if socket.local_addr()? == socket.peer_addr()? {

@@ -6,7 +6,7 @@ pub const FORMAT_VERSION: u32 = 9;
 pub const OLDEST_FORMAT: u32 = 7;
 
 /// The version of the messages between node and server. Both ends must have the same.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.

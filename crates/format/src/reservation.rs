@@ -64,10 +64,14 @@ pub fn accepted_id(now: Timestamp, random: u64) -> u64 {
     DATED << 52 | u64::from(seconds(now)) << 20 | random >> 44
 }
 
+pub fn is_dated(id: u64) -> bool {
+    id >> 52 == DATED
+}
+
 /// Whether `id` is known to be later than `other`. A time that is yet to come is a wrong clock's, or is there by chance.
 pub fn was_accepted_after(id: u64, other: u64, now: Timestamp) -> bool {
     const CLOCKS_DIFFER: u32 = 3600;
-    let [time, other] = [id, other].map(|id| if id >> 52 == DATED { (id >> 20) as u32 } else { 0 });
+    let [time, other] = [id, other].map(|id| if is_dated(id) { (id >> 20) as u32 } else { 0 });
     time > other && time <= seconds(now).saturating_add(CLOCKS_DIFFER)
 }
 
@@ -167,6 +171,12 @@ pub enum Control {
     TakeJournal(Written),
     /// Asks whether the store's own machine has seen this disk further on.
     IsOutdated,
+    /// Asks whether that machine knows this volume only by a later id.
+    HasLaterId,
+    /// From a node that can't reach the leader.
+    Knock,
+    /// Asks whether any has knocked since this was last asked. A repeat may lose a knock, so nodes knock again.
+    TakeKnocks,
 }
 
 /// The reply to a [`Control`], and to a flush.

@@ -142,6 +142,8 @@ pub enum Greeting {
     Hired(Incarnation),
     /// The connection is ready for the calls of searches, or for those of a follower.
     Searching,
+    /// No answer yet: a long hello is still arriving, or its locks are being entered. It promises nothing.
+    Working,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -115,10 +115,25 @@ pub fn truncates(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))
 }
 
-/// The mode that a call gives for a new file, if it is seen to be one that takes that as an argument.
+/// The `l_start` and `l_len` of a call on an `fcntl` lock, if it is seen to count from the file's end.
+pub fn lock_from_end(thread: u32) -> Option<(i64, i64)> {
+    use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK, F_SETLKW};
+    let (libc::SYS_fcntl, [_, command, lock, ..]) = own_call_of(thread)? else { return None };
+    if ![F_GETLK, F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW].contains(&(command as i32)) {
+        return None;
+    }
+    // The first word of a `flock` begins with two shorts, `l_type` and `l_whence`.
+    let [first, start, len] = words(thread, lock, 3)?.try_into().ok()?;
+    let [_, _, whence @ .., _, _, _, _] = first.to_ne_bytes();
+    (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END).then_some((start as i64, len as i64))
+}
+
+/// The mode that a call gives for a new file, if it is seen to be one that makes files.
 pub fn mode_to_make(thread: u32) -> Option<u16> {
     match own_call_of(thread)? {
         (libc::SYS_openat, [_, _, _, mode, ..]) | (libc::SYS_mknodat, [_, _, mode, ..]) => Some(mode as u16),
+        // The second word of an `open_how`.
+        (libc::SYS_openat2, [_, _, how, ..]) => Some(words(thread, how, 2)?[1] as u16),
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_open, [_, _, mode, ..]) | (libc::SYS_creat | libc::SYS_mknod, [_, mode, ..]) => {
             Some(mode as u16)
@@ -286,8 +301,31 @@ pub fn time_run(thread: u32) -> Option<Duration> {
     Some(Duration::from_nanos(read(thread, "schedstat").ok()?.split(' ').next()?.parse().ok()?))
 }
 
+/// Whether it is seen to have a limit on the sizes of files.
+pub fn has_size_limit(thread: u32) -> bool {
+    let limits = read(thread, "limits").unwrap_or_default();
+    let limit = limits.lines().find_map(|line| line.strip_prefix("Max file size"));
+    limit.is_some_and(|limit| !limit.trim_start().starts_with("unlimited"))
+}
+
 pub fn process_of(thread: u32) -> Option<u32> {
     read(thread, "status").ok()?.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
+}
+
+/// A process, as distinct from a later one with its number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Program {
+    pub process: u32,
+    started: u64,
+}
+
+pub fn program_of(thread: u32) -> Option<Program> {
+    /// Counted from the field after the name, which may have any characters.
+    const START_TIME: usize = 19;
+    let process = process_of(thread)?;
+    let stat = read(process, "stat").ok()?;
+    let started = stat.rsplit_once(')')?.1.split_whitespace().nth(START_TIME)?.parse().ok()?;
+    Some(Program { process, started })
 }
 
 pub fn is_runnable(thread: u32) -> bool {
@@ -303,6 +341,13 @@ pub fn is_idle(thread: u32) -> bool {
 /// Whether a thread is seen to be waiting for a page's lock or write-back, or for the list of a file's mappings.
 pub fn is_at_page(thread: u32) -> bool {
     read(thread, "wchan").is_ok_and(|place| ["folio", "page", "mapping"].iter().any(|it| place.contains(it)))
+}
+
+/// Whether a thread is seen to be running, or waiting only for a processor or for the list of a file's mappings.
+pub fn is_at_work(thread: u32) -> bool {
+    let is_unmapping = || read(thread, "wchan").is_ok_and(|place| place.starts_with("unmap_mapping"));
+    // It may wake in between.
+    is_runnable(thread) || is_unmapping() || is_runnable(thread)
 }
 
 /// This takes no descriptor and no right.

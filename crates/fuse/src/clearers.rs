@@ -1,24 +1,96 @@
 //! Finds out when a thread that may be clearing a file's pages is through (`mounted/clearings.rs`).
 //!
 //! One thread watches them all: after an outage the warden may have one for each of thousands of files.
+//!
+//! The file's lock can't always stay for so long: a fence takes it, and a look that sleeps at a page may need it to go.
+//! So each look is listed with its size until it is through, and **the kernel gets no data beyond that size meanwhile.**
+//! The warden reads the list too, and puts a fence off while a look can run.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 use shoal_node::Node;
 
+use crate::open_files::OpenFiles;
 use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_micros(250);
 /// For a thread that is hidden, or sleeps at something other than a page. That may be the lock of an append that we hold up.
 const BLIND_WAIT: Duration = Duration::from_millis(100);
 
-/// Those that the watcher has yet to take over. `None` if there is no watcher.
 #[derive(Default)]
-pub struct Clearers(Mutex<Option<Vec<Clearer>>>);
+pub struct Clearers {
+    /// Those that the watcher has yet to take over. `None` if there is no watcher.
+    new: Mutex<Option<Vec<Clearer>>>,
+    looks: Mutex<Looks>,
+}
+
+/// One of our own that has been given a size.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Look {
+    thread: u32,
+    size: u64,
+}
+
+#[derive(PartialEq)]
+pub enum Stage {
+    Through,
+    AtPage,
+    Unfinished,
+}
+
+impl Look {
+    /// It blocks.
+    pub fn stage(self) -> Stage {
+        if !callers::is_at_page(self.thread) || callers::is_at_work(self.thread) {
+            return Stage::Unfinished;
+        }
+        if has_cleared(self.thread) { Stage::Through } else { Stage::AtPage }
+    }
+}
+
+/// After clearing, the kernel drops the other pages, which loses nothing. Only root can see that.
+fn has_cleared(thread: u32) -> bool {
+    callers::read(thread, "stack").is_ok_and(|stack| stack.contains("invalidate_inode_pages"))
+}
+
+#[derive(Default)]
+struct Looks {
+    /// By file and serial.
+    listed: BTreeMap<(Ino, u64), Look>,
+    last_serial: u64,
+}
+
+impl Looks {
+    fn of(&self, ino: Ino) -> impl Iterator<Item = Look> {
+        self.listed.range((ino, 0)..=(ino, u64::MAX)).map(|(_, look)| *look)
+    }
+
+    /// The warden hears of the oldest. Those after it mostly have the same size, and so clear nothing.
+    fn tell(&self, open_files: &OpenFiles, ino: Ino) {
+        open_files.list_clearer(ino, self.of(ino).next().map_or(0, |look| look.thread));
+    }
+}
+
+/// Lists a look until it is dropped.
+pub struct Listed {
+    clearers: Arc<Clearers>,
+    open_files: Arc<OpenFiles>,
+    key: (Ino, u64),
+}
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        let looks = &mut *self.clearers.looks.lock();
+        looks.listed.remove(&self.key);
+        looks.tell(&self.open_files, self.key.0);
+    }
+}
 
 /// What is dropped once a thread is through.
 pub type Kept = Box<dyn Send + Sync>;
@@ -31,6 +103,7 @@ pub struct Clearing {
     thread: u32,
     is_ours: bool,
     kept: Option<Kept>,
+    listed: Option<Listed>,
 }
 
 struct Clearer {
@@ -39,35 +112,76 @@ struct Clearer {
     last_runnable: Instant,
     /// Since when each look has found it asleep at something else.
     blind_since: Option<Instant>,
-    _kept: Option<Kept>,
+    kept: Option<Kept>,
+    listed: Option<Listed>,
 }
 
 impl Clearers {
-    pub fn begin(self: &Arc<Self>, node: &Node, ino: Ino, thread: u32, kept: Kept) -> Clearing {
+    pub fn begin(
+        self: &Arc<Self>,
+        node: &Node,
+        ino: Ino,
+        thread: u32,
+        kept: Kept,
+        listed: Option<Listed>,
+    ) -> Clearing {
         let is_ours = outside::is_calling(thread);
-        Clearing { clearers: self.clone(), node: node.clone(), ino, thread, is_ours, kept: Some(kept) }
+        Clearing {
+            clearers: self.clone(),
+            node: node.clone(),
+            ino,
+            thread,
+            is_ours,
+            kept: Some(kept),
+            listed,
+        }
+    }
+
+    /// For a look of our own that is about to be given `size`. Its thread is through with any earlier one.
+    pub fn list(self: &Arc<Self>, open_files: &Arc<OpenFiles>, ino: Ino, thread: u32, size: u64) -> Listed {
+        let looks = &mut *self.looks.lock();
+        looks.listed.extract_if((ino, 0)..=(ino, u64::MAX), |_, look| look.thread == thread).for_each(drop);
+        looks.last_serial += 1;
+        let key = (ino, looks.last_serial);
+        looks.listed.insert(key, Look { thread, size });
+        looks.tell(open_files, ino);
+        Listed { clearers: self.clone(), open_files: open_files.clone(), key }
+    }
+
+    pub fn looks_at(&self, ino: Ino) -> Vec<Look> {
+        self.looks.lock().of(ino).collect()
+    }
+
+    /// The looks that may yet make zeros of data in these `parts`, which begin at `offset`.
+    pub fn threatening(&self, ino: Ino, offset: u64, parts: &[Bytes]) -> Vec<Look> {
+        let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        let has_data_beyond = |size: u64| {
+            let bytes = parts.iter().flat_map(|part| part.iter());
+            size < end && bytes.skip(size.saturating_sub(offset) as usize).any(|byte| *byte != 0)
+        };
+        self.looks_at(ino).into_iter().filter(|look| has_data_beyond(look.size)).collect()
     }
 
     /// It blocks.
     fn watch(&self, node: &Node) {
         let mut watched = Vec::new();
         loop {
-            let mut new = self.0.lock();
+            let mut new = self.new.lock();
             watched.extend(new.replace(Vec::new()).unwrap_or_default());
             if watched.is_empty() {
                 return *new = None;
             }
             drop(new);
-            watched.retain_mut(|clearer| clearer.is_awaited(node));
+            watched.retain_mut(|clearer| clearer.is_watched(node));
             std::thread::sleep(NAP);
         }
     }
 }
 
 impl Clearer {
-    /// A thread is waited for as long as it can run, and for a lease while it sleeps at a page. That is given up for a
+    /// The lock stays for as long as the thread can run, and for a lease while it sleeps at a page. That is given up for a
     /// truncation here that waits for other nodes' looks: those need the lock, and the page may need that truncation.
-    fn is_awaited(&mut self, node: &Node) -> bool {
+    fn is_watched(&mut self, node: &Node) -> bool {
         if callers::is_idle(self.thread) {
             return false;
         }
@@ -77,8 +191,13 @@ impl Clearer {
             return true;
         }
         self.blind_since = self.blind_since.or(Some(now)).filter(|_| !callers::is_at_page(self.thread));
-        !node.awaits_looks(self.ino)
-            && now - self.last_runnable < node.lease().1
+        if now - self.last_runnable > BLIND_WAIT && has_cleared(self.thread) {
+            return false;
+        }
+        if node.awaits_looks(self.ino) || now - self.last_runnable >= node.lease().1 {
+            self.kept = None;
+        }
+        (self.kept.is_some() || self.listed.is_some())
             && self.blind_since.is_none_or(|since| now - since < BLIND_WAIT)
     }
 }
@@ -96,7 +215,7 @@ impl Drop for Clearing {
                 drop(kept)
             }));
         }
-        let mut new = self.clearers.0.lock();
+        let mut new = self.clearers.new.lock();
         if new.is_none() {
             let clearers = self.clearers.clone();
             self.node.env().spawn_blocking(Box::new(move || clearers.watch(&node)));
@@ -106,7 +225,8 @@ impl Drop for Clearing {
             thread,
             last_runnable: now,
             blind_since: None,
-            _kept: kept,
+            kept,
+            listed: self.listed.take(),
         });
     }
 }

@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use shoal_format::Ino;
 
-use crate::{callers, mount_table};
+use crate::{callers, late_reads, mount_table};
 
 /// For a thread to get a processor. Its call shows only while it sleeps.
 pub const PATIENCE: Duration = Duration::from_millis(500);
@@ -28,6 +28,8 @@ pub struct Mapped {
 #[derive(Clone, PartialEq)]
 pub struct DirectRead {
     pub thread: u32,
+    /// How many its thread had ended before. The next may have the same buffer.
+    number: Option<u64>,
     /// The address of its first byte.
     first: u64,
     parts: Vec<Part>,
@@ -66,7 +68,7 @@ impl DirectRead {
         let [first, _] = *buffers.iter().find(|[_, count]| *count > 0)?;
         let views = maps.lines().filter_map(|line| view(line, into));
         let parts = Vec::from_iter(views.flat_map(|view| parts(buffers, view)));
-        (!parts.is_empty()).then_some(Self { thread, first, parts })
+        (!parts.is_empty()).then(|| Self { thread, number: late_reads::reads_ended(thread), first, parts })
     }
 
     /// Pages are pinned in order. So it has none if it is still waiting for these.
@@ -219,6 +221,6 @@ mod tests {
         let parts = Vec::from_iter(parts(&buffers, view(&line("rw-s", 9), into).unwrap()));
         assert_eq!(parts, [(0x2000..0x2200, 0x10000), (0x4e00..0x5000, 0x12e00)]);
         // Its first page is somebody else's, so it may have pinned that.
-        assert!(!DirectRead { thread: 1, first: 0xf000, parts }.begins_within(&(0..0x5000)));
+        assert!(!DirectRead { thread: 1, number: None, first: 0xf000, parts }.begins_within(&(0..0x5000)));
     }
 }

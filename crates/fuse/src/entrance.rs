@@ -95,6 +95,16 @@ impl Entrance {
         way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
     }
 
+    /// Whether a process is seen to keep the file system from ending. That takes no request, and follows no path to a mount,
+    /// which would make it busy for a moment.
+    pub fn is_held_by(&self, process: u32) -> bool {
+        let thread = live_thread_of(process);
+        let own = PathBuf::from(format!("/proc/{thread}"));
+        let mut held = ["cwd", "root"].map(|link| own.join(link)).into_iter().chain(listed(own.join("fd")));
+        held.any(|way| self.identify(CWD, &way).is_some())
+            || self.mounts_of(&thread.to_string()).next().is_some()
+    }
+
     /// Paths to whatever a thread has that may be on the mount. Only the next two functions may follow them.
     pub fn ways_of(&self, thread: u32) -> impl Iterator<Item = PathBuf> + use<> {
         let own = PathBuf::from(format!("/proc/{thread}"));
@@ -165,7 +175,7 @@ pub fn processes() -> impl Iterator<Item = u32> {
 }
 
 /// Once a process's first thread has ended, only the others show what it holds.
-fn live_thread_of(process: u32) -> u32 {
+pub fn live_thread_of(process: u32) -> u32 {
     let has_ended = |thread: u32| {
         std::fs::read_link(format!("/proc/{thread}/cwd"))
             .is_err_and(|why| why.kind() == io::ErrorKind::NotFound)
@@ -180,6 +190,6 @@ fn live_thread_of(process: u32) -> u32 {
         .unwrap_or(process)
 }
 
-fn listed(dir: PathBuf) -> impl Iterator<Item = PathBuf> {
+pub fn listed(dir: PathBuf) -> impl Iterator<Item = PathBuf> {
     std::fs::read_dir(dir).into_iter().flatten().filter_map(io::Result::ok).map(|entry| entry.path())
 }

@@ -6,10 +6,13 @@
 //! Such a *filler* may be faulting in its next page, which it must then get. And it may begin its next call at any time. So it is given
 //! no page ahead of need, and a [`Gate`] holds back the first page of its next call. There it waits, with no pin, while the pages go.
 //!
+//! The bound on holes waits for as long as the read takes, and doesn't count that file meanwhile. So it holds nobody up.
+//!
 //! A drop can outlast its purpose, asleep at a page or starved. So one of such a file covers only the pages that were there as it began.
 //!
 //! Some drops can't be put off, and a read can begin during one. But pinning makes a page dirty, so it is written back before
 //! it goes. That write-back waits for the read, and takes the page's bytes anew (`page_copies`). If it can't, it fails, and so does the file's next sync.
+//! So they do if the bytes can't be had, and a read may have ended just before our look (`late_reads`).
 //! An ordinary write-back can make a pinned page clean, and it would then go unheard. So such pages are watched until their read ends.
 //!
 //! Only the kernel's own bytes are ever written. Reading the source for ourselves can give others than the program gets.
@@ -29,9 +32,10 @@ use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 use tracing::debug;
 
-use crate::callers;
+use crate::callers::{self, Program};
 use crate::direct_reads::{DirectRead, Mapped, PATIENCE, Progress};
 use crate::entrance::Entrance;
+use crate::late_reads::{self, LateReads};
 use crate::reach::Target;
 use crate::warden::Lease;
 use crate::{page_copies, peeker};
@@ -42,20 +46,28 @@ const NAP: Duration = Duration::from_millis(1);
 const CHECK: Duration = Duration::from_millis(10);
 /// A block device leaves it to a worker of the kernel's to make a clean page dirty, after the read has ended. A drop gives that so long.
 const SETTLING: Duration = Duration::from_millis(100);
+/// The longest that a write-back which leaves its pages in place waits for a read into them. Only the first during each read does.
+const LANDING: Duration = Duration::from_millis(20);
+/// The longest that a call waits for such a drop. The flusher may keep that waiting all the same.
+const MAKING_WAY: Duration = Duration::from_millis(400);
 /// A look that is found asleep this often in a row is waiting for an `mmap`, `munmap` or `execve`, which is waiting for us.
 const TIMES_ASLEEP: u32 = 5;
 /// Looking at all of a file's threads may take this long every time. Beyond that it rests for so many times as long.
 const QUICK: Duration = Duration::from_micros(500);
 const REST: u32 = 4;
-/// Each time that a long read has passed so many bytes, its pages are written back if the bound on holes is near.
-const STRIDE: u64 = 2 << 20;
 const MOST_THREADS: usize = 4096;
 const MOST_REMEMBERED: usize = 8;
 /// Fillers are forgotten once so many looks in a row have found none reading. Each look may wait for them to have a millisecond on a processor.
 const MOST_MISSES: u32 = 64;
 
 #[derive(Default)]
-pub struct Fillers(Mutex<BTreeMap<Ino, Arc<File>>>);
+pub struct Fillers {
+    files: Mutex<BTreeMap<Ino, Arc<File>>>,
+    untold: Untold,
+}
+
+/// The programs that may have lost a read into some file, and whose next sync of anything must fail.
+type Untold = Arc<Mutex<BTreeSet<Program>>>;
 
 /// One that may be mapped for writing.
 struct File {
@@ -64,6 +76,7 @@ struct File {
     /// The looks that we have given up on, and that haven't ended. No other begins meanwhile.
     overdue: AtomicU32,
     gates: AtomicU32,
+    late_reads: LateReads,
 }
 
 #[derive(Default, Clone)]
@@ -73,6 +86,9 @@ struct Known {
     /// The threads that last did so, and those that were last seen to fill some. They are looked at every time.
     readers: VecDeque<u32>,
     fillers: VecDeque<u32>,
+    /// The programs of all its fillers, which stay when those are forgotten.
+    programs: BTreeSet<Program>,
+    untold: Untold,
     misses: u32,
     has_had_filler: bool,
     cleaned: Vec<Cleaned>,
@@ -110,8 +126,13 @@ impl Known {
         }
     }
 
-    fn note_loss(&mut self) {
+    /// `losers` are the processes whose reads those were. Unless we know them all, it may have been any filler.
+    fn note_loss(&mut self, losers: &[u32]) {
         (self.told_of_loss, self.is_loss_told_to_syncfs) = (Some(BTreeSet::new()), false);
+        let is_known = |loser: &u32| self.programs.iter().any(|it| it.process == *loser);
+        let are_known = !losers.is_empty() && losers.iter().all(is_known);
+        let programs = self.programs.iter().filter(|it| !are_known || losers.contains(&it.process));
+        self.untold.lock().extend(programs);
     }
 
     fn has_untold_loss(&self) -> bool {
@@ -127,11 +148,6 @@ impl Known {
         now - since < lease && !Lease::is_closed(node)
     }
 
-    fn note_filler(&mut self, thread: u32) {
-        remember(&mut self.fillers, thread);
-        self.has_had_filler = true;
-    }
-
     fn note_look(&mut self, has_found_a_filler: bool) {
         self.misses = if has_found_a_filler || self.fillers.is_empty() { 0 } else { self.misses + 1 };
         if self.misses >= MOST_MISSES {
@@ -144,6 +160,26 @@ impl Known {
 pub struct Gate(Arc<File>, Mapped);
 
 impl Gate {
+    fn new(file: Arc<File>, into: Mapped) -> Self {
+        file.gates.fetch_add(1, Ordering::Relaxed);
+        Self(file, into)
+    }
+
+    /// Returns once no filler can have a pin, however long that takes. Their next calls are held back for a lease at most.
+    pub async fn wait_until_filled(self, node: &Node) {
+        let (file, into, until) = (self.0.clone(), self.1, node.env().now() + node.lease().1);
+        let mut gate = Some(self);
+        loop {
+            match file.look_if_ready(node, into).await {
+                Some(true) => return,
+                Some(false) if node.env().now() < until && !Lease::is_closed(node) => {}
+                // A look that is stuck may be waiting for a page at the gate.
+                _ => gate = None,
+            }
+            node.env().sleep(if gate.is_some() { NAP } else { CHECK }).await;
+        }
+    }
+
     /// Returns once no filler can have a pin, or the pages can wait no longer.
     pub async fn wait_until_unpinned(&self, node: &Node) {
         while self.0.is_worth_waiting(node, self.1).await {
@@ -162,15 +198,17 @@ impl Fillers {
     /// This thread is reading pages that it could store to.
     pub fn note(&self, entrance: &Arc<Entrance>, ino: Ino, thread: u32) {
         let new = || {
-            let (target, (known, overdue, gates)) =
+            let known = Mutex::new(Known { untold: self.untold.clone(), ..Known::default() });
+            let (target, (overdue, gates, late_reads)) =
                 (Target { ino, entrance: entrance.clone(), thread }, Default::default());
-            Arc::new(File { target, known, overdue, gates })
+            Arc::new(File { target, known, overdue, gates, late_reads })
         };
-        let file = self.0.lock().entry(ino).or_insert_with(new).clone();
+        let file = self.files.lock().entry(ino).or_insert_with(new).clone();
         if thread == 0 || file.known.lock().readers.contains(&thread) {
             return;
         }
         let process = callers::process_of(thread);
+        process.inspect(|process| file.late_reads.note_process(*process));
         let known = &mut *file.known.lock();
         remember(&mut known.readers, thread);
         if process.is_some_and(|it| known.processes.insert(it)) && known.processes.len().is_power_of_two() {
@@ -181,27 +219,30 @@ impl Fillers {
     /// It can no longer be mapped for writing. A loss is kept until a sync has told of it, and so is what may turn out to be one.
     pub fn forget(&self, ino: Ino) {
         let is_over = |known: &Known| known.cleaned.is_empty() && !known.has_untold_loss();
-        self.0.lock().extract_if(ino..=ino, |_, file| is_over(&file.known.lock())).for_each(drop);
+        self.files.lock().extract_if(ino..=ino, |_, file| is_over(&file.known.lock())).for_each(drop);
     }
 
     fn file(&self, ino: Ino) -> Option<Arc<File>> {
-        self.0.lock().get(&ino).cloned()
+        self.files.lock().get(&ino).cloned()
     }
 
     /// Comes before a drop of all of a file's pages. `None` if that can go ahead.
     pub async fn gate_if_pinned(&self, node: &Node, into: Mapped) -> Option<Gate> {
         let file = self.file(into.ino)?;
-        file.is_worth_waiting(node, into).await.then(|| {
-            file.gates.fetch_add(1, Ordering::Relaxed);
-            Gate(file, into)
-        })
+        file.is_worth_waiting(node, into).await.then(|| Gate::new(file, into))
+    }
+
+    /// The same, for a drop that can wait for ever.
+    pub async fn gate_if_being_filled(&self, node: &Node, into: Mapped) -> Option<Gate> {
+        let file = self.file(into.ino)?;
+        file.must_wait(node, into).await.then(|| Gate::new(file, into))
     }
 
     pub fn has_had_any(&self, ino: Ino) -> bool {
         self.file(ino).is_some_and(|file| file.known.lock().has_had_filler)
     }
 
-    /// Comes after such a drop.
+    /// Comes after a drop of all of them.
     pub fn note_dropped(&self, ino: Ino) {
         self.file(ino).inspect(|file| file.known.lock().put_off = None);
     }
@@ -211,14 +252,13 @@ impl Fillers {
         if let Some(file) = self.file(into.ino) {
             let known = &mut *file.known.lock();
             // The kernel asks only for pages that it lacks.
-            if known.cleaned.extract_if(.., |it| it.bytes.overlaps(bytes)).count() > 0 {
-                known.note_loss();
+            let lost = known.cleaned.extract_if(.., |it| it.bytes.overlaps(bytes));
+            let losers = Vec::from_iter(lost.map(|it| it.process));
+            if !losers.is_empty() {
+                known.note_loss(&losers);
             }
         }
         let is_one_page = bytes.end - bytes.start <= rustix::param::page_size() as u64;
-        if is_one_page && bytes.start.is_multiple_of(STRIDE) {
-            self.fill_holes_behind(node, into, thread, bytes).await;
-        }
         let Some(file) = self.file(into.ino).filter(|file| !is_one_page || file.has_gate()) else {
             return Ok(());
         };
@@ -231,7 +271,7 @@ impl Fillers {
         else {
             return Ok(());
         };
-        file.known.lock().note_filler(thread);
+        file.note_filler(node, thread);
         if !is_one_page {
             return Err(Error::Retry);
         }
@@ -246,24 +286,6 @@ impl Fillers {
         Ok(())
     }
 
-    /// One long read would reach the bound on holes, and could outlast the drop's wait. So what it has passed is written back.
-    /// That is put off for as long as it can be, since a page that is cleaned during a read is at risk from the next `mmap`.
-    async fn fill_holes_behind(&self, node: &Node, into: Mapped, thread: u32, bytes: &Range<u64>) {
-        let Some(file) = self.file(into.ino).filter(|_| bytes.start > 0) else { return };
-        if node.has_room_for_holes(2 * STRIDE) {
-            return;
-        }
-        let behind = bytes.start - STRIDE..bytes.start;
-        let has_passed =
-            move |read: DirectRead| read.share_of(&behind).map(|it| it.end - it.start).sum::<u64>() >= STRIDE;
-        let finding =
-            file.look(node, move |_| DirectRead::of(thread, into, PATIENCE).is_some_and(has_passed));
-        if finding.await == Some(true) {
-            let writing = node.env().timeout(node.lease().1, self.write_back_in_place(node, into.ino, None));
-            node.before_reading_pages(into.ino, bytes.clone(), writing).await;
-        }
-    }
-
     /// Comes before a write-back, and may give it newer `data`. Fails if its pages are being dropped, and may be pinned.
     /// `is_dropping` says that a drop of ours is under way.
     pub async fn check(
@@ -276,19 +298,30 @@ impl Fillers {
     ) -> Result<()> {
         let Some(file) = self.file(into.ino) else { return Ok(()) };
         let (ours, start, end) = (node.clone(), offset, offset + data.len() as u64);
+        let arrived = node.env().now();
         // A drop writes back one page at a time.
         let may_be_drop = data.len() <= rustix::param::page_size();
-        let find_losers = move |file: &File| {
+        let find_losers = move |file: &Arc<File>| {
             let is_losing = |read: &DirectRead| may_be_drop && read.may_be_losing(&(start..end), is_dropping);
             let (losers, others): (Vec<_>, Vec<_>) =
                 file.pinners(&ours, into).into_iter().partition(is_losing);
+            let is_new = |read: &&DirectRead| {
+                read.share_of(&(start..end)).next().is_some()
+                    && !file.known.lock().cleaned.iter().any(|it| it.read == **read)
+            };
+            let new = Vec::from_iter(others.iter().filter(is_new).cloned());
             file.note_write_back(&ours, &others, &(start..end), is_dropping);
-            losers
+            let has_had_filler = file.known.lock().has_had_filler;
+            let has_read =
+                if may_be_drop { LateReads::may_have_had_a_first } else { LateReads::may_have_had_any };
+            (losers, new, !has_had_filler && has_read(&file.late_reads))
         };
-        let losers = file.look(node, find_losers).await.unwrap_or_default();
+        let (losers, new, may_have_had_a_first) = file.look(node, find_losers).await.unwrap_or_default();
         file.watch(node, into);
-        // A read may have ended since the kernel copied these bytes, and before our look.
-        let may_have_missed = may_be_drop && file.known.lock().has_had_filler;
+        file.let_land(node, into, new).await;
+        // A read may have ended since the kernel copied these bytes, and before our look. Even if its pages stay,
+        // a sync could pass them over before a worker has made them dirty again.
+        let may_have_missed = may_have_had_a_first || file.known.lock().has_had_filler;
         if losers.is_empty() && !may_have_missed {
             return Ok(());
         }
@@ -296,13 +329,19 @@ impl Fillers {
         let target = file.target.clone();
         let copy = move || page_copies::read(&target, start..end);
         let newer = if Lease::is_closed(node) { None } else { node.env().blocking(copy).await };
-        let is_whole = losers.is_empty() || has_landed && newer.is_some();
+        let is_whole = match newer {
+            Some(_) => has_landed,
+            None if !may_be_drop => true,
+            None => losers.is_empty() && !file.may_have_lost_a_late_read(node, arrived, is_dropping).await,
+        };
         newer.into_iter().for_each(|newer| *data = newer.into());
         if is_whole {
             return Ok(());
         }
+        let losers = losers.iter().map(|read| callers::process_of(read.thread).unwrap_or(read.thread));
+        let losers = Vec::from_iter(losers);
         // The kernel forgets a failed write-back along with the file, which it may do as soon as that is closed.
-        file.known.lock().note_loss();
+        file.known.lock().note_loss(&losers);
         debug!(ino = into.ino.0, start, end, is_dropping, "pages go during a direct read into them");
         Err(Error::ReadUnfinished)
     }
@@ -312,25 +351,44 @@ impl Fillers {
         let Some(file) = self.file(ino) else { return Ok(()) };
         // The note is made even if our caller has stopped waiting.
         let write_back = move || {
-            if page_copies::write_back(&file.target, caller) {
+            let mappers =
+                Vec::from_iter(file.known.lock().processes.iter().copied().filter(|_| caller.is_some()));
+            if page_copies::write_back(&file.target, caller, mappers) {
                 return Ok(());
             }
-            file.known.lock().note_loss();
+            file.known.lock().note_loss(&[]);
             Err(Error::ReadUnfinished)
         };
         node.env().blocking(write_back).await
     }
 
     /// For a close. The next `open` drops the file's pages, and it would then be too late to see that they had outlasted their read.
-    pub async fn review(&self, node: &Node, into: Mapped) {
+    /// Once the last handle that `writes` has gone, the kernel can't write back what a worker makes dirty.
+    pub async fn review(&self, node: &Node, into: Mapped, writes: bool) {
         if let Some(file) = self.file(into.ino) {
-            file.review_now(node, into).await;
+            if writes {
+                self.catch_up(node, into).await;
+            } else {
+                file.review_now(node, into).await;
+            }
+            self.make_way(node, into.ino).await;
+        }
+    }
+
+    /// For a call before which the kernel writes pages back. If a drop is waiting for them to settle, the next such call would
+    /// begin that wait anew. So this one returns only once the drop has had its chance.
+    pub async fn make_way(&self, node: &Node, ino: Ino) {
+        let Some(file) = self.file(ino) else { return };
+        let until = node.env().now() + MAKING_WAY;
+        while file.has_gate() && node.env().now() < until.min(file.known.lock().settles_at + SETTLING) {
+            node.env().sleep(NAP).await;
         }
     }
 
     /// Comes before a truncation, after which the kernel drops all pages. Those of a read that has ended are dirty again by then.
-    pub async fn settle(&self, node: &Node, into: Mapped) {
+    pub async fn settle(&self, node: &Node, into: Mapped, thread: u32) {
         let Some(file) = self.file(into.ino) else { return };
+        file.late_reads.note_truncation(thread);
         file.review_now(node, into).await;
         let (due, now) = (file.known.lock().dirty_again_at, node.env().now());
         if let Some(due) = due.filter(|due| *due > now) {
@@ -338,7 +396,7 @@ impl Fillers {
         }
     }
 
-    /// Comes before a sync. The kernel's own write-back may have passed over pages that a worker had yet to make dirty again.
+    /// Comes before a sync or a close. The kernel's own write-back may have passed over pages that a worker had yet to make dirty again.
     /// True if they have been written back.
     pub async fn catch_up(&self, node: &Node, into: Mapped) -> bool {
         let Some(file) = self.file(into.ino) else { return false };
@@ -359,9 +417,22 @@ impl Fillers {
         if is_news { Err(Error::ReadUnfinished) } else { Ok(()) }
     }
 
-    /// Likewise once for a sync of the whole mount. That may be part of a `sync`, which tells nobody, so it spares no handle.
+    /// For any sync, since each vouches for the whole mount. It fails once for a program that may have lost a read.
+    /// No other is told, since any user can bring such a loss about.
+    pub fn check_program(&self, thread: u32) -> Result<()> {
+        let mut untold = self.untold.lock();
+        untold.retain(|program| callers::exists(program.process));
+        if untold.is_empty() {
+            return Ok(());
+        }
+        drop(untold);
+        let is_news = callers::program_of(thread).is_some_and(|program| self.untold.lock().remove(&program));
+        if is_news { Err(Error::ReadUnfinished) } else { Ok(()) }
+    }
+
+    /// Fails once for each loss, for a `syncfs`. That may be part of a `sync`, which tells nobody, so it spares no handle.
     pub async fn check_syncfs(&self, node: &Node, device: (u32, u32)) -> Result<()> {
-        let (files, mut is_news) = (self.0.lock().clone(), false);
+        let (files, mut is_news) = (self.files.lock().clone(), false);
         for (ino, file) in files {
             file.review_now(node, Mapped { device, ino }).await;
             let known = &mut *file.known.lock();
@@ -373,6 +444,44 @@ impl Fillers {
 }
 
 impl File {
+    /// From the first on, their reads are counted for as long as the file is known.
+    fn note_filler(self: &Arc<Self>, node: &Node, thread: u32) {
+        self.late_reads.note_filler(thread);
+        let is_new = !self.known.lock().fillers.contains(&thread);
+        let program = is_new.then(|| callers::program_of(thread)).flatten();
+        let mut known = self.known.lock();
+        remember(&mut known.fillers, thread);
+        if program.is_some_and(|it| known.programs.insert(it)) && known.programs.len().is_power_of_two() {
+            known.programs.retain(|program| callers::exists(program.process));
+        }
+        if std::mem::replace(&mut known.has_had_filler, true) {
+            return;
+        }
+        drop(known);
+        let (file, env) = (Arc::downgrade(self), node.env().clone());
+        node.env().detach(Lane::Prompt, async move {
+            while let Some(file) = file.upgrade() {
+                let clock = env.clone();
+                env.blocking(move || file.late_reads.keep_count(|| clock.now())).await;
+                env.sleep(late_reads::PERIOD).await;
+            }
+        });
+    }
+
+    async fn may_have_lost_a_late_read(
+        self: &Arc<Self>,
+        node: &Node,
+        arrived: Instant,
+        is_dropping: bool,
+    ) -> bool {
+        let env = node.env().clone();
+        let find = move |file: &Arc<Self>| {
+            file.late_reads.may_have_lost_one(&file.target, arrived, is_dropping, || env.now())
+        };
+        let has_had_filler = self.known.lock().has_had_filler;
+        has_had_filler && !Lease::is_closed(node) && self.look(node, find).await != Some(false)
+    }
+
     /// True once these reads have put their bytes into the pages that they have pinned. False if we can't tell, or can wait no longer.
     async fn outwait(self: &Arc<Self>, node: &Node, into: Mapped, reads: &[DirectRead]) -> bool {
         let (is_first, mut times_asleep) = (self.known.lock().put_off.is_none(), 0);
@@ -392,6 +501,21 @@ impl File {
         }
         self.known.lock().put_off.take_if(|_| is_first);
         true
+    }
+
+    /// Gives reads a moment to end, so that a write-back has their bytes. Their pages may be made dirty again only when the
+    /// file has been closed, and the kernel can no longer write them back.
+    async fn let_land(self: &Arc<Self>, node: &Node, into: Mapped, reads: Vec<DirectRead>) {
+        let until = node.env().now() + LANDING;
+        while !reads.is_empty() && node.env().now() < until && !Lease::is_closed(node) {
+            let reads = reads.clone();
+            let goes_on =
+                move |_: &_| reads.iter().any(|read| matches!(read.progress(into), Progress::Reading));
+            if self.look(node, goes_on).await != Some(true) {
+                return;
+            }
+            node.env().sleep(NAP).await;
+        }
     }
 
     async fn review_now(self: &Arc<Self>, node: &Node, into: Mapped) {
@@ -453,7 +577,7 @@ impl File {
             let (now, mut known) = (node.env().now(), self.known.lock());
             // If another review has struck it off, a drop may have gone ahead since.
             if is_lost && known.cleaned.iter().any(|it| it.read == *read) {
-                known.note_loss();
+                known.note_loss(&[*process]);
             }
             if is_lost || !goes_on {
                 known.cleaned.retain(|it| *it != cleaned);
@@ -468,17 +592,23 @@ impl File {
     }
 
     async fn is_worth_waiting(self: &Arc<Self>, node: &Node, into: Mapped) -> bool {
+        self.must_wait(node, into).await && self.known.lock().may_put_off(node)
+    }
+
+    async fn must_wait(self: &Arc<Self>, node: &Node, into: Mapped) -> bool {
+        !Lease::is_closed(node) && self.look_if_ready(node, into).await == Some(false)
+    }
+
+    async fn look_if_ready(self: &Arc<Self>, node: &Node, into: Mapped) -> Option<bool> {
         let ours = node.clone();
-        !Lease::is_closed(node)
-            && self.look(node, move |file| !file.is_ready(&ours, into)).await == Some(true)
-            && self.known.lock().may_put_off(node)
+        self.look(node, move |file| file.is_ready(&ours, into)).await
     }
 
     /// Makes the call `look`, which blocks. `None` if that is stuck.
     async fn look<T: Send + 'static>(
         self: &Arc<Self>,
         node: &Node,
-        look: impl FnOnce(&Self) -> T + Send + 'static,
+        look: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> Option<T> {
         if self.overdue.load(Ordering::Relaxed) > 0 {
             return None;
@@ -509,15 +639,20 @@ impl File {
     }
 
     /// For a drop. False if pages may be pinned, or clean though a read has changed them. It blocks.
-    fn is_ready(&self, node: &Node, into: Mapped) -> bool {
+    fn is_ready(self: &Arc<Self>, node: &Node, into: Mapped) -> bool {
         let is_settled = |now, known: &Known| known.cleaned.is_empty() && now >= known.settles_at;
-        self.pinners(node, into).is_empty() && is_settled(node.env().now(), &self.known.lock())
+        let is_ready =
+            self.pinners(node, into).is_empty() && is_settled(node.env().now(), &self.known.lock());
+        if is_ready {
+            self.late_reads.before_dropping(|| node.env().now());
+        }
+        is_ready
     }
 
     /// The reads that may have pages pinned. It blocks.
-    fn pinners(&self, node: &Node, into: Mapped) -> Vec<DirectRead> {
+    fn pinners(self: &Arc<Self>, node: &Node, into: Mapped) -> Vec<DirectRead> {
         let mut reads = self.direct_reads(into);
-        reads.iter().for_each(|read| self.known.lock().note_filler(read.thread));
+        reads.iter().for_each(|read| self.note_filler(node, read.thread));
         reads.retain(|read| may_have_pins(node, into, read));
         reads
     }

@@ -1,13 +1,17 @@
-//! Strikes a file's former ends off `kept_sizes`, where a caller that we can't see has it open for appending.
+//! Strikes a file's former ends off `kept_sizes`, where a caller that we can't see has it open for writing.
 //!
 //! Such a caller's write at a size that the kernel may have had must be taken for an append, or every shared log would
 //! fail. But it could have `RWF_NOAPPEND`. So that kernel follows the file, and before it answers a notice of a larger
 //! size, a *probe* takes the inode's lock. Any append that begins afterwards has that size in it at least.
 //!
+//! Without `O_APPEND` such a write must be refused, since it could have `RWF_APPEND`. The probe spares it that: a database
+//! overwrites the page that another node has added, and doesn't try again.
+//!
 //! The writer keeps the file's lock meanwhile. So a probe's own requests are answered without it, and nobody waits for
-//! a probe that is behind another request.
+//! a probe that is behind another request. A write may also hold the inode's lock before it sends one, asleep at a page
+//! whose read is waiting for the writer.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -18,26 +22,42 @@ use shoal_env::Env;
 use shoal_format::Ino;
 
 use crate::kept_sizes::KeptSizes;
-use crate::outside;
 use crate::reach::Target;
 use crate::staggered::Staggered;
+use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_millis(1);
 /// For a probe that is behind a call which we don't count, such as an `unlink`. That may be waiting for the writer.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// A probe that is found asleep this often in a row, while a page is awaited, is taken to be behind that page.
+const TIMES_ASLEEP: u32 = 5;
 
-static PROBES: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+static PROBES: Mutex<BTreeMap<u32, Ino>> = Mutex::new(BTreeMap::new());
 
 /// Whether a request from `thread` is a probe's.
 pub fn is_probing(thread: u32) -> bool {
-    PROBES.lock().contains(&thread)
+    PROBES.lock().contains_key(&thread)
+}
+
+/// Whether the file has probes, and all are asleep as at a lock. One that only lacks a processor isn't.
+fn are_asleep(ino: Ino) -> bool {
+    let threads = Vec::from_iter(PROBES.lock().iter().filter(|it| *it.1 == ino).map(|it| *it.0));
+    let is_asleep = |thread| callers::read(thread, "status").is_ok_and(|it| it.contains("\nState:\tD"));
+    !threads.is_empty() && threads.into_iter().all(is_asleep)
 }
 
 /// Whether we may fail to see the calls of a program that has this thread. Any program can hide from a node that may not trace all.
-pub fn may_hide(thread: u32) -> bool {
+fn may_hide(thread: u32) -> bool {
     static SEES_ALL: LazyLock<bool> =
         LazyLock::new(|| capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_PTRACE)));
     thread == 0 || !*SEES_ALL
+}
+
+/// Whether a handle that this thread opens with these flags needs probes. A plain write that is refused does no harm,
+/// so without `O_APPEND` it does only if the thread is hidden already.
+pub fn is_needed(thread: u32, flags: i32) -> bool {
+    let writes = flags & libc::O_ACCMODE != libc::O_RDONLY;
+    may_hide(thread) && (flags & libc::O_APPEND != 0 || writes && !callers::may_trace(thread))
 }
 
 #[derive(Default)]
@@ -77,7 +97,16 @@ impl FormerEnds {
     }
 
     /// The kernel has been given `size`, since `kept` had made so many `offers`.
-    pub async fn strike_off(&self, env: &Env, kept: Arc<KeptSizes>, target: Target, size: u64, offers: u64) {
+    /// `may_yield` says that a read of the file's pages is waiting, and that a late probe can only cause a refusal.
+    pub async fn strike_off(
+        &self,
+        env: &Env,
+        kept: Arc<KeptSizes>,
+        target: Target,
+        size: u64,
+        offers: u64,
+        may_yield: impl Fn() -> bool,
+    ) {
         let ino = target.ino;
         if self.change(ino, |_| ()).is_none() || kept.bounds(ino).is_none_or(|(least, _)| least >= size) {
             return;
@@ -91,7 +120,14 @@ impl FormerEnds {
         };
         let (mut probing, until) = (self.probes.run(env, ino, Box::new(probe)), env.now() + LONGEST_WAIT);
         let is_in_front = || self.change(ino, |file| file.requests == 0) == Some(true);
-        while is_in_front() && env.now() < until && env.timeout(NAP, &mut probing).await.is_err() {}
+        let mut times_asleep = 0;
+        while is_in_front()
+            && times_asleep < TIMES_ASLEEP
+            && env.now() < until
+            && env.timeout(NAP, &mut probing).await.is_err()
+        {
+            times_asleep = if may_yield() && are_asleep(ino) { times_asleep + 1 } else { 0 };
+        }
     }
 
     fn change<T>(&self, ino: Ino, change: impl FnOnce(&mut File) -> T) -> Option<T> {
@@ -108,7 +144,7 @@ impl FormerEnds {
 /// Whether it has had the inode's lock. It is refused once it has, by us, or by the kernel if the file isn't ours.
 fn probe(target: &Target) -> bool {
     let thread = nix::unistd::gettid().as_raw() as u32;
-    PROBES.lock().insert(thread);
+    PROBES.lock().insert(thread, target.ino);
     let outcome = target.by_any_way(None).map(|file| outside::set_no_time(&file));
     PROBES.lock().remove(&thread);
     outcome == Some(Err(Errno::PERM))

@@ -44,6 +44,7 @@ struct Recent {
     is_narrowed: bool,
     was_roots: bool,
     has_new_set_id: bool,
+    passed_other_group: bool,
     /// We have set out to see that lock again.
     is_being_cleared: bool,
 }
@@ -92,6 +93,10 @@ impl KeptModes {
             file.has_one_group &= !is_offer || !has_new_group;
             // A file's set-group-ID bit counts only while the group may run it.
             file.recent.has_new_set_id |= has_new_group || attr.mode & 0o6000 != 0 && gained & 0o6010 != 0;
+            file.recent.passed_other_group |= is_offer
+                && is_dir
+                && file.mode.0 & 0o2000 != 0
+                && (attr.mode & 0o2000 == 0 || attr.gid != file.mode.2);
             file.recent.is_narrowed |= file.recent.is_checked && narrows(file.mode, mode);
             file.recent.was_roots |= file.mode.1 == 0 && (attr.uid, attr.gid) != (0, file.mode.2);
             (file.mode, file.stage, file.changes) = (mode, Stage::Offered, file.changes.wrapping_add(1));
@@ -132,9 +137,10 @@ impl KeptModes {
     pub fn see_lock(&self, ino: Ino) {
         self.files.lock().entry(ino).and_modify(|file| {
             // The kernel checks an owner without asking, so it goes by a former one until it has taken the last in.
-            let Recent { was_roots, has_new_set_id, .. } = std::mem::take(&mut file.recent);
+            let Recent { was_roots, has_new_set_id, passed_other_group, .. } =
+                std::mem::take(&mut file.recent);
             if file.stage == Stage::Offered {
-                file.recent = Recent { was_roots, has_new_set_id, ..Recent::default() }
+                file.recent = Recent { was_roots, has_new_set_id, passed_other_group, ..Recent::default() }
             }
         });
     }
@@ -144,7 +150,8 @@ impl KeptModes {
         let files = &mut self.files.lock();
         let recent = files.get_mut(&ino).map(|file| &mut file.recent);
         recent.is_some_and(|it| {
-            (it.is_narrowed || it.doubts_root()) && !std::mem::replace(&mut it.is_being_cleared, true)
+            (it.is_narrowed || it.doubts_root() || it.passed_other_group)
+                && !std::mem::replace(&mut it.is_being_cleared, true)
         })
     }
 
@@ -156,7 +163,7 @@ impl KeptModes {
                 mode,
                 is_steady,
                 has_one_group,
-                recent: Recent { is_narrowed, was_roots, has_new_set_id, acl, .. },
+                recent: Recent { is_narrowed, was_roots, has_new_set_id, passed_other_group, acl, .. },
                 ..
             } = files.get(&ino)?;
             Some(Told {
@@ -167,6 +174,7 @@ impl KeptModes {
                 is_narrowed,
                 was_roots,
                 has_new_set_id,
+                passed_other_group,
                 acl,
             })
         };

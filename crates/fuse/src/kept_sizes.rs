@@ -121,6 +121,10 @@ impl KeptSizes {
         listed.chain(single.map(|size| (*size, *size))).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
+    pub fn may_be_below(&self, ino: Ino, size: u64) -> bool {
+        self.bounds(ino).is_some_and(|(least, _)| least < size)
+    }
+
     /// The kernel is about to be sent this size, and may or may not take it in.
     pub fn offer(&self, ino: Ino, size: u64) {
         let files = &mut *self.0.lock();

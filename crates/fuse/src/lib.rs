@@ -28,6 +28,7 @@ mod entrance;
 mod fillers;
 mod former_ends;
 mod fusermount;
+mod gates;
 mod held;
 mod hurry;
 mod kept_modes;
@@ -35,6 +36,7 @@ mod kept_sizes;
 mod known;
 mod last_requests;
 mod last_setters;
+mod late_reads;
 mod linger;
 mod listing;
 mod locks;
@@ -177,7 +179,9 @@ impl Mount {
         revoker.mounted.get().and_then(Weak::upgrade).inspect(|it| it.keep_way_to_bell());
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _ = starting.send(warden.start(program, &node, session.as_fd(), identity.device, &revoker));
+            let outcome = warden.start(program, &node, session.as_fd(), identity.device, &revoker);
+            // Programs can use the mount as soon as it answers, whether or not we have said that it is ready.
+            let _ = starting.send(outcome.and_then(|()| warden.wait_for_welcome(&open_files)));
             if let Err(error) = session.run() {
                 error!(%error, "the mount has failed");
             }
@@ -193,7 +197,6 @@ impl Mount {
             }
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
-        ours.wait_for_welcome(&open_files);
         Ok(Mount { identity, placed, at, warden: ours, ended: ended.shared() })
     }
 

@@ -133,38 +133,44 @@ impl Locks {
         node.test_lock(lock).await
     }
 
-    /// `wait` is the request, if it may wait.
+    /// `wait` is the request, if it may wait. The `lock` may take time to work out.
     pub async fn set(
         &self,
         node: &Node,
-        lock: FileLock,
+        lock: impl Future<Output = Result<FileLock>>,
         kind: LockType,
         (user, by): (u32, FileHandle),
         wait: Option<RequestId>,
     ) -> Result<()> {
-        let owner = lock.owner;
+        let settling = pin!(async {
+            let lock = lock.await?;
+            self.settle(lock.owner.ino).await;
+            Ok::<_, Error>(lock)
+        });
         if kind == LockType::Unlock {
-            self.settle(owner.ino).await;
-            return node.unlock(owner, lock.bytes).await;
+            let lock = settling.await?;
+            return node.unlock(lock.owner, lock.bytes).await;
         }
         self.reader.get_or_init(|| nix::unistd::gettid().as_raw());
         // A wait must be known from the start, or its interrupt could be missed.
         let (waiting, mut interrupted) = oneshot::channel();
         wait.map(|RequestId(request)| self.waits.lock().insert(request, waiting));
         let taking = async {
-            let settling = pin!(self.settle(owner.ino));
             if wait.is_none() {
-                settling.await;
-                return node.try_lock(lock, user).await;
+                let lock = settling.await?;
+                let owner = lock.owner;
+                return node.try_lock(lock, user).await.map(|()| owner);
             }
-            if let Either::Right(_) = select(settling, &mut interrupted).await {
-                return Err(Error::Interrupted);
-            }
-            node.lock(lock, user, interrupted.map(drop)).await
+            let lock = match select(settling, &mut interrupted).await {
+                Either::Left((lock, _)) => lock?,
+                Either::Right(_) => return Err(Error::Interrupted),
+            };
+            let owner = lock.owner;
+            node.lock(lock, user, interrupted.map(drop)).await.map(|()| owner)
         };
         let taken = taking.await;
         wait.map(|RequestId(request)| self.waits.lock().remove(&request));
-        taken?;
+        let owner = taken?;
         self.handles.lock().insert(owner, by);
         node.catch_up().await
     }

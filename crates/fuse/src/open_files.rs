@@ -9,8 +9,9 @@
 //! The warden has an eighth of a lease for that, so the list has a bound, and an `open` beyond it is refused, unless its user has few (`shares`).
 //!
 //! The list is a file in memory, since a message for each `open` would wake the warden every time. Its first
-//! two words are the warden's, and the rest are entries of five: an inode's number or zero, its last setter's thread,
-//! request and lock, and zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`).
+//! two words are the warden's, and the rest are entries of six: an inode's number or zero, its last setter's thread,
+//! request and lock, zero unless it is open for appending too, or else one more than a thread that has it so (`appenders`),
+//! and zero or a thread that may be clearing its pages (`clearers`).
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -28,7 +29,7 @@ use crate::setters::Setter;
 pub const ENDLESS: u64 = 1 << 62;
 const WORD: usize = size_of::<u64>();
 const HEAD: usize = 2 * WORD;
-const ENTRY: usize = 5 * WORD;
+const ENTRY: usize = 6 * WORD;
 /// For each second of the lease or part of one (journal entry 97).
 const FILES_PER_SECOND: usize = 4096;
 
@@ -106,7 +107,7 @@ impl OpenFiles {
                 *places += 1;
                 HEAD as u64 + (*places - 1) * ENTRY as u64
             });
-            self.write(place, [ino.0, 0, 0, 0, Appended::word(appended.get(&ino))]);
+            self.write(place, [ino.0, 0, 0, 0, Appended::word(appended.get(&ino)), 0]);
             Listed { readers: 0, place }
         };
         of_files.entry(ino).or_insert_with(list).readers += 1;
@@ -117,7 +118,7 @@ impl OpenFiles {
         let file = of_files.get_mut(&ino).expect("a file is listed while it has readers");
         file.readers -= 1;
         if file.readers == 0 {
-            self.write(file.place, [0; 5]);
+            self.write(file.place, [0; 6]);
             free_places.extend(of_files.remove(&ino).map(|file| file.place));
         }
     }
@@ -150,7 +151,7 @@ impl OpenFiles {
 
     /// The listed files that are open for appending too, each with its thread.
     pub fn appenders(&self) -> Vec<(Ino, u32)> {
-        let appended = |[ino, .., word]: [u64; 5]| Some((Ino(ino), word.checked_sub(1)? as u32));
+        let appended = |[ino, .., word, _]: [u64; 6]| Some((Ino(ino), word.checked_sub(1)? as u32));
         self.entries().into_iter().filter_map(appended).collect()
     }
 
@@ -176,15 +177,26 @@ impl OpenFiles {
             .is_some()
     }
 
+    pub fn list_clearer(&self, ino: Ino, thread: u32) {
+        if let Some(file) = self.handles.lock().of_files.get(&ino) {
+            self.write(file.place + 5 * WORD as u64, [thread.into()]);
+        }
+    }
+
+    /// Some of them may be through.
+    pub fn clearers(&self) -> Vec<u32> {
+        self.entries().into_iter().map(|[.., thread]| thread as u32).filter(|thread| *thread != 0).collect()
+    }
+
     /// The files whose last setter is outside our process namespace, and hasn't been struck off.
     pub fn with_unseen_setters(&self) -> Vec<Ino> {
-        let is_unseen = |[_, thread, request, ..]: &[u64; 5]| *thread == 0 && *request != 0;
+        let is_unseen = |[_, thread, request, ..]: &[u64; 6]| *thread == 0 && *request != 0;
         self.entries().into_iter().filter(is_unseen).map(|[ino, ..]| Ino(ino)).collect()
     }
 
     /// Most of them are long done.
     pub fn setters(&self) -> Vec<Setter> {
-        let setters = self.entries().into_iter().map(|[_, thread, request, locked, _]| Setter {
+        let setters = self.entries().into_iter().map(|[_, thread, request, locked, ..]| Setter {
             thread: thread as u32,
             request,
             locked: Ino(locked),
@@ -221,10 +233,10 @@ impl OpenFiles {
         }
     }
 
-    fn entries(&self) -> Vec<[u64; 5]> {
+    fn entries(&self) -> Vec<[u64; 6]> {
         let mut bytes = vec![0; self.list.metadata().map_or(HEAD, |list| list.len() as usize) - HEAD];
         let _ = self.list.read_exact_at(&mut bytes, HEAD as u64);
-        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<5>().0.iter();
+        let entries = bytes.as_chunks::<WORD>().0.as_chunks::<6>().0.iter();
         entries.map(|entry| entry.map(u64::from_ne_bytes)).filter(|[ino, ..]| *ino != 0).collect()
     }
 }

@@ -86,7 +86,7 @@ impl Asker {
         } else {
             thread.powers()
         };
-        Actor { uid, gid, groups, powers: powers.unwrap_or_default(), told, asks_for_set_gid: false }
+        Actor { uid, gid, groups, powers: powers.unwrap_or_default(), told, asks_for_set_gid: Some(false) }
     }
 
     /// Whether its changes to a file's contents leave the set-ID bits.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use fuser::{FileHandle, FopenFlags};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use shoal_format::Ino;
 
 use crate::reach::Target;
@@ -52,12 +53,16 @@ pub fn lacks_any(target: &Target, bytes: RangeSet<u64>) -> Option<bool> {
 
 /// Has the kernel write the dirty pages back, and keep them. Unlike `fsync`, that doesn't take the inode's lock. It blocks.
 ///
-/// False if a write-back has failed, which the kernel now takes to be reported. If we can't open the file, it does nothing.
+/// False if a write-back has failed, which the kernel now takes to be reported. If we can neither open the file
+/// nor borrow a program's descriptor, it does nothing.
 /// The target's thread may have ended, so the `caller`'s descriptor is preferred, if it has one.
-pub fn write_back(target: &Target, caller: Option<u32>) -> bool {
+pub fn write_back(target: &Target, caller: Option<u32>, mappers: Vec<u32>) -> bool {
     let ((begin, begun), (end, ended)) = (mpsc::sync_channel(0), mpsc::channel());
+    let lenders =
+        Vec::from_iter(caller.into_iter().chain(mappers).map(|thread| Target { thread, ..target.clone() }));
     start(target, caller, move |file| {
-        let Some(file) = file.filter(|_| begin.send(()).is_ok()) else { return };
+        let borrowed = file.is_none().then(|| lenders.iter().find_map(borrow)).flatten();
+        let Some(file) = file.or(borrowed.as_ref()).filter(|_| begin.send(()).is_ok()) else { return };
         let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -101,6 +106,17 @@ fn open(target: &Target) -> Option<File> {
     Some(file)
 }
 
+/// A copy of a descriptor that the target's thread has the file open by. That takes no right to the file, and breaks no lease.
+/// It passes the cache by, so it is of no use for reading pages.
+fn borrow(target: &Target) -> Option<File> {
+    let (number, _) = descriptor(target)?;
+    let process = Pid::from_raw(callers::process_of(target.thread)? as i32)?;
+    let process = pidfd_open(process, PidfdFlags::empty()).ok()?;
+    let copy = pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()?;
+    // The program may have used the number again.
+    (target.entrance.identify(&copy, "".as_ref())?.0 == target.ino).then(|| copy.into())
+}
+
 /// Whether a program is seen to have one (`F_SETLEASE`). Our `open` would break it, with a signal that kills by default.
 fn has_write_lease(target: &Target) -> bool {
     let Some((major, minor)) = target.entrance.device.get() else { return false };
@@ -113,10 +129,16 @@ fn has_write_lease(target: &Target) -> bool {
 
 /// The `fdinfo` of one that the target's thread has the file open by. A write lease is only ever on a file's sole handle, so this shows it.
 fn about_descriptor(target: &Target) -> Option<String> {
+    descriptor(target).map(|(_, about)| about)
+}
+
+/// The same, and its number.
+fn descriptor(target: &Target) -> Option<(i32, String)> {
     std::fs::read_dir(format!("/proc/{}/fd", target.thread)).ok()?.flatten().find_map(|entry| {
         target.entrance.file_at(&entry.path()).filter(|ino| *ino == target.ino)?;
-        let about = callers::read(target.thread, &format!("fdinfo/{}", entry.file_name().to_str()?)).ok()?;
+        let number = entry.file_name().to_str()?.parse().ok()?;
+        let about = callers::read(target.thread, &format!("fdinfo/{number}")).ok()?;
         let flags = about.lines().find_map(|line| line.strip_prefix("flags:"))?;
-        (i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_PATH == 0).then_some(about)
+        (i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_PATH == 0).then_some((number, about))
     })
 }

@@ -28,6 +28,8 @@ struct Table {
     threads: BTreeMap<Ino, BTreeSet<u32>>,
     /// The drops that are under way, by their serials, each with the bytes that it keeps within.
     drops: BTreeMap<u64, (Ino, RangeSet<u64>)>,
+    /// The kernel may still have pages of these that nobody keeps up to date. Each stays until it forgets the file.
+    closed_with_pages: BTreeSet<Ino>,
     next_serial: u64,
     is_watching: bool,
 }
@@ -46,9 +48,22 @@ impl PageReaders {
         self.0.lock().threads.contains_key(&ino)
     }
 
-    /// The file is no longer open for reading.
+    /// The file is no longer open for reading. This comes before the node stops keeping its pages up to date.
     pub fn forget(&self, ino: Ino) {
-        self.0.lock().threads.remove(&ino);
+        let table = &mut *self.0.lock();
+        if table.threads.remove(&ino).is_some() {
+            table.closed_with_pages.insert(ino);
+        }
+    }
+
+    pub fn was_closed_with_pages(&self, ino: Ino) -> bool {
+        self.0.lock().closed_with_pages.contains(&ino)
+    }
+
+    /// The kernel no longer has these files.
+    pub fn note_gone(&self, inos: &[Ino]) {
+        let table = &mut *self.0.lock();
+        inos.iter().for_each(|ino| _ = table.closed_with_pages.remove(ino));
     }
 
     pub fn may_be_dropping(&self, ino: Ino, bytes: &Range<u64>) -> bool {

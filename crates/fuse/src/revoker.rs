@@ -174,9 +174,17 @@ impl Revoker {
                 Some(mounted) if mounted.node.has_writable_pages(Some(ino)) => {
                     let revoker = self.clone();
                     self.env.detach(Lane::Prompt, async move {
-                        match mounted.held.fillers.gate_if_pinned(&mounted.node, mounted.mapped(ino)).await {
+                        let (fillers, node, into) =
+                            (&mounted.held.fillers, &mounted.node, mounted.mapped(ino));
+                        if revocation.is_for_holes() {
+                            return match fillers.gate_if_being_filled(node, into).await {
+                                None => revoker.drop_all_but(ino, except, revocation),
+                                Some(gate) => revocation.spare_holes(gate.wait_until_filled(node)).await,
+                            };
+                        }
+                        match fillers.gate_if_pinned(node, into).await {
                             None => revoker.drop_all_but(ino, except, revocation),
-                            Some(gate) => revocation.put_off(gate.wait_until_unpinned(&mounted.node)).await,
+                            Some(gate) => revocation.put_off(gate.wait_until_unpinned(node)).await,
                         }
                     });
                 }
@@ -281,7 +289,13 @@ impl OuterCache for Revoker {
             let (offers, has_setter) = (kept.offers(ino), revoker.setters.has(ino));
             if revoker.push_size(ino, size).await && !has_setter {
                 let target = Target { ino, entrance, thread: 0 };
-                revoker.former_ends.strike_off(&revoker.env, kept, target, size, offers).await;
+                // Through a handle that appends, a late probe could misplace a write.
+                let may_yield = || {
+                    let mounted = revoker.mounted.get().and_then(Weak::upgrade);
+                    !revoker.open_files.has_appenders(ino)
+                        && mounted.is_some_and(|it| !it.node.pages_being_read(ino).is_empty())
+                };
+                revoker.former_ends.strike_off(&revoker.env, kept, target, size, offers, may_yield).await;
             }
         };
         raising.boxed()

@@ -8,21 +8,26 @@
 //!
 //! A seeker holds the inode's lock throughout. So a file has one at a time, and the next request under that lock shows it done.
 //! One that is still waiting for its answer is never waited for: it needs the writer's lock, and the writer is waiting for us.
+//!
+//! We can't see a seeker outside our process namespace, so we take the inode's lock after it. The next holder may come first,
+//! and be waiting for the writer. But then some request stays unanswered, and only that ends the wait early.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_env::{Env, RealHost};
+use shoal_env::{Env, Instant, RealHost};
 use shoal_format::Ino;
 
 use crate::entrance::Entrance;
 use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_micros(50);
-/// For a seeker outside our process namespace. We wait for the inode's lock instead, whose next holder may be waiting for us.
-const LONGEST_BLIND_WAIT: Duration = Duration::from_millis(250);
+/// For a seeker that we can't see, if we have no way to the inode's lock, or a request is as old.
+const BLIND_WAIT: Duration = Duration::from_millis(250);
+/// Otherwise. Any program can keep that lock without a request, by writing from memory that it is slow to supply.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -49,6 +54,17 @@ struct Table {
 pub struct Seekers {
     table: Mutex<Table>,
     entrance: Arc<Entrance>,
+    /// When each of the mount's requests began to wait, by serials.
+    waiting: Mutex<BTreeMap<u64, Instant>>,
+}
+
+/// Lists a request that has had to wait, until it is dropped.
+pub struct Waiting(Arc<Seekers>, u64);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
 }
 
 /// Lasts from before the attributes for an answer are read until it has been sent.
@@ -78,7 +94,18 @@ impl Drop for Seek {
 
 impl Seekers {
     pub fn new(entrance: Arc<Entrance>) -> Self {
-        Self { table: Mutex::default(), entrance }
+        Self { table: Mutex::default(), entrance, waiting: Mutex::default() }
+    }
+
+    pub fn note_waiting(self: &Arc<Self>) -> Waiting {
+        let (now, waiting) = (RealHost::now(), &mut *self.waiting.lock());
+        let serial = waiting.last_key_value().map_or(0, |(last, _)| last + 1);
+        waiting.insert(serial, now);
+        Waiting(self.clone(), serial)
+    }
+
+    fn has_old_request(&self) -> bool {
+        self.waiting.lock().first_key_value().is_some_and(|(_, since)| RealHost::now() > *since + BLIND_WAIT)
     }
 
     pub fn begin(self: &Arc<Self>, ino: Ino, thread: u32) -> Seek {
@@ -106,9 +133,13 @@ impl Seekers {
             std::thread::sleep(NAP);
         }
         if thread == 0 {
-            let (entrance, until) = (self.entrance.clone(), RealHost::now() + LONGEST_BLIND_WAIT);
-            let _ = std::thread::Builder::new().spawn(move || outside::look_between_writes(&entrance, ino));
-            while stage().is_some() && RealHost::now() < until {
+            let (entrance, began) = (self.entrance.clone(), RealHost::now());
+            let look =
+                std::thread::Builder::new().spawn(move || outside::look_between_writes(&entrance, ino));
+            let is_of_use = || look.as_ref().is_ok_and(|look| !look.is_finished()) && !self.has_old_request();
+            while stage().is_some()
+                && RealHost::now() < began + if is_of_use() { LONGEST_WAIT } else { BLIND_WAIT }
+            {
                 std::thread::sleep(NAP);
             }
         } else if !callers::wait_until_it_has_run(thread, || stage().is_some()) {

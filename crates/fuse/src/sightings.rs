@@ -71,6 +71,8 @@ struct Thread {
     refused: Option<Place>,
     /// The directories for which it has been given stand-ins.
     hidden: Vec<Ino>,
+    /// It has been told this directory's permissions, and has looked nothing up since (`gates`).
+    passing: Option<Ino>,
     last: Instant,
 }
 
@@ -98,6 +100,7 @@ impl Sightings {
     pub fn note_lookup(&self, asker: Asker, dir: Ino, name: &[u8], found: Option<Entry>, now: Instant) {
         let tables = &mut *self.0.lock();
         let thread = tables.thread(asker, now);
+        thread.passing = None;
         // The kernel asks twice for a name that has changed.
         let is_repeated =
             thread.in_a_row > 0 && thread.found.front().is_some_and(|(at, _)| is(at, dir, name));
@@ -115,6 +118,19 @@ impl Sightings {
         let tables = &mut *self.0.lock();
         let thread = tables.thread(asker, now);
         (thread.in_a_row, thread.asked_about) = (0, [Some(ino), thread.asked_about[0]]);
+    }
+
+    pub fn note_passing(&self, asker: Asker, dir: Ino) {
+        self.0.lock().threads.entry(key(asker)).and_modify(|thread| thread.passing = Some(dir));
+    }
+
+    /// The threads that may be about to look a name up in `dir`. Each is given once.
+    pub fn take_passers(&self, dir: Ino) -> Vec<u32> {
+        let threads = &mut self.0.lock().threads;
+        threads
+            .iter_mut()
+            .filter_map(|((id, _), it)| it.passing.take_if(|at| *at == dir).map(|_| *id))
+            .collect()
     }
 
     /// When it last looked up a name or asked for attributes.

@@ -37,11 +37,11 @@ impl SureSize {
         }
     }
 
-    /// The kernel takes in no other answer before it has this one.
-    pub fn truncate(&mut self, size: u64) {
+    /// The kernel takes in no other answer before it has this one. If it `may_hide` that size from `stat` until then, a look must tell.
+    pub fn truncate(&mut self, size: u64, may_hide: bool) {
         self.offer(size);
         self.write = None;
-        self.is_sure = self.stays_at(size);
+        self.is_sure = !may_hide && self.stays_at(size);
     }
 
     fn raise(&mut self, size: u64) {

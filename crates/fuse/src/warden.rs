@@ -7,7 +7,7 @@
 //! - **An open file's size** has none either. Once the lease is over, or the node is dead, the warden makes
 //!   those files endless (`open_files`), once no answer can undo that (`hurry`). A node that comes back has the kernel look at them again.
 //!   Appends are held back until then (`appenders`).
-//! - **The leader waits** until it hears that both are done (`vouching`), however long they take.
+//! - **The leader waits** until it hears that both are done (`vouching`), and no look can run that is clearing pages (`clearers`), however long they take.
 //! - **A killed node** may never finish dying: a thread that is revoking can be waiting, unkillably,
 //!   for a request that now nobody will answer. Programs on the mount would hang instead of getting
 //!   errors. So the warden, having dropped what it must, ends the mount's connection, or fails its `last_requests`. If it is killed too, its `sentinel` starts another for that.
@@ -53,7 +53,7 @@ use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
 use crate::sweep::{Progress, Sweep, Unfilled};
 use crate::vouching::{Introduction, Voucher};
-use crate::{last_setters, outside};
+use crate::{callers, last_setters, outside};
 
 /// Where the warden finds the mount's connection. Its orders come on standard input, and what it
 /// writes to standard output aborts the connection.
@@ -304,15 +304,16 @@ impl Warden {
         }
     }
 
-    /// Until then the leader wouldn't wait for it.
-    pub fn wait_for_welcome(&self, open_files: &OpenFiles) {
-        let until = RealHost::now() + MOST_PATIENCE * 5;
+    /// Until then the leader wouldn't wait for it, so the mount mustn't be used.
+    pub fn wait_for_welcome(&self, open_files: &OpenFiles) -> io::Result<()> {
+        let until = RealHost::now() + Duration::from_secs(60);
         while !open_files.was_welcomed() && !self.has_died() {
             if RealHost::now() > until {
-                return warn!("the mount's warden hasn't reached the leader yet");
+                return Err(io::Error::other("it hasn't reached the leader in a minute"));
             }
             std::thread::sleep(Duration::from_millis(2));
         }
+        Ok(())
     }
 
     fn has_died(&self) -> bool {
@@ -339,14 +340,19 @@ impl Warden {
         !lease.time_open(node).is_zero() && self.lapses().is_some()
     }
 
-    /// Without root that is left to the calls that go by a size (`mounted/ends.rs`).
-    fn restore_sizes(node: &Node, open_files: &OpenFiles) {
+    /// Calls that go by a size don't wait for this (`mounted/ends.rs`). But some, such as `FIONREAD`, send no request.
+    fn restore_sizes(node: &Node, open_files: &Arc<OpenFiles>) {
         let inos = open_files.inodes();
         inos.iter().for_each(|ino| node.note_kept_size(*ino, ENDLESS));
-        let looker = node.clone();
+        let (looker, open_files) = (node.clone(), open_files.clone());
         node.env().detach(Lane::Prompt, async move {
             for ino in inos {
-                looker.show_size(ino).await;
+                // Without root a look takes a lookup, which isn't worth it for a file that has been closed since.
+                if open_files.has_readers(ino) {
+                    looker.restore_size(ino).await;
+                } else {
+                    looker.show_size(ino).await;
+                }
             }
         });
     }
@@ -558,8 +564,10 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                     } else {
                         endless.make(&connection, open_files.inodes());
                     }
-                    if let Some(question) =
-                        question.filter(|_| sweep.is_none() && left.is_empty() && !has_unseen)
+                    // The kernel now disregards the answer to any look that hasn't begun to clear.
+                    let is_clearing = || open_files.clearers().into_iter().any(callers::is_at_work);
+                    if let Some(question) = question
+                        .filter(|_| sweep.is_none() && left.is_empty() && !has_unseen && !is_clearing())
                     {
                         voucher.answer(question);
                     }

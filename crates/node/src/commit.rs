@@ -37,6 +37,8 @@ pub struct Commits {
     inherited: u64,
     /// About what the ranges of names granted since the last freeze will take in the next run's.
     touch_bytes: u64,
+    /// How many of the frozen sets held more than chores.
+    pub owed: u64,
 }
 
 impl Commits {
@@ -53,7 +55,7 @@ impl Commits {
     /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
         let last = self.frozen.max(self.wanted);
-        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0 };
+        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0, ..*self };
     }
 }
 
@@ -128,6 +130,7 @@ impl State {
         let changes = Arc::new(std::mem::take(&mut self.items.open));
         self.items.frozen = Some(changes.clone());
         self.commits.frozen += 1;
+        self.commits.owed += u64::from(changes.are_owed);
         self.commits.touch_bytes = 0;
         self.charge(COMMIT_COST, self.env.now());
         self.signals.progress.raise();

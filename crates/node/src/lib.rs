@@ -169,6 +169,11 @@ impl Node {
         })
     }
 
+    /// How many commits it has begun for its programs. Chores don't count: a node that only reads is given those too.
+    pub fn commits(&self) -> u64 {
+        self.core.with(|state| state.commits.owed)
+    }
+
     /// Fails if it is leaving, has left or has failed.
     pub fn check_running(&self) -> Result<()> {
         self.core.with(|state| state.check_alive().and(if state.leaving { Err(Error::Left) } else { Ok(()) }))

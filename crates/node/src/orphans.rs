@@ -58,6 +58,8 @@ pub struct Orphans {
     hope: Instant,
     /// The last heartbeat at which they may have been waiting for a node that is away.
     held_up: Instant,
+    /// When we were last seen to have no lease, and so could free nothing.
+    lapsed: Instant,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,8 +128,20 @@ impl State {
 
     /// With each heartbeat.
     pub fn note_absences(&mut self) {
+        self.note_lack_of_lease();
         if self.news.is_any_away && self.orphans.is_any_at_work() {
             (self.orphans.held_up, self.orphans.hope) = (self.env.now(), self.env.now() + PATIENCE);
+        }
+    }
+
+    fn note_lack_of_lease(&mut self) {
+        let now = self.env.now();
+        if !self.has_lease(now)
+            && self.check_alive().is_ok()
+            && !self.leaving
+            && self.orphans.is_any_at_work()
+        {
+            (self.orphans.lapsed, self.orphans.hope) = (now, now + PATIENCE);
         }
     }
 
@@ -135,8 +149,11 @@ impl State {
     ///
     /// Other programs may go on deleting for ever, and never free enough. But the time doesn't count in which files are
     /// kept for a node that is away, for one such absence: a fault may cost time, but must not cause an error.
-    pub fn has_patience(&self, since: Instant) -> bool {
-        self.env.now() < self.orphans.held_up.clamp(since, since + self.settings.absence_timeout) + PATIENCE
+    /// Nor does the time until our own lease is back.
+    pub fn has_patience(&mut self, since: Instant) -> bool {
+        self.note_lack_of_lease();
+        let held_up = self.orphans.held_up.clamp(since, since + self.settings.absence_timeout);
+        self.env.now() < held_up.max(self.orphans.lapsed) + PATIENCE
     }
 
     pub fn reopen_soon(&mut self) {
@@ -216,10 +233,10 @@ impl Core {
     /// For a call that lacked space after so many `steps`: a program that has deleted a file expects to have its space.
     /// True once more has been freed and committed, and false if no more is coming while it [has patience](State::has_patience).
     pub async fn wait_for_freeing(&self, steps: u64, since: Instant) -> Result<bool> {
-        let look = |state: &mut State| match &state.orphans {
-            _ if !state.has_patience(since) => Some(false),
-            orphans if orphans.steps != steps => Some(true),
-            orphans if state.env.now() < orphans.hope && orphans.is_any_at_work() => None,
+        let look = |state: &mut State| match (state.has_patience(since), &state.orphans) {
+            (false, _) => Some(false),
+            (_, orphans) if orphans.steps != steps => Some(true),
+            (_, orphans) if state.env.now() < orphans.hope && orphans.is_any_at_work() => None,
             _ => Some(false),
         };
         loop {

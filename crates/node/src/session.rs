@@ -15,6 +15,7 @@ use shoal_format::limits::PROTOCOL_VERSION;
 use shoal_format::spread::LockMap;
 use shoal_format::wire::{Greeting, Invitation, Purpose, ToNode, Welcome};
 use shoal_format::{Incarnation, Term};
+use tokio::sync::Notify;
 use tracing::{debug, info, warn};
 
 use crate::state::{Core, Ending, Life};
@@ -49,7 +50,7 @@ fn no_leader(why: impl ToString) -> Error {
     Error::NoLeader(why.to_string())
 }
 
-/// Says hello to whoever the disk says leads.
+/// Says hello to whoever the disk says leads. `patience` begins again whenever that one says that it is working on it.
 pub async fn greet(
     env: &Env,
     volume: &Volume,
@@ -58,23 +59,39 @@ pub async fn greet(
 ) -> Result<Greeted> {
     let lead = volume.arbiter().lead().await?;
     let address = lead.address.ok_or_else(|| no_leader("no server has taken the lead"))?;
+    let is_working = Notify::new();
     let greeting = async {
         let stream = env.secure(env.connect(&address).await?, Side::Client).await?;
         let (mut reader, outbox, writing) = shoal_env::split(stream);
         let mut writing = writing.boxed();
         let Invitation = reader.read().await?;
         outbox.send(&volume.hello(purpose()));
-        let greeting = tokio::select! {
-            biased;
-            greeting = reader.read() => greeting?,
-            written = &mut writing => return Err(written.expect_err("we hold an outbox")),
-        };
-        Ok(Greeted { greeting, address: address.clone(), reader, outbox, writing })
+        loop {
+            let greeting = tokio::select! {
+                biased;
+                greeting = reader.read() => greeting?,
+                written = &mut writing => return Err(written.expect_err("we hold an outbox")),
+            };
+            match greeting {
+                Greeting::Working => is_working.notify_one(),
+                greeting => {
+                    return Ok(Greeted { greeting, address: address.clone(), reader, outbox, writing });
+                }
+            }
+        }
     };
     // A leader that is paused accepts the connection and says nothing.
+    let silence = async {
+        loop {
+            if let Err(late) = env.timeout(patience, is_working.notified()).await {
+                return late;
+            }
+        }
+    };
     let greeted = tokio::select! {
         biased;
-        greeted = env.timeout(patience, greeting) => greeted.unwrap_or_else(|late| Err(late.into())),
+        greeted = greeting => greeted,
+        late = silence => Err(late.into()),
         replaced = replaced(env, volume, lead.term, patience / 16) => return replaced.and(Err(no_leader("it was replaced"))),
     };
     match greeted.map_err(|error: std::io::Error| no_leader(format!("{address}: {error}")))? {
@@ -108,18 +125,29 @@ async fn is_replaced(env: &Env, volume: &Volume, term: Term, interval: Duration)
 pub async fn stay_connected(core: Arc<Core>) {
     let trying = async {
         let (mut unsettled, mut token) = (None, core.env.random());
+        let mut waiting_since = core.env.now();
         loop {
+            let former_token = token;
             let ended = connect(&core, &mut unsettled, &mut token).await;
             core.with(|state| {
                 state.link.disconnect();
                 state.locks.forget_recalls();
             });
+            // Each answer to a hello changes the token.
+            if token != former_token {
+                waiting_since = core.env.now();
+            }
             match ended {
                 Ok(()) => continue,
                 Err(why @ (Error::NoLeader(_) | Error::Disk(shoal_disk::Error::Unreachable { .. }))) => {
                     debug!("{why}")
                 }
                 Err(error) => return core.with(|state| state.end(Ending::Failed(error))),
+            }
+            // A leader with no members misses nobody, so it has to be told.
+            if core.env.now() - waiting_since > core.settings.lease {
+                let _ = core.volume.arbiter().knock().await;
+                waiting_since = core.env.now();
             }
             core.env.sleep(core.settings.heartbeat / 4).await;
         }

@@ -50,6 +50,8 @@ pub struct Signals {
     pub orphans_wanted: Signal,
     /// A recall is waiting for time to pass.
     pub alarm: Signal,
+    /// Held by the one chore that may ask for space. There can be thousands, and a program's call must not be one among them.
+    pub chores_turn: tokio::sync::Mutex<()>,
 }
 
 /// The incarnation that we are.

@@ -15,11 +15,11 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, fcntl_getfl, openat, seek};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_ring::{BLANK_NAME, Directory, FILES, blank_of};
+use shoal_ring::{BLANK_NAME, Directory, FILES, Refusal, blank_of};
 
 use crate::entry::{Answer, fail};
 use crate::fd::Fd;
-use crate::link::Link;
+use crate::link::{Link, Machine};
 use crate::memory::{self, Path};
 use crate::place::{Place, borrow, identify};
 use crate::process::{DESCRIPTORS, Home, Process, home};
@@ -294,12 +294,16 @@ pub fn close(fd: usize) -> Answer {
             return process.make_real(at).err().map(|_| fail(Errno::BADF));
         }
         // The process may have opened it again through the mount, and have locks that this close must end.
+        // Or the node may have died with the file.
         let link = process.link(link);
-        if !link.writer.is_leased(link.shared, slot) {
-            let _ = process.make_real(at);
-        }
+        let is_mounts = matches!(link.writer.confirm(link.shared, &Machine, slot), Err(Refusal::Mount));
+        let swapped = if is_mounts { process.make_real(at) } else { Ok(()) };
         process.remove(at);
-        None
+        let lost =
+            swapped.err().filter(|why| [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO].contains(why))?;
+        // SAFETY: the program is closing it, and a `close` that fails frees the number too.
+        unsafe { rustix::io::close(placeholder) };
+        Some(fail(lost))
     })
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::io::Errno;
 
-use crate::{descriptors, process};
+use crate::{descriptors, missing, process};
 
 /// The first six, as they were in their registers.
 pub type Args = [usize; 6];
@@ -29,9 +29,20 @@ pub struct Hook {
 impl Hook {
     pub fn next(&self) -> usize {
         if self.next.load(Relaxed) == 0 {
-            self.next.store(find(self.name).unwrap_or((missing as *const ()).addr()), Relaxed);
+            let found = find(self.name)
+                .or_else(|| missing::substitute(self.name))
+                .or_else(|| missing::load(self.name));
+            self.next.store(found.unwrap_or((unsupported as *const ()).addr()), Relaxed);
         }
         self.next.load(Relaxed)
+    }
+
+    /// Finds the function ahead of any call, unless that would load a library which the program may never use.
+    pub fn prepare(&self) {
+        match missing::former_home(self.name) {
+            Some(_) => self.next.store(find(self.name).unwrap_or(0), Relaxed),
+            None => _ = self.next(),
+        }
     }
 }
 
@@ -67,7 +78,7 @@ pub fn find(name: &CStr) -> Option<usize> {
     }
 }
 
-extern "C" fn missing() -> isize {
+extern "C" fn unsupported() -> isize {
     fail(Errno::NOSYS)
 }
 

@@ -190,7 +190,7 @@ extern "C" fn start() {
     // SAFETY: every thread has an `errno`, and the handler is a plain function.
     unsafe {
         let errno = *libc::__errno_location();
-        ALL.iter().for_each(|hook| _ = hook.next());
+        ALL.iter().for_each(|hook| hook.prepare());
         libc::pthread_atfork(Some(before_fork), None, None);
         *libc::__errno_location() = errno;
     }

@@ -20,6 +20,7 @@ mod fd;
 mod hooks;
 mod link;
 mod memory;
+mod missing;
 mod place;
 mod process;
 mod reopen;

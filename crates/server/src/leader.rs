@@ -248,6 +248,7 @@ impl Leader {
             reporter,
             searches,
             spreader,
+            turn_to_declare: Default::default(),
         });
         Ok(Self { parts, writer, superblock, rewrite_checkpoint, beating })
     }
@@ -304,6 +305,7 @@ impl Leader {
             volume: volume.clone(),
             published: published.clone(),
             allocator: allocator.clone(),
+            notes: notes.clone(),
         };
         let mut duties = vec![
             beating,
@@ -336,8 +338,14 @@ impl Leader {
         let workers = parts.hiring.workers.clone();
         let servers = move || workers.count();
         let own_turn = stepped_aside.map(|then| parts.term.0.saturating_sub(then.0));
-        let watching = env
-            .start(locks::LANE, members::watch(members.clone(), own_turn, servers, move || troubles.look()));
+        let each_round = {
+            let allocator = allocator.clone();
+            move || {
+                allocator.note_round();
+                troubles.look();
+            }
+        };
+        let watching = env.start(locks::LANE, members::watch(members.clone(), own_turn, servers, each_round));
         let leases = members.roster.lock().leases;
         let welcoming = async {
             leases.raise_bound(journal).await?;

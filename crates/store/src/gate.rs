@@ -33,7 +33,9 @@ pub struct Gate {
     saves: Rounds,
     lead_taken: Signal,
     pub is_outdated: AtomicBool,
+    pub has_later_id: AtomicBool,
     pub has_new_batch: AtomicBool,
+    has_knocks: AtomicBool,
 }
 
 struct Inner {
@@ -115,7 +117,9 @@ impl Gate {
             saves: Rounds::default(),
             lead_taken: Signal::default(),
             is_outdated: false.into(),
+            has_later_id: false.into(),
             has_new_batch: false.into(),
+            has_knocks: false.into(),
         }
     }
 
@@ -166,6 +170,17 @@ impl Gate {
                     drop(inner);
                     return Ok(self.answer(self.is_outdated.load(SeqCst)));
                 }
+                Control::HasLaterId => {
+                    drop(inner);
+                    return Ok(
+                        self.answer(self.has_later_id.load(SeqCst) && !self.has_new_batch.load(SeqCst))
+                    );
+                }
+                Control::Knock => {
+                    drop(inner);
+                    self.has_knocks.store(true, SeqCst);
+                    return Ok(self.answer(false));
+                }
                 Control::TakeLead { address, .. } if address.len() > MAX_ADDRESS => {
                     return Err(Refusal::Error(error::INVALID));
                 }
@@ -184,6 +199,10 @@ impl Gate {
                     let is_whole = state.take_journal(found);
                     drop(inner);
                     return Ok(self.answer(is_whole));
+                }
+                Control::TakeKnocks => {
+                    drop(inner);
+                    return Ok(self.answer(self.has_knocks.swap(false, SeqCst)));
                 }
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::Resign => state.lead.address = None,

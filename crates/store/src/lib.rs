@@ -114,6 +114,11 @@ impl Store {
         self.gate.is_outdated.store(true, SeqCst);
     }
 
+    /// Has it tell whoever asks that this machine knows the volume only by a later id, until a leader writes.
+    pub fn set_has_later_id(&self) {
+        self.gate.has_later_id.store(true, SeqCst);
+    }
+
     /// Whether a leader has added to a journal on this disk since the store started.
     pub fn has_new_batch(&self) -> bool {
         self.gate.has_new_batch.load(SeqCst)

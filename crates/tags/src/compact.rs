@@ -12,6 +12,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use shoal_disk::{BlockWriter, Packing, Result, Space, Volume};
 use shoal_format::catalog::Body;
+use shoal_format::limits::MAX_TAG_VALUE;
+use shoal_format::page::shared_prefix;
 use shoal_format::postings::{self, Posting};
 use shoal_format::work::Sliced;
 use shoal_format::{Ino, Ledger, Malformed, Settings};
@@ -29,7 +31,10 @@ const BATCH: u64 = 4096;
 /// So many bytes of a tag count as one more entry, so that a slice of long values takes no longer than
 /// any other, and little more space.
 pub const ENTRY_BYTES: usize = 8;
-/// But that cuts no slice below this. Each costs flushes, and must move something for them.
+/// What a tag shares with the one before is stored once, and counts for no more space than this. Otherwise such tags would
+/// be cut into tiny segments, each with two long positions in the leader's state. A page has every sixteenth key whole.
+const MOST_FOR_SHARED: usize = MAX_TAG_VALUE / 16;
+/// But no slice is cut below this. Each costs flushes, and must move something for them.
 const FEWEST_ENTRIES: u64 = 32;
 
 /// Does the next slice. `inputs` are as the catalog left them after the one before. What it writes is not
@@ -40,12 +45,24 @@ pub async fn compact_slice(
     inputs: &[Body],
     settings: &Settings,
 ) -> Result<Sliced> {
+    compact_slice_within(volume, space, inputs, settings, u64::MAX).await
+}
+
+/// The same, but it also ends once what it has read would take as much space as `most_stored` entries.
+pub async fn compact_slice_within(
+    volume: &Volume,
+    space: Arc<dyn Space>,
+    inputs: &[Body],
+    settings: &Settings,
+    most_stored: u64,
+) -> Result<Sliced> {
     let start = inputs.iter().filter_map(|input| Some(input.first()?.part.first.clone())).min();
     let (mut inputs, mut last_read) = (Inputs::open(volume, inputs).await?, Vec::new());
     let mut writer = BlockWriter::new(volume, space, Packing::Tight);
     let mut segment = SegmentWriter::new(&mut writer, settings);
     let (mut read, mut moved, mut resume) = (0, Ledger::default(), None);
-    let mut room = settings.compact_slice_entries;
+    let (mut to_read, mut to_store) = (settings.compact_slice_entries, most_stored);
+    let mut room = to_read.min(to_store);
     let fewest = room.min(FEWEST_ENTRIES);
     while let settled @ 1.. = inputs.gather(room).await? {
         let Inputs { tag, gathered, .. } = &mut inputs;
@@ -54,7 +71,10 @@ pub async fn compact_slice(
             count += 1;
         }
         read += count as u64;
-        room = room.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64).max(fewest.saturating_sub(read));
+        let stored = tag.len() - shared_prefix(tag, &last_read).saturating_sub(MOST_FOR_SHARED);
+        to_read = to_read.saturating_sub((count + tag.len() / ENTRY_BYTES) as u64);
+        to_store = to_store.saturating_sub((count + stored / ENTRY_BYTES) as u64);
+        room = to_read.min(to_store).max(fewest.saturating_sub(read));
         moved += ledger_of(tag, &gathered[..count]);
         if let Some((ino, _)) = gathered[..count].last() {
             postings::encode_key(tag, *ino, &mut last_read);

@@ -21,7 +21,7 @@ mod tournament;
 mod write;
 
 pub use clause::Clause;
-pub use compact::{ENTRY_BYTES, compact_slice};
+pub use compact::{ENTRY_BYTES, compact_slice, compact_slice_within};
 pub use cut::cut_front;
 pub use matches::{Matches, Reach};
 pub use sources::{entries_of, parts_for};

@@ -102,7 +102,7 @@ def detached_setter():
         return aio.read(file, 100, 5) == b""
 
 
-def unseen_seeker():
+def unseen_seeker(is_crowded=False):
     def prepare():
         own = opened(mount)
         # Only the writer has the lock now, so the seek must ask.
@@ -112,9 +112,14 @@ def unseen_seeker():
     behind, shown, appender = opened(M[1]), mmap.mmap(-1, 1), os.open(log, os.O_WRONLY | os.O_APPEND)
     with mount_that_sees_nobody() as (mount, node), starved(node, prepare, b"fuse_file_llseek") as let_run:
         with paused(pid_of("node-1")):
+            if is_crowded:
+                looker = threading.Timer(0.5, os.stat, [f"{mount}/log"])
+                looker.start()
             wait([pool.submit(os.write, appender, b"second")], 2)
             let_run(), eventually(lambda: shown[0])
             wait([last_byte := pool.submit(aio.read, behind, 1, shown[0] - 1)], 1)
+        if is_crowded:
+            looker.join()
     return last_byte.result() == b""
 
 

@@ -8,6 +8,7 @@ use shoal_check::Limits;
 use shoal_disk::{Caching, Packing};
 use shoal_format::item::Span;
 use shoal_format::journal;
+use shoal_format::limits::SPAN_BYTES;
 use shoal_format::page::{Page, PageWriter, encode_child};
 use shoal_format::record::{Record, Touch};
 use shoal_format::shard::Middle;
@@ -59,6 +60,21 @@ fn a_flipped_bit_in_any_page_or_sector_is_named_once() {
         forge.flip(byte);
     }
     assert_names(&forge.check_as_is(&Limits::default()), &[]);
+}
+
+#[test]
+fn a_flipped_bit_counts_only_in_what_was_neither_deleted_nor_cut_off() {
+    let mut forge = sample();
+    let sector = Span::decode(&forge.get(&Key::span(TRIMMED, 3)).unwrap()).unwrap().0[0].unwrap();
+    forge.flip(sector.addr);
+    assert_names(&forge.check(), &[]);
+
+    forge.edit(TRIMMED, |file| file.size = 3 * SPAN_BYTES + 4);
+    assert_names(&forge.check(), &[(Checksum, "of inode 903")]);
+
+    forge.edit(TRIMMED, |file| (file.nlink, file.trimming) = (0, false));
+    forge.commit([(Key::entry(Ino::ROOT, b"trimmed"), None)]);
+    assert_names(&forge.check(), &[]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! A *note* is a small file with the disk's [`Progress`] and the end of the journal. One that isn't whole says nothing.
 //! Its name has the disk's id, which accepting a rollback changes. `servers`, `stores` and `mounts` all keep them.
 
-mod images;
 pub mod mounts;
+mod places;
 pub mod servers;
 pub mod stores;
 
@@ -13,11 +13,13 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::lock::Mutex;
 use shoal_disk::{Disk, Progress, Written};
 use shoal_env::Env;
+use shoal_format::reservation::{is_dated, was_accepted_after};
 use shoal_format::superblock;
 
 /// A local disk that hangs holds a sync up for no longer.
@@ -34,6 +36,8 @@ pub struct Seen {
     dir: PathBuf,
     file: File,
     noted: Arc<Mutex<Note>>,
+    /// For a mount: how many of its node's commits the file `changed` tells of.
+    commits: AtomicU64,
 }
 
 /// For a `server` or a `store` that is told of none.
@@ -93,6 +97,13 @@ fn may_follow(later: &[Note], earlier: &[Note]) -> bool {
     })
 }
 
+/// Whether an id that is new to this machine may be from before one that it has these notes of. Accepting a rollback dates an
+/// id, so one with no date can be later only than what was last seen in format 8.
+fn may_be_from_before(env: &Env, new: u64, known: u64, notes: &[Note]) -> bool {
+    was_accepted_after(known, new, env.wall_time())
+        || !is_dated(new) && notes.iter().any(|(_, written)| written.is_some())
+}
+
 fn rolled_back(first: &dyn Disk, witness: &str) -> String {
     format!(
         "disk 0 of the volume, at {}, is an old copy or was rolled back: {witness} has seen it further on; \
@@ -101,9 +112,9 @@ fn rolled_back(first: &dyn Disk, witness: &str) -> String {
     )
 }
 
-fn replaced(first: &dyn Disk) -> String {
+fn replaced(first: &dyn Disk, witness: &str) -> String {
     format!(
-        "disk 0 of the volume, at {}, is an old copy: a server has since seen another take its place; \
+        "disk 0 of the volume, at {}, is an old copy: {witness} has seen another take its place; \
          put the latest copy back, or if that was meant, say so with `shoal store --accept-rollback`",
         first.name()
     )
@@ -128,7 +139,8 @@ impl Seen {
         // A local disk that is busy must not hold up the start.
         let above = Vec::from_iter(dir.ancestors().take(2).filter_map(|dir| File::open(dir).ok()));
         env.spawn_blocking(Box::new(move || above.iter().for_each(|dir| _ = dir.sync_all())));
-        Arc::new(Self { env: env.clone(), disk: disk.clone(), dir: dir.into(), file, noted: Arc::default() })
+        let (noted, commits) = Default::default();
+        Arc::new(Self { env: env.clone(), disk: disk.clone(), dir: dir.into(), file, noted, commits })
     }
 
     fn latest(&self) -> Note {

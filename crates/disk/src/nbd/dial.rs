@@ -81,6 +81,8 @@ impl Dialler {
         self.hello.seen = *self.store.seen.lock();
         self.hello.written = *self.store.written.lock();
         let env = &self.store.env;
+        // The resolver has limits of its own. If it fails, connecting says so.
+        let _ = env.look_up(&self.store.name).await;
         let stream = env.timeout(CONNECT_TIME, (self.store.connect)()).await??;
         let (stream, verdict) = env.timeout(HANDSHAKE_TIME, self.handshake(stream)).await??;
         Ok(match verdict {

@@ -206,6 +206,10 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::IsOutdated).await?.yes)
     }
 
+    async fn has_later_id(&self) -> Result<bool> {
+        Ok(self.ask(Control::HasLaterId).await?.yes)
+    }
+
     async fn until_unclogged(&self) {
         self.store.clogs.until_none().await;
     }
@@ -248,6 +252,14 @@ impl Disk for NbdDisk {
         // A leader that can't write its journal must not keep the standbys from trying.
         self.until_unclogged().await;
         self.ask(Control::ConfirmLead).await.map(drop)
+    }
+
+    async fn knock(&self) -> Result<()> {
+        self.ask(Control::Knock).await.map(drop)
+    }
+
+    async fn take_knocks(&self) -> Result<bool> {
+        Ok(self.ask(Control::TakeKnocks).await?.yes)
     }
 
     async fn resign(&self) -> Result<()> {

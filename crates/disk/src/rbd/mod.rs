@@ -7,6 +7,7 @@
 mod blocklist;
 mod exit;
 mod image;
+mod names;
 mod rados;
 mod record;
 mod stamp;
@@ -24,7 +25,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::limits::SECTOR;
-use shoal_format::{Incarnation, Term};
+use shoal_format::{Incarnation, Term, VolumeId};
 use tokio::sync::OnceCell;
 
 pub use self::blocklist::a_name_in_each_group;
@@ -332,6 +333,19 @@ impl Disk for RbdDisk {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
     }
 
+    async fn is_outdated(&self) -> Result<bool> {
+        let history = self.history();
+        self.ask(move |record| names::is_replaced(&record.image, history)).await
+    }
+
+    async fn take_name(&self, volume: VolumeId, met: Vec<u64>) -> Result<()> {
+        let (address, history) = (self.name().to_owned(), self.history());
+        self.ask(move |record| {
+            names::take(&record.image, volume, &Address::parse(&address)?.image, history, &met)
+        })
+        .await
+    }
+
     /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
     async fn until_unclogged(&self) {
         let _ = self.ask(Record::ask_at_length).await;
@@ -389,6 +403,14 @@ impl Disk for RbdDisk {
             });
         }
         self.ask(move |record| record.confirm_lead(term)).await
+    }
+
+    async fn knock(&self) -> Result<()> {
+        self.ask(Record::knock).await
+    }
+
+    async fn take_knocks(&self) -> Result<bool> {
+        self.ask(Record::take_knocks).await
     }
 
     async fn resign(&self) -> Result<()> {

@@ -6,6 +6,7 @@
 //! | `lead/history` | Drawn with the first term, and again when a rollback is accepted. |
 //! | `lead/stamp`, `lead/branch` | A count that the image has reached, and on which branch: see `stamp`. |
 //! | `lead/written` | How far the journal reaches. Damage to the image could wipe out every other trace of its last batch. |
+//! | `knock` | That a node can't reach the leader. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
 //! | `client/ADDRESS` | The [`Access`] for which that client has the image open. |
@@ -41,6 +42,7 @@ const HISTORY: &str = "lead/history";
 const STAMP: &str = "lead/stamp";
 const BRANCH: &str = "lead/branch";
 const WRITTEN: &str = "lead/written";
+const KNOCK: &str = "knock";
 const FENCED: &str = "fenced";
 const NODE: &str = "node/";
 const CLIENT: &str = "client/";
@@ -193,6 +195,14 @@ impl Record {
 
     pub fn resign(&self, term: Term) -> io::Result<()> {
         self.change_as_leader(term, vec![self.beat(), pair(ADDRESS, None::<&str>)])
+    }
+
+    pub fn knock(&self) -> io::Result<()> {
+        self.change(Vec::new(), vec![pair(KNOCK, true)]).map(drop)
+    }
+
+    pub fn take_knocks(&self) -> io::Result<bool> {
+        Ok(value(&self.keys(KNOCK)?, KNOCK)? && self.change(Vec::new(), vec![pair(KNOCK, false)])?)
     }
 
     pub fn note_stamp(&self, term: Term, stamp: u64) -> io::Result<()> {

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
+use jiff::ToSpan;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::Pieces;
-use jiff::{SignedDuration, ToSpan};
 
-/// Nanoseconds since 1970.
+/// Counts from 1970. Each second has room for its nanoseconds, and then for those of a leap second.
 pub type Moment = i128;
 
-const DAY: Moment = 86_400_000_000_000;
+const NANOSECONDS: Moment = 1_000_000_000;
+const SECOND: Moment = 2 * NANOSECONDS;
+const DAY: Moment = 86_400 * SECOND;
 const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 
 /// The moment that a value stands for. A day stands for its start.
@@ -32,8 +34,12 @@ fn day_or_moment(text: &[u8]) -> Option<Range<Moment>> {
     let [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..] = text else { return None };
     let pieces = Pieces::parse(text).ok()?;
     let offset = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds());
-    let local = pieces.date().to_datetime(pieces.time().unwrap_or_default()).duration_since(EPOCH);
-    let start = (local - SignedDuration::from_secs(offset.into())).as_nanos();
+    let time = pieces.time().unwrap_or_default();
+    let seconds = pieces.date().to_datetime(time).duration_since(EPOCH).as_nanos().div_euclid(NANOSECONDS);
+    // The parser reads second 60 as 59, so only the text tells them apart.
+    let mut digits = text.iter().skip("2024-03-01T".len()).filter(|byte| byte.is_ascii_digit());
+    let leap = if time.second() == 59 && digits.nth("hhmm".len()) == Some(&b'6') { NANOSECONDS } else { 0 };
+    let start = (seconds - Moment::from(offset)) * SECOND + leap + Moment::from(time.subsec_nanosecond());
     Some(start..start + if pieces.time().is_some() { 1 } else { DAY })
 }
 

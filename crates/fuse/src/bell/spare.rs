@@ -1,7 +1,8 @@
 //! Keeps a way to the bell for after `umount -l`, when no process need have a directory of the mount.
 //!
 //! That is a copy of the mount which isn't in the tree, so `umount` never finds it busy. It does keep the file system from
-//! ending. So we let go of it once the mount has left the tree and nothing is open.
+//! ending. So we let go of it once the mount has left the tree, nothing is open, and no process is seen to have a way to
+//! open something: a working directory, an `O_PATH` descriptor or a mount in its own namespace.
 //!
 //! A user who may make no copy that can be written holds the mount itself instead, while any file is open with `O_RDWR`.
 //! It holds each bind mount too, since only the one that the file is on is sure to stay writable (L126).
@@ -24,11 +25,13 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
 
-use crate::entrance::Entrance;
+use crate::entrance::{Entrance, processes};
 use crate::{mount_table, outside};
 
 /// Between looks at the table of mounts, however often that changes; and at what is open.
 const PAUSE: Duration = Duration::from_millis(20);
+/// Between looks at a process that has a way into a detached mount, which it may keep for months.
+const LONG_PAUSE: Duration = Duration::from_millis(100);
 /// For the copy to be made. The path to the mount may lead through a file system that hangs.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -62,9 +65,7 @@ impl Spare {
             *way.lock() = Some(path);
             drop(done);
             wait_until_detached(&entrance);
-            while has_handles() {
-                std::thread::sleep(PAUSE);
-            }
+            wait_until_unused(&entrance, has_handles);
             *way.lock() = None;
         });
         let _ = awaited.recv_timeout(PATIENCE);
@@ -168,5 +169,24 @@ fn wait_until_detached(entrance: &Entrance) {
     while mount_table::read("self").is_ok_and(|all| all.iter().any(|it| it.device == device.as_bytes())) {
         std::thread::sleep(PAUSE);
         let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
+    }
+}
+
+/// Returns once nothing is open, and no process is seen to have a way to open something.
+fn wait_until_unused(entrance: &Entrance, has_handles: impl Fn() -> bool) {
+    loop {
+        while has_handles() {
+            std::thread::sleep(PAUSE);
+        }
+        match processes().find(|process| entrance.is_held_by(*process)) {
+            Some(holder) => {
+                while entrance.is_held_by(holder) {
+                    std::thread::sleep(LONG_PAUSE);
+                }
+            }
+            // A process can open a file, and give up its way, before the search comes to it.
+            None if has_handles() => {}
+            None => return,
+        }
     }
 }

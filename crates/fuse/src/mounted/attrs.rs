@@ -78,7 +78,7 @@ impl Mounted {
             return self.node.stat(ino).await;
         }
         if set.size.is_some() {
-            Box::pin(self.held.fillers.settle(&self.node, self.mapped(ino))).await;
+            Box::pin(self.held.fillers.settle(&self.node, self.mapped(ino), asker.thread)).await;
         }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {
             self.use_handle(ino, by);
@@ -111,6 +111,10 @@ impl Mounted {
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
         let attr = node.set_attr_as(&self.actor(asker, [ino]), ino, set).await?;
         if is_resized {
+            // With a reader that is left to `keep_size`, which lets reads of pages through meanwhile.
+            if !self.revoker.open_files.has_readers(ino) {
+                node.outwait_larger_sizes(ino, attr.size).await?;
+            }
             node.truncation_known(ino).await?;
         }
         let has_waited =
@@ -173,8 +177,10 @@ impl Mounted {
         self.resizers.lock_was_taken(ino);
         let actor = self.actor(asker, [ino]);
         let outcome = self.node.set_xattr_as(&actor, ino, (name, value), existing, drop_sgid).await;
+        // The answer has no room for the mode that an ACL gives. An overlay copies the kernel's as soon as this call
+        // returns, and judges by its copy from then on.
         if name == ACCESS_ACL && outcome.is_ok() {
-            Box::pin(self.show_mode_of_acl(ino)).await;
+            Box::pin(self.show_mode_under_lock(ino)).await;
         }
         self.show_owner_if_stale(asker, ino, outcome).await
     }

@@ -13,12 +13,13 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, FileType, Result};
+use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
-use crate::clearers::Clearing;
+use crate::clearers::{Clearing, Stage};
 use crate::owners::Asker;
 use crate::reach::Target;
 use crate::{callers, outside};
@@ -73,23 +74,38 @@ impl Mounted {
     /// [`Self::get_mode`], and then the same.
     pub async fn show_attr(&self, asker: Asker, ino: Ino) -> Result<(Attr, Option<Clearing>)> {
         let attr = outside::unless_given_up(asker.thread, self.get_mode(asker, ino)).await?;
-        if !self.may_clear_now(asker.thread, &attr) {
+        if !self.may_clear(asker.thread, &attr) {
             return Ok((attr, None));
         } else if outside::is_calling(asker.thread) {
             return Ok(self.before_showing(asker.thread, attr).await);
         }
-        Box::pin(self.overtake(asker.thread, ino)).await;
+        let kept = match self.node.awaits_looks(ino) {
+            true => None,
+            false => Box::pin(self.overtake(asker.thread, ino)).await,
+        };
+        // During a truncation, an allocation or a copy the kernel takes in no size, and `stat` shows no more than the one
+        // that it has. If the file is open for reading, it was given the new one before that could be read (`untold`).
+        if !self.has_readers(ino) && kept.map_or_else(|| self.may_lack(&attr), |kept| kept < attr.size) {
+            Box::pin(self.node.force_size(ino)).await;
+        }
         // If our look brought a newer mode, the kernel goes by that. The first reading would hide it from the node.
         Ok((Box::pin(self.get_mode(asker, ino)).await?, None))
     }
 
-    /// Makes the kernel disregard the answer that `thread` is waiting for.
-    async fn overtake(&self, thread: u32, ino: Ino) {
+    /// Whether the kernel may take the file to be shorter, as far as is known without a look.
+    fn may_lack(&self, attr: &Attr) -> bool {
+        self.revoker.setters.is_on_its_way(attr.ino) || self.kept_sizes.may_be_below(attr.ino, attr.size)
+    }
+
+    /// Makes the kernel disregard the answer that `thread` is waiting for. Gives the kernel's size, if that was seen.
+    async fn overtake(&self, thread: u32, ino: Ino) -> Option<u64> {
         // Programs could otherwise keep appends out for ever.
         self.node.outwait_clearings(ino).await;
-        if !self.look_first(thread, ino).await {
+        let kept = self.look_first(thread, ino).await;
+        if kept.is_none() {
             self.revoker.drop_attributes(ino);
         }
+        kept
     }
 
     /// [`Self::before_showing`], for an answer that the kernel never disregards. If the file is closed, its `open` waits for that (`setters`).
@@ -110,6 +126,34 @@ impl Mounted {
             Vec::from_iter(self.unguarded.lock().iter().filter(|it| it.0 == ino).map(|it| it.1.clone()));
         while looks.iter().any(|look| look.strong_count() > 0) {
             self.node.env().sleep(NAP).await;
+        }
+    }
+
+    /// Reads pages, but gives no data that a look may yet clear. There is none unless that has lost the file's lock.
+    /// If it sleeps at a page the read fails: it can't go on before the answer, and would clear the page after it.
+    pub(super) async fn read_uncleared(
+        &self,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+        may_store: bool,
+    ) -> Result<Vec<Bytes>> {
+        let (env, mut stages) = (self.node.env(), Vec::new());
+        loop {
+            let parts = self.node.read_parts_as(ino, offset, len, true, may_store).await?;
+            let mut looks = self.clearers.threatening(ino, offset, &parts);
+            looks.retain(|look| !stages.contains(&(*look, Stage::Through)));
+            if looks.is_empty() {
+                return Ok(parts);
+            } else if looks.iter().any(|look| stages.contains(&(*look, Stage::AtPage))) {
+                return Err(Error::Retry);
+            }
+            let looks = self.clearers.looks_at(ino);
+            let finding = async {
+                env.sleep(4 * NAP).await;
+                stages = env.blocking(|| Vec::from_iter(looks.into_iter().map(|it| (it, it.stage())))).await;
+            };
+            self.node.before_reading_pages(ino, offset..offset + len as u64, Box::pin(finding)).await;
         }
     }
 
@@ -141,8 +185,9 @@ impl Mounted {
         self.revoker.open_files.has_readers(ino)
     }
 
-    /// True once the kernel has taken in something that is newer than the request of `thread`.
-    async fn look_first(&self, thread: u32, ino: Ino) -> bool {
+    /// Gives the kernel's size, once it has taken in something that is newer than the request of `thread`.
+    /// A look during a call that resizes the file passes for that too, if the kernel's size is the smaller.
+    async fn look_first(&self, thread: u32, ino: Ino) -> Option<u64> {
         let (env, lapses) = (self.node.env(), self.warden.lapses());
         let target = Target { ino, entrance: self.revoker.entrance.clone(), thread };
         for _ in 0..LOOKS {
@@ -161,15 +206,15 @@ impl Mounted {
                 if let (Some(changes), Some(lapses)) = (changes, lapses) {
                     self.kept_sizes.confirm(ino, kept, changes, lapses);
                 }
-                return true;
+                return Some(kept);
             }
         }
-        false
+        None
     }
 
     async fn guard(&self, thread: u32, attr: Attr) -> (Attr, Option<Clearing>) {
         let ino = attr.ino;
-        let clearing = |kept| Some(self.clearers.begin(&self.node, ino, thread, kept));
+        let clearing = |kept, listed| Some(self.clearers.begin(&self.node, ino, thread, kept, listed));
         {
             // Under the mutex, so that an `open` finds this look if this look doesn't find its handle.
             let mut unguarded = self.unguarded.lock();
@@ -177,14 +222,16 @@ impl Mounted {
                 let place = Arc::new(());
                 unguarded.retain(|(_, look)| look.strong_count() > 0);
                 unguarded.push((ino, Arc::downgrade(&place)));
-                return (attr, clearing(Box::new(place)));
+                return (attr, clearing(Box::new(place), None));
             }
         }
         let Ok((kept, lock)) = self.node.begin_clearing(ino, self.needs_exclusive(&attr)).await else {
             return (attr, None);
         };
+        let listed = outside::is_calling(thread)
+            .then(|| self.clearers.list(&self.revoker.open_files, ino, thread, kept.size));
         // The rights have been vetted already (`modes`).
         let Attr { mode, uid, gid, .. } = attr;
-        (Attr { mode, uid, gid, ..kept }, clearing(Box::new(lock)))
+        (Attr { mode, uid, gid, ..kept }, clearing(Box::new(lock), listed))
     }
 }

@@ -41,6 +41,7 @@ impl Mounted {
             let parts = self.node.read_parts(ino, offset, len, false).await?;
             self.resizers.outwait(self.node.env(), ino, asker.thread).await;
             if self.node.has_writable_pages(None) && !parts.is_empty() {
+                Box::pin(self.held.fillers.make_way(&self.node, ino)).await;
                 let read = pinned::Read { thread: asker.thread, ino, offset, parts: parts.clone() };
                 let device = self.device().unwrap_or_default();
                 self.node.env().blocking(move || read.store_into_mappings(device)).await?;
@@ -143,7 +144,7 @@ impl Mounted {
         self.size_known(ino).await?;
         // `O_SYNC` includes this bit.
         if flags & libc::O_DSYNC != 0 {
-            self.sync(by).await?;
+            self.sync(asker, by).await?;
         }
         self.commit_if_due().await?;
         self.outlast_lapse(asker, ino, lapses).await;
@@ -188,11 +189,13 @@ impl Mounted {
         if Box::pin(self.held.fillers.catch_up(&self.node, self.mapped(ino))).await {
             OptionFuture::from(self.held.last()).await;
         }
+        Box::pin(self.held.fillers.make_way(&self.node, ino)).await;
         self.node.sync_file(ino).await?;
         self.report_losses(by)
             .and(self.held.check(ino))
             .inspect_err(|_| self.node.note_loss_reported(ino))?;
-        Box::pin(self.held.fillers.check_sync(&self.node, self.mapped(ino), by.0)).await?;
+        let of_file = Box::pin(self.held.fillers.check_sync(&self.node, self.mapped(ino), by.0)).await;
+        of_file.and(self.held.fillers.check_program(asker.thread))?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
     }
@@ -219,7 +222,7 @@ impl Mounted {
         let page = if may_be_mapped { rustix::param::page_size() as u64 } else { 1 };
         let copied = self.node.copy_pages(from, to, len, page, !self.keeps_privileges(asker, to.0)).await?;
         self.size_known(to.0).await?;
-        self.sync_if_asked(by).await?;
+        self.sync_if_asked(asker, by).await?;
         // After this error the kernel makes the same copy itself.
         let resizer = Box::pin(self.keep_size_or(Error::Unsupported, asker, to.0, to.1 + copied)).await?;
         if copied > 0 {
@@ -258,7 +261,7 @@ impl Mounted {
         if extends {
             Box::pin(self.raise_before_answering(ino, end)).await?;
         }
-        self.sync_if_asked(by).await?;
+        self.sync_if_asked(asker, by).await?;
         if is_zeroing && extends {
             resizer = Box::pin(self.keep_size_or(Error::Interrupted, asker, ino, end)).await?.or(resizer);
         }

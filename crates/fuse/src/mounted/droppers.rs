@@ -8,6 +8,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Result};
 
 use super::Mounted;
+use crate::gates::{self, Closed, Inside};
 use crate::owners::Asker;
 use crate::{callers, outside};
 
@@ -16,6 +17,57 @@ const PAUSES_FOR_UNSEEN: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(200), Duration::from_secs(3)];
 
 impl Mounted {
+    /// For a request that `read` answers with the permissions of `ino`, which may be a directory on some path.
+    pub async fn through_gate<T, F: Future<Output = Result<T>>>(
+        &self,
+        asker: Asker,
+        ino: Ino,
+        read: impl Fn() -> F,
+    ) -> (Result<T>, Option<Inside<'_>>) {
+        let (env, mut since) = (self.node.env(), None);
+        loop {
+            let answer = read().await;
+            if outside::is_calling(asker.thread)
+                || since.is_some_and(|since| env.now() - since >= gates::LONGEST)
+            {
+                return (answer, None);
+            }
+            let now = env.now();
+            if let Some(inside) = self.gates.pass(env, ino, asker.thread).await {
+                self.sightings.note_passing(asker, ino);
+                return (answer, Some(inside));
+            }
+            since.get_or_insert(now);
+        }
+    }
+
+    /// Comes before `renamer` takes these names from directories.
+    pub(super) async fn close_gates(&self, renamer: u32, names: &[(Ino, &[u8])]) -> Vec<Closed> {
+        let env = self.node.env();
+        let closed = Vec::from_iter(names.iter().map(|(dir, _)| self.gates.close(env, *dir, renamer)));
+        let until = env.now() + gates::LONGEST;
+        let clearing = async {
+            for &(dir, name) in names {
+                self.gates.wait_until_clear(dir, name).await;
+                let mut passers = self.sightings.take_passers(dir);
+                passers.retain(|thread| ![0, renamer].contains(thread));
+                if !passers.is_empty() {
+                    let (clock, entrance) = (env.clone(), self.revoker.entrance.clone());
+                    let sending = move || {
+                        for thread in passers {
+                            callers::wait_until_it_has_run(thread, || clock.now() < until);
+                        }
+                        outside::catch_up(&entrance)
+                    };
+                    env.blocking(sending).await;
+                }
+                self.gates.wait_until_clear(dir, name).await;
+            }
+        };
+        let _ = env.timeout(gates::LONGEST, clearing).await;
+        closed
+    }
+
     /// Comes first in a lookup.
     pub fn previous_request(&self, asker: Asker) -> Instant {
         self.sightings.last_request(asker)

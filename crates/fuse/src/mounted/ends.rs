@@ -49,7 +49,7 @@ impl Mounted {
     ) -> Result<Vec<Bytes>> {
         let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
-            let parts = node.read_parts_as(ino, offset, len, true, may_store).await?;
+            let parts = self.read_uncleared(ino, offset, len, may_store).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
                 self.kept_sizes.offer(ino, offset + found as u64);

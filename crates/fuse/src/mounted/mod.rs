@@ -5,6 +5,7 @@ mod clearings;
 mod data;
 mod droppers;
 mod ends;
+mod lock_ranges;
 mod modes;
 mod moves;
 mod names;
@@ -22,6 +23,7 @@ use shoal_node::{Actor, Node};
 
 use self::clearings::Unguarded;
 use self::opens::OpenDir;
+pub use self::opens::writes;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
 use crate::anchors::Anchors;
 use crate::bell::Bell;
@@ -30,6 +32,7 @@ use crate::clearers::Clearers;
 use crate::control::Seats;
 use crate::copiers::Copiers;
 use crate::droppers::Droppers;
+use crate::gates::Gates;
 use crate::held::Held;
 use crate::kept_modes::KeptModes;
 use crate::kept_sizes::KeptSizes;
@@ -53,7 +56,7 @@ use crate::whole_paths::WholePaths;
 
 pub struct Mounted {
     pub node: Node,
-    revoker: Revoker,
+    pub revoker: Revoker,
     kept_sizes: Arc<KeptSizes>,
     kept_modes: KeptModes,
     warden: Arc<Warden>,
@@ -71,6 +74,7 @@ pub struct Mounted {
     known: Known,
     moves: Moves,
     droppers: Droppers,
+    pub gates: Arc<Gates>,
     sightings: Sightings,
     unlinkers: Unlinkers,
     unseen: Unseen,
@@ -118,6 +122,7 @@ impl Mounted {
             known,
             moves,
             droppers: Droppers::default(),
+            gates: Arc::default(),
             sightings: Sightings::default(),
             unlinkers: Unlinkers::default(),
             unseen: Unseen::default(),

@@ -57,9 +57,8 @@ impl Mounted {
         }
     }
 
-    /// The answer to setting an ACL has no room for the mode that it gives. An overlay copies the kernel's as soon as that call
-    /// returns, and judges by its copy from then on.
-    pub(super) async fn show_mode_of_acl(&self, ino: Ino) {
+    /// The same, for a request whose caller has the file's lock.
+    pub(super) async fn show_mode_under_lock(&self, ino: Ino) {
         if outside::can_look() {
             return self.show_mode(ino).await;
         }

@@ -7,6 +7,7 @@ use shoal_format::Ino;
 use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, Result};
 
 use super::Mounted;
+use crate::gates::Closed;
 use crate::moves::Work;
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
@@ -173,10 +174,13 @@ impl Mounted {
             && has(new.mode, libc::S_IXGRP)
             && !has(new.mode, libc::S_ISGID)
             && actor.told.iter().any(|told| !told.is_steady || has(told.last.0, libc::S_ISGID));
-        // If its groups are unknown, the kernel may be acting with another's rights, and not for that call.
-        if may_be_cleared && actor.groups.is_some() {
-            let mode = self.node.env().blocking(move || callers::mode_to_make(asker.thread)).await;
-            actor.asks_for_set_gid = mode.is_some_and(|mode| has(mode, libc::S_ISGID));
+        if may_be_cleared {
+            // If its groups are unknown, the kernel may be acting with another's rights, and not for that call.
+            let mode = match actor.groups {
+                Some(_) => self.node.env().blocking(move || callers::mode_to_make(asker.thread)).await,
+                None => None,
+            };
+            actor.asks_for_set_gid = mode.map(|mode| has(mode, libc::S_ISGID));
         }
         actor
     }
@@ -196,7 +200,13 @@ impl Mounted {
     ) -> Result<Attr> {
         let _under_way = self.moves.begin_change(self.node.env().now());
         self.sightings.take(asker, dir, name);
-        let attr = self.node.create_as(&self.maker(asker, dir, &new).await, dir, name, new).await?;
+        let maker = self.maker(asker, dir, &new).await;
+        let made = self.node.create_as(&maker, dir, name, new).await;
+        // The kernel's second try is its last. If it has the present mode as its lock is seen, that begins with no doubt.
+        if maker.asks_for_set_gid.is_none() && matches!(made, Err(Error::Stale)) {
+            Box::pin(self.show_mode_under_lock(dir)).await;
+        }
+        let attr = made?;
         self.rings.grant(asker, dir, name, &new).await;
         Ok(attr)
     }
@@ -233,17 +243,24 @@ impl Mounted {
         self.end_change(asker, (dir, name), removed.map(|removed| vec![removed]), Vec::new()).await
     }
 
+    /// The result must be kept until the answer has been sent.
     pub async fn rename(
         &self,
         asker: Asker,
         from @ (dir, old): (Ino, &[u8]),
         to @ (new_dir, new): (Ino, &[u8]),
         how: Rename,
-    ) -> Result<Option<Unanswered>> {
+    ) -> Result<(Option<Unanswered>, Vec<Closed>)> {
         let under_way = self.moves.begin_change(self.node.env().now());
         let _locked = [dir, new_dir].map(|dir| self.locked(dir));
         let (source, target) = (self.seen(asker, from, false), self.seen(asker, to, how != Rename::Exchange));
         source.others().chain(target.others()).for_each(|ino| self.resizers.lock_was_taken(ino));
+        // We couldn't tell when an unseen caller has run.
+        let is_moved = |seen: &Seen| asker.thread != 0 && !seen.directories().is_empty();
+        let left = [(from, is_moved(&source)), (to, how == Rename::Exchange && is_moved(&target))];
+        let left = Vec::from_iter(left.into_iter().filter_map(|(name, is_left)| is_left.then_some(name)));
+        let closed =
+            if left.is_empty() { Vec::new() } else { Box::pin(self.close_gates(asker.thread, &left)).await };
         let told = |dir, seen: &Seen| self.kept_modes.told(seen.checked().into_iter().chain([dir]));
         let at_old = asker.actor(told(dir, &source));
         let at_new = Actor { told: told(new_dir, &target), ..at_old.clone() };
@@ -268,7 +285,7 @@ impl Mounted {
         }
         self.end_change(asker, to, or_again(changed, source.is_in_doubt || target.is_in_doubt), misplaced)
             .await
-            .map(|()| unanswered)
+            .map(|()| (unanswered, closed))
     }
 
     /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.
@@ -313,6 +330,7 @@ impl Mounted {
         self.held.forget(&gone);
         gone.iter().for_each(|ino| self.held.fillers.forget(*ino));
         self.copiers.forget(&gone);
+        self.revoker.page_readers.note_gone(&gone);
         self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);
         self.revoker.seekers.forget(&gone);

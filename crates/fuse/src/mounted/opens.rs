@@ -11,7 +11,7 @@ use crate::control::Conversation;
 use crate::listing::Listing;
 use crate::owners::Asker;
 use crate::rings::is_ticket;
-use crate::{former_ends, outside};
+use crate::{callers, former_ends, outside};
 
 /// In a handle: the file was opened with `O_SYNC` or `O_DSYNC`, which no `fcntl` can change.
 const SYNCS: u64 = 1 << 63;
@@ -20,8 +20,10 @@ const APPENDS: u64 = 1 << 62;
 const READS: u64 = 1 << 61;
 const WRITES: u64 = 1 << 60;
 const RUNS: u64 = 1 << 59;
-/// In a handle: it appends, and we may not see its calls (`former_ends`).
+/// In a handle: it writes, and we may not see its calls (`former_ends`).
 const MAY_HIDE: u64 = 1 << 58;
+/// In a handle: it only appends, and its opener has a limit on file sizes. The kernel enforces that by the size that it has.
+const LIMITED: u64 = 1 << 57;
 /// Among the flags of an `open` that the kernel makes in order to run a program.
 const FOR_RUNNING: i32 = 0x20;
 /// In a handle: its `open` left the file's pages alone. They are up to date, and a direct read may have them pinned.
@@ -31,8 +33,13 @@ fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
 }
 
-pub(super) fn writes(handle: FileHandle) -> bool {
+pub fn writes(handle: FileHandle) -> bool {
     has(handle, WRITES)
+}
+
+/// Whether the kernel needn't be told of the file's size for this handle's sake.
+pub(super) fn needs_no_size(handle: FileHandle) -> bool {
+    has(handle, APPENDS) && !has(handle, READS | MAY_HIDE | LIMITED)
 }
 
 fn serial_of(handle: FileHandle) -> u64 {
@@ -63,7 +70,11 @@ impl Mounted {
             // `O_SYNC` includes this bit.
             (SYNCS, flags & libc::O_DSYNC != 0),
             (APPENDS, flags & libc::O_APPEND != 0),
-            (MAY_HIDE, flags & libc::O_APPEND != 0 && former_ends::may_hide(thread)),
+            (MAY_HIDE, former_ends::is_needed(thread, flags)),
+            (
+                LIMITED,
+                flags & libc::O_APPEND != 0 && mode == libc::O_WRONLY && callers::has_size_limit(thread),
+            ),
             (READS, mode != libc::O_WRONLY),
             (WRITES, mode != libc::O_RDONLY),
             (RUNS, flags & FOR_RUNNING != 0),
@@ -77,7 +88,7 @@ impl Mounted {
         use_of(handle).inspect(|how| self.node.add_use(ino, *how));
         if has(handle, MAY_HIDE) {
             self.revoker.former_ends.add_handle(ino);
-        } else if appends && !reads {
+        } else if needs_no_size(handle) {
             self.node.add_appender(ino);
         }
         if reads && writes {
@@ -102,7 +113,10 @@ impl Mounted {
 
     pub async fn create_unnamed(&self, asker: Asker, dir: Ino, new: New<'_>, flags: i32) -> Result<Attr> {
         self.check_room(asker.account(), None, flags)?;
-        self.node.create_unnamed_as(&self.maker(asker, dir, &new).await, dir, new).await
+        let mut maker = self.maker(asker, dir, &new).await;
+        // This call takes no lock, so on any file system a change can come between the clearing of that bit and the making.
+        maker.asks_for_set_gid.get_or_insert(false);
+        self.node.create_unnamed_as(&maker, dir, new).await
     }
 
     pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
@@ -117,7 +131,7 @@ impl Mounted {
         self.before_opening(ino, flags).await;
         // A read of pages may be waiting for the bell, and that for this `open`, which would wait for those pages.
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
-        let keeps = if is_ours || self.node.has_writable_pages(Some(ino)) { KEEPS_PAGES } else { 0 };
+        let keeps = if is_ours || self.may_keep_pages(ino) { KEEPS_PAGES } else { 0 };
         let (FileHandle(handle), needs_recount) = self.new_handle(account, asker.thread, ino, flags);
         let handle = FileHandle(handle | keeps);
         if has(handle, READS) && has(handle, WRITES) {
@@ -135,6 +149,13 @@ impl Mounted {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
         Ok(handle)
+    }
+
+    /// For an `open`, after the node has counted it. The kernel's drop comes some time after our answer, and would take the pages
+    /// of a first fault that came in between. So where there may be such a fault, it is left out unless old pages need it.
+    fn may_keep_pages(&self, ino: Ino) -> bool {
+        self.node.has_writable_pages(Some(ino))
+            || self.node.is_writable(ino) && !self.revoker.page_readers.was_closed_with_pages(ino)
     }
 
     /// The result must be kept until the handle has been made.
@@ -155,7 +176,7 @@ impl Mounted {
         use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
         if has(handle, MAY_HIDE) {
             self.revoker.former_ends.remove_handle(ino);
-        } else if appends && !reads {
+        } else if needs_no_size(handle) {
             self.node.remove_appender(ino);
         }
         if reads && writes {
@@ -169,10 +190,10 @@ impl Mounted {
         self.use_handle(ino, handle);
         if reads {
             self.revoker.open_files.remove_reader(ino);
-            if !self.revoker.open_files.has_readers(ino) {
-                self.revoker.page_readers.forget(ino);
-                self.held.fillers.forget(ino);
-            }
+        }
+        if !self.revoker.open_files.has_readers(ino) {
+            self.revoker.page_readers.forget(ino);
+            self.held.fillers.forget(ino);
         }
         self.shares.remove(handle.0 & !KEEPS_PAGES);
         self.held.losses.close(serial_of(handle));
@@ -186,13 +207,13 @@ impl Mounted {
     }
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
-    pub(super) async fn sync_if_asked(&self, by: FileHandle) -> Result<()> {
-        if has(by, SYNCS) { self.sync(by).await } else { Ok(()) }
+    pub(super) async fn sync_if_asked(&self, asker: Asker, by: FileHandle) -> Result<()> {
+        if has(by, SYNCS) { self.sync(asker, by).await } else { Ok(()) }
     }
 
-    pub async fn sync(&self, by: FileHandle) -> Result<()> {
+    pub async fn sync(&self, asker: Asker, by: FileHandle) -> Result<()> {
         self.node.sync().await?;
-        self.report_losses(by)
+        self.report_losses(by).and(self.held.fillers.check_program(asker.thread))
     }
 
     pub(super) fn report_losses(&self, to: FileHandle) -> Result<()> {

@@ -53,12 +53,19 @@ impl Mounted {
 
     pub async fn changed_attr(&self, reply: ReplyAttr, turn: Turn, attr: Attr, is_resized: bool) {
         let kept = if is_resized { Box::pin(self.keep_size(turn.thread(), attr.ino)).await } else { None };
-        let (kept_attr, _resizer) = kept.unzip();
+        if is_resized && kept.is_none() {
+            // The last reader may have left since `set_and_tell`.
+            let _ = self.node.outwait_larger_sizes(attr.ino, attr.size).await;
+        }
+        let (kept_attr, resizer) = kept.unzip();
         let attr = kept_attr.unwrap_or(attr);
         let send = |reply, attr: &Attr, shown| {
+            // A `stat` waits for a resizer.
+            let may_hide =
+                is_resized && resizer.is_none() && self.kept_sizes.may_be_below(attr.ino, attr.size);
             self.kept_sizes.set(attr.ino, attr.size);
             if is_resized {
-                self.kept_sizes.with_sure(attr.ino, |sure| sure.truncate(attr.size));
+                self.kept_sizes.with_sure(attr.ino, |sure| sure.truncate(attr.size, may_hide));
             }
             self.kept_modes.set(attr);
             // Its caller has the lock until it has taken this in.

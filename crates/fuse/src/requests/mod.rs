@@ -46,6 +46,8 @@ impl Requests {
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
+            let waiting = self.mounted.revoker.seekers.note_waiting();
+            let request = request.map(move |()| drop(waiting)).boxed();
             parked::park(request, move |request| env.spawn(lane, request));
         } else {
             self.mounted.linger.wait(&self.mounted.node);

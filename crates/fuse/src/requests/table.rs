@@ -17,12 +17,13 @@ use fuser::{
 };
 use futures::executor::block_on;
 use shoal_env::Lane;
-use shoal_node::{Attr, New};
+use shoal_format::inode::ACCESS_ACL;
+use shoal_node::{Attr, Error, New};
 
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
-use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
+use crate::mounted::{send_open, send_parts, send_usage, send_xattr, writes};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
@@ -105,6 +106,7 @@ impl Filesystem for Requests {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let (fs, since) = (self.mounted.clone(), self.mounted.previous_request(asker));
         self.run(async move {
+            let _inside = fs.gates.begin_lookup(dir, &name);
             let answer = match unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await {
                 Ok(attr) => {
                     let (attr, _clearing) = fs.before_entry(asker.thread, attr).await;
@@ -142,9 +144,12 @@ impl Filesystem for Requests {
         }
         answer!(self, reply, asker, |fs| match by {
             Some(_) => Box::pin(fs.get_size(asker, ino(file))).await
-                .map(|(attr, seek, clearing)| ((attr, clearing), Some(seek))),
-            None => Ok((fs.show_attr(asker, ino(file)).await?, None)),
-        }, |((attr, _clearing), _seek)| fs.attr(reply, &attr));
+                .map(|(attr, seek, clearing)| ((attr, clearing), Some(seek), None)),
+            None => {
+                let (shown, inside) = fs.through_gate(asker, ino(file), || fs.show_attr(asker, ino(file))).await;
+                Ok((shown?, None, inside))
+            }
+        }, |((attr, _clearing), _seek, _inside)| fs.attr(reply, &attr));
     }
 
     /// It would add only a time of birth, which we don't keep. This answer makes the kernel stop asking.
@@ -286,13 +291,13 @@ impl Filesystem for Requests {
         let process = locks::fcntl_owner(file, process);
         // The write-backs before it may not have waited for their commit.
         change!(self, reply, |fs| {
-            Box::pin(fs.held.fillers.review(&fs.node, fs.mapped(ino(file)))).await;
+            Box::pin(fs.held.fillers.review(&fs.node, fs.mapped(ino(file)), writes(by))).await;
             fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file)))
         }, |()| reply.ok());
     }
 
     fn getlk(
-        &self, _: &Request, file: INodeNo, _: FileHandle, owner: LockOwner, start: u64, end: u64,
+        &self, request: &Request, file: INodeNo, by: FileHandle, owner: LockOwner, start: u64, end: u64,
         kind: LockType, reply: ReplyLock,
     ) {
         // Linux lets a description ask for its own locks this way, but doesn't say that it is one.
@@ -300,7 +305,8 @@ impl Filesystem for Requests {
             return reply.error(Errno::EINVAL);
         }
         let lock = locks::lock(locks::fcntl_owner(file, owner), 0, start..=end, kind);
-        answer!(self, reply, |fs| fs.locks.test(&fs.node, lock).await,
+        let thread = request.pid();
+        answer!(self, reply, |fs| fs.locks.test(&fs.node, fs.lock_as_meant(thread, by, lock).await?).await,
             |found| locks::send_conflict(reply, found, start..=end));
     }
 
@@ -310,8 +316,10 @@ impl Filesystem for Requests {
     ) {
         let lock = locks::lock(locks::fcntl_owner(file, owner), pid, start..=end, kind);
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
-        let requests = self.clone().ahead_if(kind != LockType::Unlock);
-        answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+        let (requests, thread) = (self.clone().ahead_if(kind != LockType::Unlock), request.pid());
+        answer!(requests, reply,
+            |fs| fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock), kind, by, wait).await,
+            |()| reply.ok());
     }
 
     fn flock(
@@ -321,7 +329,8 @@ impl Filesystem for Requests {
         let lock = locks::lock(locks::flock_owner(file, by), pid, 0..=i64::MAX as u64, kind);
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
-        answer!(requests, reply, |fs| fs.locks.set(&fs.node, lock, kind, by, wait).await, |()| reply.ok());
+        answer!(requests, reply, |fs| fs.locks.set(&fs.node, async { Ok(lock) }, kind, by, wait).await,
+            |()| reply.ok());
     }
 
     /// Only a wait for a lock can be cut short.
@@ -402,8 +411,9 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.sync_file(asker, ino(file), by).await, |()| reply.ok());
     }
 
-    fn fsyncdir(&self, _: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
-        answer!(self, reply, |fs| fs.sync(by).await, |()| reply.ok());
+    fn fsyncdir(&self, request: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
+        let asker = Asker::of(request);
+        answer!(self, reply, |fs| fs.sync(asker, by).await, |()| reply.ok());
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -465,8 +475,17 @@ impl Filesystem for Requests {
             return reply.error(Errno::EACCES);
         }
         let (asker, name) = (Asker::of(request), own(name));
-        answer!(self, reply, asker, |fs| unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)).await,
-            |value| send_xattr(reply, &value, room));
+        answer!(self, reply, asker, |fs| {
+            let read = || unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name));
+            // That there is no ACL is an answer too.
+            match if name[..] == *ACCESS_ACL { fs.through_gate(asker, ino(file), read).await } else { (read().await, None) } {
+                (Err(Error::NoAttribute), inside) => Ok((None, inside)),
+                (value, inside) => Ok((Some(value?), inside)),
+            }
+        }, |(value, _inside)| match value {
+            Some(value) => send_xattr(reply, &value, room),
+            None => reply.error(Errno::ENODATA),
+        });
     }
 
     fn listxattr(&self, request: &Request, file: INodeNo, room: u32, reply: ReplyXattr) {

@@ -32,8 +32,9 @@ pub struct Actor {
     pub powers: Powers,
     /// What its kernel has been told of the files that it checked for this change.
     pub told: Vec<Told>,
-    /// Its system call is seen to ask for a set-group-ID program, though the request has no such bit.
-    pub asks_for_set_gid: bool,
+    /// Whether its system call asks for a set-group-ID program, though the request has no such bit.
+    /// `None` if it may, for all that we can see.
+    pub asks_for_set_gid: Option<bool>,
 }
 
 /// The capabilities that bear on files.
@@ -66,6 +67,8 @@ pub struct Told {
     pub was_roots: bool,
     /// In that time it has been told another group, or a set-ID bit that the file didn't have.
     pub has_new_set_id: bool,
+    /// In that time it may have taken the directory to pass on a group, and has then been told that it passes on none, or another.
+    pub passed_other_group: bool,
     /// The [digest](Told::digest) of the last ACL that it has been told in that time.
     pub acl: Option<u64>,
 }
@@ -100,7 +103,7 @@ impl Actor {
         groups: Some(Vec::new()),
         powers: Powers::ALL,
         told: Vec::new(),
-        asks_for_set_gid: false,
+        asks_for_set_gid: Some(false),
     };
 
     /// The kernel has allowed it already. So if its powers are presumed, a refusal is only a doubt.
@@ -194,9 +197,25 @@ impl Actor {
     }
 
     /// Whether a new program in `dir` is due a set-group-ID bit that the kernel has cleared, for a group that `dir` no longer passes on.
-    pub(super) fn regains_set_gid(&self, dir: &File) -> bool {
-        let is_member = |groups: &Vec<u32>| self.gid == dir.gid || groups.contains(&dir.gid);
-        self.asks_for_set_gid && (dir.mode & SET_GID == 0 || self.groups.as_ref().is_some_and(is_member))
+    /// If we can't tell, the kernel must make the call again.
+    pub(super) fn regains_set_gid(&self, dir: &File) -> Step<bool> {
+        let passed = |(mode, _, gid): Permissions| (mode & SET_GID != 0).then_some(gid);
+        let present = passed((dir.mode, dir.uid, dir.gid));
+        // `None` if that depends on groups that we can't see.
+        let is_due = match present {
+            Some(group) if group != self.gid => self.groups.as_ref().map(|groups| groups.contains(&group)),
+            _ => Some(true),
+        };
+        let went_by_another = |told: &Told| {
+            told.ino == dir.ino
+                && (told.passed_other_group || passed(told.last).is_some_and(|it| Some(it) != present))
+        };
+        match self.asks_for_set_gid {
+            None if is_due != Some(false) && self.told.iter().any(went_by_another) => {
+                Err(Error::Stale.into())
+            }
+            asks => Ok(asks == Some(true) && is_due == Some(true)),
+        }
     }
 
     /// By the file's mode and ACL. `None` if that depends on what we can't see.

@@ -233,6 +233,9 @@ impl Node {
             (file.atime, file.mtime) =
                 (set.atime.map_or(file.atime, time), set.mtime.map_or(file.mtime, time));
             file.ctime = now;
+            if set.size.is_some() {
+                file.check_growth(txn)?;
+            }
             txn.reshapes |= file.is_dir() && (set.mode.is_some() || set.uid.is_some() || set.gid.is_some());
             Ok(file.attr(txn))
         })

@@ -225,7 +225,7 @@ impl Node {
             Ok((attr, KeptLock { _uses: vec![txn.state.use_pages(ino, PageUse::Turn)] }))
         });
         let (attr, lock) = self.while_truncating(ino, taking).await?;
-        self.core.wait(|state| (!state.tails.is_larger_coming(ino, attr.size)).then_some(())).await?;
+        self.outwait_larger_sizes(ino, attr.size).await?;
         Ok((attr, lock))
     }
 
@@ -369,6 +369,7 @@ impl Node {
                 if extend && next.is_none() && end > file.size {
                     file.resize(txn, end)?;
                 }
+                file.check_growth(txn)?;
                 txn.overtakes = Some((ino, from..next.unwrap_or(end)));
                 Ok(next)
             });

@@ -94,6 +94,14 @@ impl File {
         self.inode.with_encoded(|bytes| txn.put(Key::inode(self.ino), bytes))
     }
 
+    /// For a change that may use the reserve, before it is stored. If it frees nothing, a longer size or time would take
+    /// from the reserve for good. So there must then be room to add.
+    pub fn check_growth(&self, txn: &mut Txn) -> Step<()> {
+        let stored = txn.get(&Key::inode(self.ino))?.map_or(0, |inode| inode.len());
+        let is_free = self.trimming || txn.frees_sectors() || self.inode.with_encoded(<[u8]>::len) <= stored;
+        if is_free { Ok(()) } else { txn.state.check_room_to_add() }
+    }
+
     /// Notes that a directory, loaded for stamping, has gained or lost a name. Once per transaction.
     /// No name may change without this: `listing` relies on it.
     pub fn stamp(&mut self, txn: &mut Txn, subdirs: i32) -> Step<()> {

@@ -294,7 +294,7 @@ impl Node {
 fn make_as(txn: &mut Txn, actor: &Actor, parent: &File, name: &[u8], mut new: New) -> Step<File> {
     if runs_as_group(new.mode) && parent.mode & SET_GID != 0 && !actor.keeps_set_gid_in(txn, parent)? {
         new.mode &= !SET_GID;
-    } else if actor.regains_set_gid(parent) {
+    } else if actor.regains_set_gid(parent)? {
         new.mode |= SET_GID;
     }
     File::make(txn, parent, name, &new)

@@ -106,15 +106,28 @@ impl State {
 
     /// A look can wait for a page, whose read waits for the size that a truncation of our own will bring. That one waits
     /// for other nodes' looks, which may be waiting likewise. So we leave the look to finish by itself.
+    ///
+    /// It can also wait for a page whose read lacks space. The size is in by then, so a second look ends at once.
     fn take_shorter(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
-        let look = self.promises.cache().map(|cache| cache.refresh_size(ino));
-        let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_by(ino, look).shared());
+        let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_at_size(ino).shared());
         let is_behind_own = move |State { promises, .. }: &mut State| {
             promises.pages.has(ino, &PageUse::Truncating) && !promises.pages.being_read(ino).is_empty()
         };
+        let look_past = move |state: &mut State| {
+            let cache =
+                state.promises.cache().filter(|_| !state.promises.pages.being_read(ino).is_empty())?;
+            let looking = state.look_by(ino, Some(cache.refresh_size(ino))).shared();
+            state.env.detach(Lane::Prompt, looking.clone().map(drop));
+            Some(looking)
+        };
         async move {
+            let mut second = None;
             while env.timeout(LONG_LOOK, looking.clone()).await.is_err() {
-                if core.upgrade().is_none_or(|core| core.with(is_behind_own)) {
+                let core = core.upgrade();
+                second = second.or_else(|| core.as_ref()?.with(look_past));
+                if second.clone().and_then(FutureExt::now_or_never) == Some(true)
+                    || core.is_none_or(|core| core.with(is_behind_own))
+                {
                     return env.detach(Lane::Prompt, looking.map(drop));
                 }
             }
@@ -125,6 +138,11 @@ impl State {
     pub(super) fn look_again(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
         let can_refresh = self.promises.cache().is_some_and(|cache| cache.can_refresh());
         self.look_by(ino, self.promises.refresh(vec![ino]).filter(|_| can_refresh))
+    }
+
+    /// The same, for the size of an open file. That needs no root.
+    pub(super) fn look_at_size(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+        self.look_by(ino, self.promises.cache().map(|cache| cache.refresh_size(ino)))
     }
 
     fn look_by(

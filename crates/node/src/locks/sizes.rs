@@ -21,7 +21,6 @@ use shoal_format::key::range;
 use shoal_format::lock::Intent;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::PageUse;
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
@@ -76,9 +75,7 @@ impl State {
             (self.core.clone(), self.promises.cache().map(|cache| cache.raise_size(ino, size)));
         let landed = move |state: &mut State| {
             state.tails.landed(ino, size, state.opens.contains_key(&ino));
-            if state.promises.pages.has(ino, &PageUse::Turn) {
-                state.signals.progress.raise();
-            }
+            state.signals.progress.raise();
         };
         OptionFuture::from(raising).map(move |_| _ = core.upgrade().map(|core| core.with(landed))).boxed()
     }
@@ -159,9 +156,12 @@ impl Core {
     /// For a kernel that can't be made to look, or disregards what it sees, as during a call that may resize the file.
     /// A size that is too large does far less harm, and can't be lowered so.
     pub(super) async fn raise_to_true_size(&self, ino: Ino) {
-        if !self.with(|state| state.follows(ino)) {
-            return;
+        if self.with(|state| state.follows(ino)) {
+            self.force_size(ino).await;
         }
+    }
+
+    async fn force_size(&self, ino: Ino) {
         let raising = self.transact(Effect::Reads, |txn| {
             // The turn may have been taken for this very purpose.
             txn.join_turn(ino);
@@ -225,6 +225,23 @@ impl Node {
     /// Has the kernel look at the file again.
     pub async fn show_size(&self, ino: Ino) {
         self.core.with(|state| state.look_again(ino)).await;
+    }
+
+    /// The same, for an open file whose size may be too large. Without root [`Node::show_size`] can only raise it.
+    pub async fn restore_size(&self, ino: Ino) {
+        self.core.with(|state| state.look_at_size(ino)).await;
+    }
+
+    /// Forces the file's size on the kernel, if that has a smaller one. The file needn't be open.
+    pub async fn force_size(&self, ino: Ino) {
+        self.core.force_size(ino).await;
+        // It may have landed after a truncation, so the next reader has the kernel look.
+        self.core.with(|state| state.sizes.doubt([ino].into_iter()));
+    }
+
+    /// Returns once no size above this one is being forced on the kernel. It would undo the answer to a truncation.
+    pub async fn outwait_larger_sizes(&self, ino: Ino, size: u64) -> Result<()> {
+        self.core.wait(|state| (!state.tails.is_larger_coming(ino, size)).then_some(())).await
     }
 
     /// One of the handles that `ino` is open with can only append.

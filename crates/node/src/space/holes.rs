@@ -14,10 +14,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
+use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
-use shoal_format::{Ino, Key, Kind};
 
-use crate::Node;
+use crate::locks::PageUse;
 use crate::state::State;
 use crate::txn::{Effect, Step};
 
@@ -26,10 +26,15 @@ const SHARE: u64 = 64;
 /// But one instruction must have room for all the pages that it touches, and for those that are read ahead.
 const LEAST_BYTES: u64 = 8 << 20;
 
-/// The numbers of each file's sectors.
 #[derive(Default)]
 pub struct Holes {
-    files: BTreeMap<Ino, RangeSet<u64>>,
+    files: BTreeMap<Ino, Sectors>,
+    count: u64,
+}
+
+#[derive(Default)]
+struct Sectors {
+    numbers: RangeSet<u64>,
     count: u64,
 }
 
@@ -45,7 +50,7 @@ impl Holes {
     }
 
     pub fn overlapping(&self, ino: Ino, numbers: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        self.files.get(&ino).into_iter().flat_map(move |holes| holes.overlapping(numbers)).cloned()
+        self.files.get(&ino).into_iter().flat_map(move |holes| holes.numbers.overlapping(numbers)).cloned()
     }
 }
 
@@ -53,14 +58,16 @@ impl State {
     /// For pages that the kernel is about to get, and could store to.
     pub fn set_aside_for_holes(&mut self, ino: Ino, numbers: &[u64]) -> Step<()> {
         let known = self.purse.holes.files.get(&ino);
-        if numbers.iter().any(|number| known.is_none_or(|known| !known.contains(number))) {
+        if numbers.iter().any(|number| known.is_none_or(|known| !known.numbers.contains(number))) {
             // Room for those that are known too, since the check may forget them.
             self.check_data_space(numbers.len() as u64 * SECTOR, Effect::Adds, 0)?;
         }
         let holes = &mut self.purse.holes;
         for &number in numbers {
-            holes.count += 1 - holes.count_within(ino, &(number..number + 1));
-            holes.files.entry(ino).or_default().insert(number..number + 1);
+            let file = holes.files.entry(ino).or_default();
+            let added = u64::from(!file.numbers.contains(&number));
+            file.numbers.insert(number..number + 1);
+            (file.count, holes.count) = (file.count + added, holes.count + added);
         }
         Ok(())
     }
@@ -74,8 +81,11 @@ impl State {
     pub fn fill_holes(&mut self, ino: Ino, numbers: Range<u64>) {
         self.charge_credit(ino);
         let holes = &mut self.purse.holes;
-        holes.count -= holes.count_within(ino, &numbers);
-        holes.files.get_mut(&ino).into_iter().for_each(|holes| holes.remove(numbers.clone()));
+        let filled = holes.count_within(ino, &numbers);
+        if let Some(file) = holes.files.get_mut(&ino) {
+            file.numbers.remove(numbers);
+            (file.count, holes.count) = (file.count - filled, holes.count - filled);
+        }
         self.purse.borrowed = self.purse.borrowed.min(self.purse.spare_data(Effect::Deletes, 0));
     }
 
@@ -83,37 +93,25 @@ impl State {
     pub(super) fn forget_unmapped_holes(&mut self) {
         let Holes { files, count } = &mut self.purse.holes;
         for (_, gone) in files.extract_if(.., |ino, _| !self.promises.may_be_dirty(*ino)) {
-            *count -= gone.iter().map(|hole| hole.end - hole.start).sum::<u64>();
+            *count -= gone.count;
         }
-    }
-
-    fn bound_on_holes(&self) -> u64 {
-        LEAST_BYTES.max(self.news.free_bytes / SHARE)
     }
 
     /// True if more may be set aside. If not, the kernel has been asked to drop the pages.
+    ///
+    /// A file that a direct read is filling is left out. Its holes are about to be used, and a drop would lose that read.
     pub fn make_room_for_holes(&mut self) -> bool {
-        let bound = self.bound_on_holes();
-        if self.purse.holes.bytes() > bound {
-            self.forget_unmapped_holes();
+        let bound = LEAST_BYTES.max(self.news.free_bytes / SHARE) / SECTOR;
+        if self.purse.holes.count <= bound {
+            return true;
         }
-        let has_room = self.purse.holes.bytes() <= bound;
+        self.forget_unmapped_holes();
+        let mut counted = Vec::from_iter(self.purse.holes.files.iter().map(|(ino, it)| (*ino, it.count)));
+        counted.retain(|(ino, count)| *count > 0 && !self.promises.pages.has(*ino, &PageUse::Filling));
+        let has_room = counted.iter().map(|(_, count)| count).sum::<u64>() <= bound;
         if !has_room {
-            let with_holes = self.purse.holes.files.iter().filter(|(_, holes)| !holes.is_empty());
-            for ino in Vec::from_iter(with_holes.map(|(ino, _)| *ino)) {
-                self.revoke(&Key::first(ino, Kind::Span).only());
-            }
+            counted.into_iter().for_each(|(ino, _)| self.revoke_for_holes(ino));
         }
         has_room
-    }
-}
-
-impl Node {
-    /// Whether so many more bytes of holes can be mapped before the kernel is asked to drop them.
-    pub fn has_room_for_holes(&self, bytes: u64) -> bool {
-        self.core.with(|state| {
-            state.forget_unmapped_holes();
-            state.purse.holes.bytes() + bytes <= state.bound_on_holes()
-        })
     }
 }

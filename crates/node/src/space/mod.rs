@@ -87,6 +87,8 @@ pub enum Shortfall {
     },
     /// To merge the changes: see [`room`].
     Room,
+    /// Likewise, for an operation that might have deleted something, but turns out to add.
+    RoomToAdd,
 }
 
 impl State {
@@ -244,6 +246,7 @@ impl Core {
         effect: Effect,
         since: &mut Option<Instant>,
     ) -> Result<()> {
+        let effect = if matches!(shortfall, Shortfall::RoomToAdd) { Effect::Adds } else { effect };
         let (steps, had_changes) =
             self.with(|state| (state.orphans.steps(), !state.items.is_all_committed()));
         match self.get_space_now(shortfall, effect).await {
@@ -269,9 +272,18 @@ impl Core {
             Shortfall::Log { crumb, is_for_others } => {
                 (Wish::Grant(SpaceUse::Log, crumb), Wish::Grant(SpaceUse::Deleting, crumb), is_for_others)
             }
-            Shortfall::Room => return self.get_room(effect).await,
+            Shortfall::Room | Shortfall::RoomToAdd => return self.get_room(effect).await,
         };
-        if self.ask(usual, takes_new_space(effect)).await? {
+        let is_last_hope = takes_new_space(effect);
+        let asking = self.ask(usual, is_last_hope);
+        // The leader may keep a call that adds waiting for long, and one that has the reserve needn't wait with it.
+        let may_wait = |call: &Call| matches!(call, Call::Space(asked) if asked.is_last_hope);
+        let is_granted = if !is_last_hope && self.with(|state| state.link.awaits(may_wait)) {
+            self.env.timeout(self.settings.heartbeat, asking).await.unwrap_or(Ok(false))
+        } else {
+            asking.await
+        };
+        if is_granted? {
             return Ok(());
         }
         // Committing gives back what the open set frees, and what it holds in hand.

@@ -21,6 +21,10 @@ impl State {
     pub fn check_room(&self, effect: Effect) -> Step<()> {
         if self.room_left(effect) > 0 { Ok(()) } else { Miss::Space(Shortfall::Room).stop() }
     }
+
+    pub fn check_room_to_add(&self) -> Step<()> {
+        self.check_room(Effect::Adds).or_else(|_| Miss::Space(Shortfall::RoomToAdd).stop())
+    }
 }
 
 impl Core {

@@ -263,6 +263,10 @@ impl Txn<'_> {
         ptr
     }
 
+    pub fn frees_sectors(&self) -> bool {
+        !self.freed.is_empty()
+    }
+
     pub fn free_sector(&mut self, ptr: Ptr) {
         self.freed.push(ptr);
     }

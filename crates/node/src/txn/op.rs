@@ -126,6 +126,7 @@ impl Core {
     ) -> Result<T> {
         let mut op = Op::new(self, pages_of);
         op.among = among;
+        let mut chores_turn = None;
         loop {
             let (wait, outboxes) = {
                 let state = &mut *Shut::new(self.state.lock());
@@ -145,6 +146,13 @@ impl Core {
             };
             if let Wait::Grant(_) | Wait::GrantOrPages(..) | Wait::GrantOrTurn(..) = &wait {
                 outboxes.write_here();
+            }
+            if !matches!((effect, &wait), (Effect::Tidies, Wait::Space(_))) {
+                chores_turn = None;
+            } else if chores_turn.is_none() {
+                // Those before it may have left enough.
+                chores_turn = Some(Box::pin(self.signals.chores_turn.lock()).await);
+                continue;
             }
             // Boxed, so that the future of an operation that never waits stays small.
             Box::pin(op.wait(wait, effect)).await?;

@@ -16,7 +16,7 @@ use super::Compactor;
 use super::slices::{Intake, Job, compact};
 use crate::backlog::TIERS;
 use crate::pace::Work;
-use crate::space::Need;
+use crate::space::{Need, least_to_purge};
 
 /// The index is at rest when nothing has been added for this many times `compact_delay`.
 const REST_DELAYS: u32 = 16;
@@ -55,6 +55,8 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
         (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
     };
     let mut unchanged = (tags(), env.now());
+    // The index as it was last purged. To do that again would gain nothing.
+    let mut purged = None;
     loop {
         env.sleep(settings.heartbeat).await;
         if tags() != unchanged.0 {
@@ -67,10 +69,15 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             continue;
         }
         let is_at_rest = is_at_rest || compactor.tools.allocator.is_awaited();
+        let is_recut = purged != Some(tags()) && would_shrink_state(&compactor);
+        let everything = || everything(&compactor, if is_recut { 1 } else { 2 });
         let is_due = || {
             is_free(&compactor)
-                && (is_wished || is_at_rest && is_mostly_dead(&compactor) || would_make_room(&compactor))
-                && everything(&compactor).map_or(is_wished, |job| can_finish(&compactor, &job))
+                && (is_wished
+                    || is_recut
+                    || is_at_rest && is_mostly_dead(&compactor)
+                    || would_make_room(&compactor))
+                && everything().map_or(is_wished, |job| can_finish(&compactor, &job))
         };
         if !is_due() {
             continue;
@@ -79,13 +86,16 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
         if !is_due() {
             continue;
         }
-        if let Some(job) = everything(&compactor) {
-            let (first, last) = (job.first, job.last);
+        if let Some(job) = everything() {
+            let (first, last, index) = (job.first, job.last, tags());
             let is_there = || compactor.tools.published.read().state.catalog.files_of(first, last).len() > 1;
             match compact(&compactor, &[job], &settings, Duration::ZERO).await {
                 // A helping server's slice was refused.
                 Ok(()) if is_there() => continue,
-                Ok(()) => env.mark(Mark::IndexPurged),
+                Ok(()) => {
+                    purged = Some(index);
+                    env.mark(Mark::IndexPurged)
+                }
                 Err(Error::NoSpace) => continue,
                 Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => reindexer.report_damage(),
                 Err(error) => return Err(error),
@@ -123,7 +133,21 @@ fn would_make_room(compactor: &Compactor) -> bool {
         segments.map(|it| it.space.bytes() / it.entries.max(1) * it.removals).sum::<u64>()
     };
     // The less room deleting has, the less a purge need give.
-    budget.is_short() && dead_bytes() > (budget.spare(Need::Deleting) / 2).max(budget.reserve() / 64)
+    budget.is_short()
+        && dead_bytes() > (budget.spare(Need::Deleting) / 2).max(least_to_purge(budget.sizes.volume))
+}
+
+/// Whether deleting has nothing left, and the index is in far more segments than it need be, as an earlier build could leave it.
+/// Each is in the state, for which the checkpoints are owed space. So even a single file is worth writing again.
+fn would_shrink_state(compactor: &Compactor) -> bool {
+    let budget = compactor.tools.allocator.budget();
+    let is_cut_small = || {
+        let files = &compactor.tools.published.read().state.catalog.files;
+        let segments = || files.iter().filter(|file| is_in_a_lane(file)).flat_map(SortedFile::segments);
+        let bytes: u64 = segments().map(|segment| segment.space.bytes()).sum();
+        segments().count() as u64 > files.len() as u64 + 4 * bytes / budget.segment_bytes()
+    };
+    !budget.sizes.can_merge && budget.spare(Need::DeletingLast) == 0 && is_cut_small()
 }
 
 /// A purge takes space for each file that it reads, which a volume that format 7 filled may never have. A new index takes
@@ -147,11 +171,11 @@ fn can_finish(compactor: &Compactor, job: &Job) -> bool {
     job.space_needed(&budget) <= budget.spare_for_compacting()
 }
 
-/// `None` unless there are two files or more.
-fn everything(compactor: &Compactor) -> Option<Job> {
+/// `None` if there are fewer files than `fewest`.
+fn everything(compactor: &Compactor, fewest: usize) -> Option<Job> {
     let files = &compactor.tools.published.read().state.catalog.files;
     let files = || files.iter().filter(|file| is_in_a_lane(file));
-    files().nth(1).and_then(|_| Job::of(files()))
+    files().nth(fewest - 1).and_then(|_| Job::of(files()))
 }
 
 fn is_in_a_lane(file: &SortedFile) -> bool {

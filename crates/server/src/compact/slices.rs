@@ -108,10 +108,7 @@ pub async fn compact(
     stretch: Duration,
 ) -> Result<()> {
     let allocator = &compactor.tools.allocator;
-    let budget = allocator.budget();
-    let is_begun = jobs.iter().all(|job| job.begun);
-    let need = if is_begun { budget.need_of_finishing() } else { budget.need_of_compacting() };
-    let loan = Arc::new(Loan::new(allocator, need));
+    let loan = Arc::new(Loan::for_slices(allocator));
     let (sender, receiver) = unbounded();
     let writing = write(compactor, &loan, jobs.to_vec(), settings, stretch, sender);
     let (written, published) = join(writing, publish(compactor, &loan, receiver)).await;

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_disk::notes::require;
 use shoal_disk::{Progress, Result, Volume};
-use shoal_env::Env;
+use shoal_env::{Env, Instant};
 use shoal_format::DiskAddr;
 use shoal_format::journal::JournalPos;
 use shoal_format::note::{NOTE_OFFSETS, Note, RECEIPT_OFFSETS, SPARE_DISK};
@@ -26,11 +26,18 @@ pub struct Notes {
     claims: Mutex<Vec<(usize, Progress)>>,
     /// The serials in each disk's two places. Held while a note is written.
     serials: tokio::sync::Mutex<Vec<[u64; 2]>>,
+    /// Every disk has a note of all the batches that were published before then.
+    covered: Mutex<Instant>,
 }
 
 impl Notes {
     pub fn new(volume: &Volume, serials: Vec<[u64; 2]>) -> Self {
-        Self { volume: volume.clone(), claims: Mutex::default(), serials: serials.into() }
+        Self {
+            volume: volume.clone(),
+            claims: Mutex::default(),
+            serials: serials.into(),
+            covered: Mutex::default(),
+        }
     }
 
     /// Takes another process's [`Volume::progress`]. Call it before queueing a record that depends on its writes.
@@ -109,6 +116,23 @@ impl Notes {
         self.write(end).await.map(|()| end)
     }
 
+    async fn write_dated(&self, env: &Env, published: &view::Reader) -> Result<JournalPos> {
+        let began = env.now();
+        let end = self.write_now(published).await?;
+        let covered = &mut *self.covered.lock();
+        *covered = began.max(*covered);
+        Ok(end)
+    }
+
+    /// Call it before space that was freed `when` is written or discarded. Otherwise a copy of its disk could lack what an
+    /// earlier copy of the journal points to, and have nothing to say so. The first two disks have the batch itself.
+    pub async fn cover(&self, env: &Env, published: &view::Reader, when: Instant) -> Result<()> {
+        if self.volume.disks().count() > SPARE_DISK + 1 && *self.covered.lock() <= when {
+            self.write_dated(env, published).await?;
+        }
+        Ok(())
+    }
+
     pub async fn keep_up(
         self: Arc<Self>,
         env: Env,
@@ -119,7 +143,7 @@ impl Notes {
         loop {
             env.sleep(interval).await;
             if published.read().journal_end > noted {
-                noted = self.write_now(&published).await?;
+                noted = self.write_dated(&env, &published).await?;
             }
         }
     }

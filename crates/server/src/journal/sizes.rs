@@ -42,6 +42,10 @@ pub struct Sizes {
     pub members: u64,
     /// There are runs, or changes that wait in a middle level.
     pub can_merge: bool,
+    /// There are chunks, or a compaction has begun.
+    pub can_compact: bool,
+    /// About what the index's removals take.
+    pub removal_bytes: u64,
 }
 
 /// The most by which a compaction of `inputs` holds their entries twice. It frees a segment only once it has read all of it.
@@ -82,6 +86,7 @@ pub struct Scales {
     entries: u64,
     removals: u64,
     removal_bytes: u64,
+    can_compact: bool,
 }
 
 impl Scales {
@@ -107,6 +112,7 @@ impl Scales {
             | Record::Reindexed { .. } => {
                 (self.file_bytes, self.index, self.index_if_cut) = (0, 0, 0);
                 (self.entries, self.removals, self.removal_bytes) = (0, 0, 0);
+                self.can_compact = false;
                 catalog.files.iter().for_each(|file| self.add_file(file));
             }
             _ => {}
@@ -143,6 +149,7 @@ impl Scales {
         };
         self.file_bytes += file.segments().map(size).sum::<u64>();
         if file.tier != SortedFile::FROZEN {
+            self.can_compact |= file.tier == 0 || file.is_unfinished();
             self.index += overlap(file.bodies());
             self.index_if_cut += overlap_if_cut(file.bodies());
             for Segment { space, entries, removals, .. } in file.segments() {
@@ -184,6 +191,8 @@ impl Scales {
             free: accounts.free_bytes(),
             members,
             can_merge: !catalog.runs.is_empty() || self.has_spared_leaves,
+            can_compact: self.can_compact,
+            removal_bytes: self.removal_bytes,
         }
     }
 }

@@ -9,6 +9,7 @@
 //! can be repeated, so a new leader just carries on.
 
 mod away;
+mod knocks;
 mod leases;
 mod lock_servers;
 mod notices;
@@ -35,6 +36,7 @@ use tracing::warn;
 
 use self::away::Countdowns;
 pub use self::away::count_down;
+use self::knocks::Knocks;
 use self::leases::with_slack;
 pub use self::lock_servers::{LockServers, Question};
 use self::notices::Notices;
@@ -173,11 +175,13 @@ pub async fn watch(
     let turns_given = || journal.ahead(|accounts| accounts.stepped_aside).0;
     let mut outages = Outages::new(settings, turns_given() > 0, env.now());
     let mut retelling = Retelling::default();
+    let (mut knocks, patience) = (Knocks::new(env.now()), settings.lease.min(LONGEST_DEAFNESS));
     loop {
         let before = env.now();
         env.sleep(settings.heartbeat).await;
         each_round();
         try_join_all(members.volume.disks().map(|disk| disk.confirm_lead())).await?;
+        let is_wanted = knocks.is_anyone_shut_out(&**members.volume.arbiter(), patience, env.now()).await?;
         let now = env.now();
         let (turns, servers) = (turns_given(), servers().min(u8::MAX.into()));
         let silent = members.with_roster(|roster| {
@@ -195,6 +199,11 @@ pub async fn watch(
             let has_come_round = own_turn.is_some_and(|ago| ago <= turns.into());
             let may_be_another = usize::from(turns) + 1 < servers || !has_come_round;
             let may_step_aside = turns == 0 || may_be_another && !outages.has_heard_anyone();
+            if roster.seats.values().any(|seat| !seat.closing) {
+                knocks = Knocks::new(now);
+            } else if is_wanted {
+                return Verdict::StepAside;
+            }
             judge(&members, roster, &retelling, &outages, &awaited, may_step_aside, now)
         });
         match verdict {
@@ -246,7 +255,7 @@ fn judge(
     // An evicted node's silence is our own doing, and no sign that we are cut off.
     let open = || unclosed().filter(|(who, _)| !members.has_evicted(**who));
     let is_heard = |(who, seat): &(&Incarnation, &Seat)| {
-        seat.holder.is_some() && now - seat.last_heard <= patience / 2
+        seat.has_spoken() && now - seat.last_heard <= patience / 2
             // Its machine answers, so it isn't we who are cut off.
             || now - seat.last_heard > settings.lease && members.wardens.lingers(**who, seat)
     };

@@ -56,7 +56,7 @@ impl Outages {
             self.listening_since = now;
             self.excuse(now - began, now);
         }
-        let greeted = seats.values().filter(|seat| seat.holder.is_some());
+        let greeted = seats.values().filter(|seat| seat.has_spoken());
         let heard = greeted.map(|seat| seat.last_heard).fold(self.heard, Instant::max);
         if heard - self.heard > self.longest_gap {
             self.excuse_silence(self.heard, heard);

@@ -11,6 +11,9 @@ use shoal_format::{Incarnation, Settings};
 use super::leases::Leases;
 use crate::locks::Holder;
 
+/// So many long hellos in a row may put off a node's fence. One whose hellos all fail must not hold the others up for ever.
+const EXCUSED_HELLOS: u32 = 4;
+
 pub struct Roster {
     pub seats: BTreeMap<Incarnation, Seat>,
     pub leases: Leases,
@@ -41,6 +44,8 @@ pub struct Seat {
     pub moves_when_due: Option<u64>,
     /// Of the hello that `holder` began with.
     attempt: u64,
+    /// How many it has sent since then that took more than a step.
+    long_hellos: u32,
 }
 
 impl Seat {
@@ -53,7 +58,13 @@ impl Seat {
             has_unsafe_sendfile: false,
             moves_when_due: None,
             attempt: 0,
+            long_hellos: 0,
         }
+    }
+
+    /// Whether it has got through to this leader, so that `last_heard` is a time when it did.
+    pub fn has_spoken(&self) -> bool {
+        self.holder.is_some() || self.long_hellos > 0
     }
 }
 
@@ -91,6 +102,21 @@ impl Roster {
     /// Whether `who` is being fenced, or has connected again since it sent this hello.
     pub fn is_too_late(&self, who: Incarnation, attempt: u64) -> bool {
         self.seats.get(&who).is_some_and(|seat| seat.closing || attempt < seat.attempt)
+    }
+
+    /// Counts a long hello, and says whether its node is to be [heard](Self::hear) while it waits for the answer.
+    pub fn excuse_long_hello(&mut self, who: Incarnation) -> bool {
+        self.seats.get_mut(&who).is_some_and(|seat| {
+            seat.long_hellos = seat.long_hellos.saturating_add(1);
+            seat.long_hellos <= EXCUSED_HELLOS
+        })
+    }
+
+    /// Ends its silence, as a welcome does. It gets no lease by this.
+    pub fn hear(&mut self, who: Incarnation, now: Instant) {
+        if let Some(seat) = self.seats.get_mut(&who).filter(|seat| !seat.closing) {
+            seat.last_heard = now;
+        }
     }
 
     /// Gives `who` a new connection in place of its last, and gives that one.

@@ -46,6 +46,10 @@ struct Track {
     changed: Instant,
     /// When it last had runs to merge.
     fed: Instant,
+    /// When its middle level last held no more deletions than additions.
+    settled: Instant,
+    /// Whether its latest job took no runs, and only drained.
+    has_drained: bool,
     server: Option<Arc<str>>,
     is_busy: bool,
     /// After a failure: how often its budget is halved, and when it may try again.
@@ -159,6 +163,8 @@ impl Scheduler {
                     searched: shard.through,
                     changed: now,
                     fed: before.map_or(now, |(_, track)| track.fed),
+                    settled: before.map_or(now, |(_, track)| track.settled),
+                    has_drained: before.is_some_and(|(_, track)| track.has_drained),
                     server: before.and_then(|(_, track)| track.server.clone()),
                     is_busy: false,
                     halvings: before.map_or(0, |(_, track)| track.halvings.saturating_sub(1)),
@@ -170,6 +176,8 @@ impl Scheduler {
             track.oldest = track.oldest.or_else(|| backlog.next_for(shard, track.searched));
             track.searched = backlog.last_commit;
             track.fed = if track.oldest.is_some() { now } else { track.fed };
+            let holds_deletions = shard.middle.is_some_and(|middle| middle.owed.count < 0);
+            track.settled = if holds_deletions { track.settled } else { now };
             track.is_busy = self.busy.iter().any(|keys| keys.contains(&shard.keys.start));
             self.tracks.insert(shard.keys.start.clone(), track);
         }
@@ -205,9 +213,15 @@ impl Scheduler {
         let Some(middle) = shard.middle.filter(|middle| middle.leaves > 0 && !self.has_errand(shard)) else {
             return false;
         };
-        let is_at_rest = now - track.fed >= self.merger.tools.settings.merge_delay
+        let merge_delay = self.merger.tools.settings.merge_delay;
+        let is_at_rest = now - track.fed >= merge_delay
             || middle.owed.count < 0 && self.merger.tools.allocator.is_awaited();
+        // Rest may never come, so deletions wait for it only so long. Then draining takes turns with the runs,
+        // unless jobs have been failing.
+        let is_overdue = middle.owed.count < 0 && now - track.settled >= merge_delay && track.halvings == 0;
+        let is_its_turn = track.oldest.is_none() || !track.has_drained;
         space.is_outgrown_by(middle)
+            || is_overdue && is_its_turn && space.may_gain_by(middle)
             || track.oldest.is_none()
                 && (space.holds_deleting_up() || is_at_rest && space.may_gain_by(middle))
     }
@@ -344,7 +358,9 @@ impl Scheduler {
         let limits = self.limits(&space, (space.leaves(rewritten) >> halvings).max(1), is_short, is_draining);
         let job = MergeJob { shards, runs, upto, retry, examine, limits };
         let (based_on, earliest, count) = (self.backlog.main.version, self.paid_until, job.runs.len());
-        self.tracks.range_mut(keys.clone()).for_each(|(_, track)| track.server = Some(slot.address()));
+        for (_, track) in self.tracks.range_mut(keys.clone()) {
+            (track.server, track.has_drained) = (Some(slot.address()), is_draining);
+        }
         let merger = merger.clone();
         self.launch(keys, count, async move { merger.carry_out(slot, job, based_on, earliest).await });
     }

@@ -1,7 +1,9 @@
 //! What becomes of a hello: a node joins or resumes, or an operator gets an answer.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future;
 use shoal_env::{Mark, Outbox};
@@ -20,6 +22,8 @@ use crate::status;
 
 /// What the record adds to a commit, and more.
 const COMMIT_OVERHEAD: u64 = 64;
+/// Between two [`Greeting::Working`]. A node's patience goes by its last leader's lease, which may be shorter than ours.
+const WORKING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Whom a hello leaves connected.
 pub enum Peer {
@@ -131,6 +135,19 @@ async fn join(parts: &Parts, mut name: String, token: u64) -> io::Result<Incarna
     Ok(who)
 }
 
+/// The time that we take over a hello counts neither against us nor against its node. All this only puts a fence off.
+/// If the node has hung up, the writing fails, which ends the declaration.
+async fn keep_waiting(parts: &Parts, who: Incarnation, outbox: &Outbox) -> Infallible {
+    let is_excused = parts.members.with_roster(|roster| roster.excuse_long_hello(who));
+    loop {
+        if is_excused {
+            parts.members.with_roster(|roster| roster.hear(who, parts.env.now()));
+        }
+        outbox.send(&Greeting::Working);
+        parts.env.sleep(parts.settings.heartbeat.min(WORKING_INTERVAL)).await;
+    }
+}
+
 /// A welcome carries no lease, so it needs no confirmation that we lead.
 async fn welcome(
     parts: &Parts,
@@ -158,7 +175,7 @@ async fn welcome(
         }
     };
     let declaration = parts.locks.begin_declaration(who);
-    while !declared.is_empty() {
+    let step = |declared| {
         // A hello that is too late may name locks that others have now.
         slot_if_in_time(&parts.members.roster.lock())?;
         let Some(rest) = declaration.step(declared) else {
@@ -167,9 +184,26 @@ async fn welcome(
             parts.env.mark(Mark::LocksClashed);
             return Err(broken("the node claims another's locks"));
         };
-        declared = rest;
-        if !declared.is_empty() {
-            shoal_env::yield_now().await;
+        Ok(rest)
+    };
+    if !declared.is_empty() {
+        declared = step(declared)?;
+    }
+    if !declared.is_empty() {
+        let entering = async {
+            // One at a time, so that heartbeats wait for one step, however many nodes are declaring.
+            let _turn = parts.turn_to_declare.lock().await;
+            while !declared.is_empty() {
+                shoal_env::yield_now().await;
+                declared = step(declared)?;
+                parts.env.mark(Mark::LongDeclarationStep);
+            }
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            biased;
+            entered = entering => entered?,
+            never = keep_waiting(parts, who, outbox) => match never {},
         }
     }
     let (news, max_commit) = (parts.backlog.news(), parts.journal.max_record() - COMMIT_OVERHEAD);

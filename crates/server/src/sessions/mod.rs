@@ -14,7 +14,7 @@ use std::sync::Arc;
 use shoal_disk::Volume;
 use shoal_env::{Delivery, Env, FrameReader, Outbox, Side, Stream};
 use shoal_format::spread::LockMap;
-use shoal_format::wire::{Call, Invitation, Reply, ToNode, ToServer};
+use shoal_format::wire::{Call, Greeting, Invitation, Reply, ToNode, ToServer};
 use shoal_format::{Incarnation, Settings, Term};
 use tracing::debug;
 
@@ -54,6 +54,8 @@ pub struct Parts {
     pub reporter: Arc<Reporter>,
     pub searches: Arc<Searches>,
     pub spreader: Arc<Spreader>,
+    /// Held by the one long declaration that is being entered.
+    pub turn_to_declare: tokio::sync::Mutex<()>,
 }
 
 /// Makes sure that the peer is one of us, and gives the rest of the connection's life.
@@ -72,7 +74,10 @@ async fn converse(parts: &Arc<Parts>, stream: Stream, delivery: Delivery) -> io:
     let (mut reader, outbox, writing) = shoal_env::split(stream);
     outbox.send(&Invitation);
     let mut writing = Box::pin(writing);
-    let greeting = async { greet(parts, &env.timeout(patience, reader.read_bytes()).await??, &outbox).await };
+    let greeting = async {
+        let hello = reader.read_bytes_with(|| outbox.send(&Greeting::Working));
+        greet(parts, &env.timeout(patience, hello).await??, &outbox).await
+    };
     let peer = tokio::select! {
         biased;
         peer = greeting => peer?,

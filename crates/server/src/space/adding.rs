@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Error, Result, Volume, read_label};
+use shoal_disk::{Access, Disk, Error, Result, Volume, read_label};
 use shoal_env::{Env, Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::record::Record;
@@ -129,7 +129,12 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     let disk = device.open(Access::Observer).await?;
     let (lead, label) = (disk.lead().await?, Label { index, size: disk.size(), serial, ..*volume.label() });
     match read_label(&*disk).await? {
-        Ok(found) if volume.labels().any(|ours| *ours == found) => return Ok(None),
+        Ok(found) if volume.labels().any(|ours| *ours == found) => {
+            if is_same(&**volume.reach(found.index).await?, &*disk).await? {
+                return Ok(None);
+            }
+            return refuse("is a copy of one of the volume's disks; nothing was changed. Use an empty disk");
+        }
         // By its serial, this order or a repeat of it labelled it. Our volume's id alone could be a copy's.
         Ok(found) if found == label && !shoal_disk::notes::has_any(&*disk, &label).await? => {}
         Err(Unreadable::Foreign) => {}
@@ -144,6 +149,20 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
     try_join_all(LABEL_OFFSETS.map(|offset| disk.write(offset, superblock::seal(&label).into()))).await?;
     disk.flush().await?;
     Ok(Some(label))
+}
+
+/// Whether these are two ways to one disk. A store's history changes as it restarts, so a difference counts only once
+/// both have been asked again, and neither has changed.
+async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
+    let mut before = None;
+    loop {
+        let now = (ours.history(), offered.history());
+        if now.0 == now.1 || before.replace(now) == Some(now) {
+            return Ok(now.0 == now.1);
+        }
+        ours.lead().await?;
+        offered.lead().await?;
+    }
 }
 
 /// The disk is in `adder.volume` before the members are listed. So one that joins later is admitted there

@@ -39,6 +39,11 @@ pub fn reserve_of(volume_bytes: u64) -> u64 {
     (volume_bytes / 12).clamp(MIN_RESERVE, MAX_RESERVE)
 }
 
+/// Removals that take no more than this are never worth a purge for the sake of space.
+pub fn least_to_purge(volume_bytes: u64) -> u64 {
+    reserve_of(volume_bytes) / 64
+}
+
 /// The size to which a checkpoint's area is cut back.
 pub fn ample(state_bytes: u64) -> u64 {
     area_for(state_bytes + state_bytes / 2)
@@ -99,7 +104,7 @@ impl Budget {
         self.sizes.free.saturating_sub(owed + reserve / 16 * need.leaves().0)
     }
 
-    /// Deleting has one more share, which no compaction can take from it, for when nothing else would ever make room.
+    /// Deleting has one more share, for when nothing else would ever make room.
     pub fn need_of_deleting(&self) -> Need {
         if self.is_stalled && self.spare(Need::Deleting) < self.reserve() / 16 {
             Need::DeletingLast
@@ -108,17 +113,10 @@ impl Budget {
         }
     }
 
-    /// Compaction may have that share only when it is of no use to deleting, and no merge will change that.
-    /// Nothing else can then make room. Merging's share is idle then too, and deleting may have spent all of its own.
+    /// Compaction may borrow that share once its own is all but gone, and no merge will change that. Merging's is idle then too.
+    /// If it waited instead, deleting would spend all the rest on small chunks, and no purge could then read them all.
     pub fn need_of_compacting(&self) -> Need {
-        let is_stuck = !self.sizes.can_merge && self.spare(Need::DeletingLast) == 0;
-        if is_stuck { Need::Merging } else { Need::Compacting }
-    }
-
-    /// One that has begun may have those shares as soon as its own is gone. It holds its lane and its space until it ends,
-    /// and deleting would meanwhile spend all the rest.
-    pub fn need_of_finishing(&self) -> Need {
-        let is_stuck = !self.sizes.can_merge && self.spare(Need::Compacting) == 0;
+        let is_stuck = !self.sizes.can_merge && self.spare(Need::Compacting) < self.reserve() / 16;
         if is_stuck { Need::Merging } else { Need::Compacting }
     }
 

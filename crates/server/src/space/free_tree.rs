@@ -26,6 +26,7 @@ use super::patrol::Patrol;
 use super::rebuild::rebuild;
 use super::turns::Waiting;
 use super::{Allocator, Loan, Need};
+use crate::journal::Notes;
 use crate::pace::look_interval;
 use crate::view;
 
@@ -54,6 +55,7 @@ pub struct Settler {
     pub volume: Volume,
     pub published: view::Reader,
     pub allocator: Arc<Allocator>,
+    pub notes: Arc<Notes>,
 }
 
 /// Each extent is in the record twice at most, in under 24 bytes; the rest is for the tree's pages.
@@ -72,11 +74,11 @@ pub async fn settle(settler: Settler) -> Result<()> {
             let is_crowded = accounts.resting.len() as u64 > settings.backlog_extents / 2;
             (accounts.free_tree_bytes < allocator.target, is_crowded)
         };
-        let appetite = {
+        let (mut ripe, mut last_freed) = (ExtentSet::default(), None);
+        {
             let state = &mut *allocator.state.lock();
             hurry |= std::mem::take(&mut state.starving);
             let (pinned, now) = (state.pinned, env.now());
-            let mut ripe = ExtentSet::default();
             while let Some((since, space)) = state.resting.front_mut() {
                 let may_be_cut_short = if pinned { hurry && is_short } else { hurry || is_crowded };
                 let most = match !pinned && now - *since >= settings.rest_time {
@@ -86,12 +88,19 @@ pub async fn settle(settler: Settler) -> Result<()> {
                 };
                 let piece: ExtentSet = space.iter().take(most).collect();
                 ripe.insert_all(&piece);
+                last_freed = last_freed.max((!piece.is_empty()).then_some(*since));
                 if piece.len() < space.len() {
                     space.remove_all(&piece);
                     break;
                 }
                 state.resting.pop_front();
             }
+        }
+        if let Some(when) = last_freed {
+            settler.notes.cover(env, &settler.published, when).await?;
+        }
+        let appetite = {
+            let state = &mut *allocator.state.lock();
             state.discards.take_from(&mut ripe);
             if is_short || state.pool.is_out_of_large {
                 // A disk that is nearly full will soon be written there again. If not, the pool is swept.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_env::{Instant, Mark};
+use shoal_env::Mark;
 use shoal_format::accounts::Accounts;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
@@ -19,6 +19,7 @@ const GRANT_EXTENTS: usize = 256;
 /// Enough for a commit that deletes a few ordinary files.
 const LEAST_FOR_DELETING: u64 = 8 * SECTOR;
 /// How long a grant waits for the space that merges and compactions have borrowed, or are about to free.
+/// It is measured in [uptime](super::uptime).
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK: Duration = Duration::from_millis(50);
 
@@ -55,7 +56,7 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
         SpaceUse::Helping => return Err(Refusal("a node asks for a server's space".into())),
     };
     let least = crumb.clamp(SECTOR, MIN_LOG_EXTENT).next_multiple_of(SECTOR);
-    let (began, env) = (allocator.env.now(), &allocator.env);
+    let (began, env) = (allocator.uptime(), &allocator.env);
     loop {
         let need = match purpose {
             _ if is_deleting => allocator.budget().need_of_deleting(),
@@ -75,9 +76,11 @@ async fn grant_anew(allocator: &Arc<Allocator>, to: Incarnation, call: SpaceCall
             Err(lack) => lack == Lack::AtHand,
         };
         drop(loan);
-        // Waiting doesn't join fragments up.
         let is_reclaiming = is_last_hope && allocator.hurry_reclaiming();
-        if !is_worth_waiting(allocator, is_deleting, is_reclaiming, began)
+        // A deletion asks for an ordinary grant first, and shouldn't wait for one: it can have the reserve.
+        // And waiting doesn't join fragments up.
+        if !(is_last_hope || is_deleting)
+            || !is_worth_waiting(allocator, is_deleting, is_reclaiming, began)
             || is_within_budget && least > SECTOR
         {
             env.mark(Mark::VolumeFull);
@@ -107,6 +110,9 @@ enum Lack {
 
 async fn gather(loan: &Loan, purpose: SpaceUse, bytes: u64, least: u64) -> Result<ExtentSet, Lack> {
     let spare = || loan.allocator.budget().spare(loan.need) / SECTOR * SECTOR;
+    let is_for_long_items = loan.need == Need::Log && least > SECTOR;
+    let bytes =
+        if is_for_long_items { bytes.min(spare_for_long_items(&loan.allocator, least)) } else { bytes };
     let bytes = Some(bytes.min(spare())).filter(|bytes| *bytes >= least).ok_or(Lack::InBudget)?;
     let mut gathered = None;
     if purpose != SpaceUse::Data
@@ -122,9 +128,20 @@ async fn gather(loan: &Loan, purpose: SpaceUse, bytes: u64, least: u64) -> Resul
     gathered.ok_or(Lack::AtHand).and_then(|space| if spare() > 0 { Ok(space) } else { Err(Lack::InBudget) })
 }
 
+/// The budget counts bytes, but an item that is longer than a sector needs one hole, of up to twice its length, when it is
+/// merged. So the holes of at least `least` bytes must be enough for all that is unmerged, and for what this grant will hold.
+fn spare_for_long_items(allocator: &Allocator, least: u64) -> u64 {
+    let (sizes, pool) = (allocator.journal.sizes(), &allocator.state.lock().pool);
+    if !pool.is_out_of_large {
+        return u64::MAX;
+    }
+    let owed = 2 * (sizes.unmerged + sizes.middle) + pool.reserve / 2;
+    pool.bytes_between(&(least..u64::MAX)).saturating_sub(owed) / 3 / SECTOR * SECTOR
+}
+
 /// Returns once a node may make changes, or there is no more hope of that.
 pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
-    let began = allocator.env.now();
+    let began = allocator.uptime();
     while let room = allocator.budget().room()
         && (if is_deleting { room.deleting } else { room.adding }) == 0
     {
@@ -138,24 +155,24 @@ pub async fn wait_for_room(allocator: &Allocator, is_deleting: bool) {
 
 /// For a call that only compares with what is free.
 pub async fn wait_for_reclaiming(allocator: &Allocator, is_lacking: impl Fn() -> bool) {
-    let until = allocator.env.now() + PATIENCE;
-    while is_lacking() && allocator.hurry_reclaiming() && allocator.env.now() < until {
+    let until = allocator.uptime() + PATIENCE;
+    while is_lacking() && allocator.hurry_reclaiming() && allocator.uptime() < until {
         allocator.env.sleep(LOOK).await;
     }
 }
 
 /// A merge holds the new pages as well as the old until it is done, and on a small volume that can be all the rest.
 /// A deletion waits for as long as any work is being done, since it has no other way out. That work is no longer held.
-fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, is_reclaiming: bool, since: Instant) -> bool {
+/// It also waits out an outage, or its node would use up its tries while no work can be done.
+fn is_worth_waiting(allocator: &Allocator, is_deleting: bool, is_reclaiming: bool, since: Duration) -> bool {
     if is_deleting {
         allocator.press();
     }
     let (lent, _) = allocator.journal.ahead(|accounts| {
         accounts.members.values().filter(|member| member.is_helper).map(|member| member.grant.bytes()).sum()
     });
-    is_deleting && allocator.is_at_work()
-        || (is_reclaiming || allocator.budget().is_room_coming(lent))
-            && allocator.env.now() < since + PATIENCE
+    is_deleting && (allocator.is_at_work() || allocator.is_in_an_outage())
+        || (is_reclaiming || allocator.budget().is_room_coming(lent)) && allocator.uptime() < since + PATIENCE
 }
 
 /// As the volume fills, grants shrink, so that little sits unused with those who have gone quiet.

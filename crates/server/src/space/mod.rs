@@ -16,6 +16,7 @@ mod patrol;
 mod pool;
 mod rebuild;
 mod turns;
+mod uptime;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,12 +27,12 @@ use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::accounts::Accounts;
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
 
 pub use self::adding::{DiskAdder, add_disks, take_added_disks};
-pub use self::budget::Budget;
+pub use self::budget::{Budget, least_to_purge};
 use self::budget::{MIN_RESERVE, reserve_of};
 use self::discards::Discards;
 pub use self::discards::discard_rested;
@@ -39,10 +40,11 @@ use self::fragments::Fragments;
 pub use self::free_tree::{Settler, settle};
 pub use self::grants::{class_lengths, grant, restock, take_back, wait_for_reclaiming, wait_for_room};
 pub use self::pool::{Need, Pool, Resort};
+use self::uptime::Uptime;
 use crate::journal::{Journal, Ticket};
 use crate::pace::{Holds, Work};
 
-/// Compaction counts as under way for so long after a slice. Chunks wait for less, and so does a purge when space is short.
+/// Compaction counts as under way for so long after a slice, if it has more to do. Chunks wait for less, and so does a purge when space is short.
 const LULL: Duration = Duration::from_secs(2);
 /// A merge has many writers, each of which takes its next extent whole. One gets this share of the pool at most.
 const WRITERS: u64 = 128;
@@ -53,6 +55,7 @@ pub struct Allocator {
     env: Env,
     journal: Arc<Journal>,
     state: Mutex<State>,
+    uptime: Mutex<Uptime>,
     /// The bytes of large extents that the pool should have.
     target: u64,
     page_bytes: u64,
@@ -119,6 +122,7 @@ impl Allocator {
             env: env.clone(),
             journal,
             state: Mutex::new(state),
+            uptime: Mutex::new(Uptime::new(settings.heartbeat, now)),
             target,
             page_bytes: settings.page_bytes,
             holds: holds.clone(),
@@ -134,7 +138,9 @@ impl Allocator {
             let state = self.state.lock();
             (state.compacted, state.unpayable)
         };
-        let can_compact = self.holds_back(Work::Compacting) || self.env.now() < compacted + LULL;
+        let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
+        let can_compact =
+            self.holds_back(Work::Compacting) || is_any_due && self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
         let is_stalled = (!sizes.can_merge || unpayable > 0) && !can_compact;
         Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand, unpayable }
@@ -176,6 +182,20 @@ impl Allocator {
         // Or deleting would take its last share before compaction had had a turn.
         state.compacted = if was_held { now } else { state.compacted };
         state.pressed_until = now + LULL;
+    }
+
+    /// For each round of the leader's watch, which goes on only once every disk has answered.
+    pub fn note_round(&self) {
+        self.uptime.lock().begin_round(self.env.now());
+    }
+
+    /// For how long we have led, without the outages.
+    fn uptime(&self) -> Duration {
+        self.uptime.lock().at(self.env.now())
+    }
+
+    fn is_in_an_outage(&self) -> bool {
+        self.uptime.lock().is_stopped(self.env.now())
     }
 
     /// For each batch that is published.
@@ -247,12 +267,20 @@ impl Drop for Pin<'_> {
 pub struct Loan {
     allocator: Arc<Allocator>,
     need: Need,
+    is_for_slices: bool,
     taken: Mutex<ExtentSet>,
 }
 
 impl Loan {
     pub fn new(allocator: &Arc<Allocator>, need: Need) -> Self {
-        Self { allocator: allocator.clone(), need, taken: Mutex::default() }
+        Self { allocator: allocator.clone(), need, is_for_slices: false, taken: Mutex::default() }
+    }
+
+    /// For a compaction. It packs its pages end to end, so each extent that it takes wastes a part of a sector or of a page.
+    /// Once the reserve is being spent it has the longest, or rewriting the index would use up what is left.
+    pub fn for_slices(allocator: &Arc<Allocator>) -> Self {
+        let need = allocator.budget().need_of_compacting();
+        Self { allocator: allocator.clone(), need, is_for_slices: true, taken: Mutex::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -261,6 +289,9 @@ impl Loan {
 
     fn take_now(&self, resort: Resort, least: u64, most: u64) -> Option<Extent> {
         self.borrow(|pool| {
+            if self.is_for_slices && pool.is_depleted() {
+                return pool.take_longest(self.need, least, most.min(MIN_LOG_EXTENT));
+            }
             let is_one_of_many = matches!(self.need, Need::Merging | Need::Compacting);
             let share = (pool.bytes() / WRITERS / SECTOR * SECTOR).max(least);
             pool.take(self.need, resort, least, if is_one_of_many { most.min(share) } else { most })
@@ -351,7 +382,11 @@ impl Space for Loan {
     }
 
     fn longest(&self) -> Option<u64> {
-        self.allocator.state.lock().pool.longest_fragment()
+        let pool = &self.allocator.state.lock().pool;
+        if self.is_for_slices && pool.is_depleted() {
+            return pool.longest_for(self.need).map(|extent| extent.len);
+        }
+        pool.longest_fragment()
     }
 }
 

@@ -7,6 +7,9 @@ use shoal_format::free::is_large;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::{DiskAddr, Extent, ExtentSet};
 
+/// Longer than a sector, and no longer than an ordinary page needs.
+const SHORT_HOLES: Range<u64> = 2 * SECTOR..9 * SECTOR;
+
 /// What space is wanted for. Each may dig deeper into the reserve than those before it, because
 /// each is what gives space back to those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -114,9 +117,50 @@ impl Pool {
         };
         // The few that are longer are better left to pages that can't be split.
         if self.is_fragmented() && self.large_bytes < self.reserve / 4 {
-            return Some(SECTOR);
+            // But short holes are used whole while there are plenty. Split pages compress less, so deleting would take space.
+            let holes = || self.by_size.iter().map(|disk| between(disk, &SHORT_HOLES));
+            let mut bytes = 0;
+            let are_plenty = holes().flatten().any(|hole| {
+                bytes += hole.len;
+                bytes > self.reserve / 8
+            });
+            let longest = holes().filter_map(|mut holes| holes.next_back()).map(|hole| hole.len).max();
+            return longest.filter(|_| are_plenty).or(Some(SECTOR));
         }
         self.is_fragmented().then(|| self.by_size.iter().filter_map(longest).max())?
+    }
+
+    /// Whether a good part of the reserve is in use.
+    pub fn is_depleted(&self) -> bool {
+        self.bytes() < self.reserve / 4 * 3
+    }
+
+    /// The longest piece that `need` may have, even as a last resort.
+    pub fn longest_for(&self, need: Need) -> Option<Extent> {
+        let (in_all, in_large) = need.leaves();
+        let (most, most_of_large) =
+            (self.spare(self.bytes(), in_all), self.spare(self.large_bytes, in_large));
+        let longest = |lengths, most| {
+            let ends = self.by_size.iter().filter_map(|disk| between(disk, &lengths).next_back());
+            ends.max_by_key(|extent| extent.len).map(|mut extent| extent.split_front(most))
+        };
+        let pieces =
+            [longest(MIN_LOG_EXTENT..u64::MAX, most.min(most_of_large)), longest(0..MIN_LOG_EXTENT, most)];
+        pieces.into_iter().flatten().filter(|piece| piece.len > 0).max_by_key(|piece| piece.len)
+    }
+
+    pub fn take_longest(&mut self, need: Need, least: u64, most: u64) -> Option<Extent> {
+        let Some(mut longest) = self.longest_for(need).filter(|longest| longest.len >= least) else {
+            return self.take(need, Resort::Last, least, most.max(least));
+        };
+        let taken = longest.split_front(most.max(least));
+        self.remove(taken);
+        Some(taken)
+    }
+
+    /// The whole sectors that `have` has above so many sixteenths of the reserve.
+    fn spare(&self, have: u64, sixteenths: u64) -> u64 {
+        have.saturating_sub(self.reserve / 16 * sixteenths) / SECTOR * SECTOR
     }
 
     pub fn insert(&mut self, extent: Extent) {
@@ -140,10 +184,8 @@ impl Pool {
             Resort::Last if need == Need::Merging && least > SECTOR => 0,
             Resort::Last => in_large,
         };
-        let spare =
-            |have: u64, sixteenths| have.saturating_sub(self.reserve / 16 * sixteenths) / SECTOR * SECTOR;
-        let most = most.min(spare(self.bytes(), in_all));
-        let most_of_large = most.min(spare(self.large_bytes, in_large));
+        let most = most.min(self.spare(self.bytes(), in_all));
+        let most_of_large = most.min(self.spare(self.large_bytes, in_large));
         let turn = if need == Need::Data { self.data_turn } else { self.turn };
         let smallest = |pool: &Self, least: u64| {
             let disks = pool.by_size.len();
@@ -262,7 +304,10 @@ impl Pool {
     }
 }
 
-fn between(by_size: &BTreeSet<(u64, DiskAddr)>, lengths: &Range<u64>) -> impl Iterator<Item = Extent> {
+fn between(
+    by_size: &BTreeSet<(u64, DiskAddr)>,
+    lengths: &Range<u64>,
+) -> impl DoubleEndedIterator<Item = Extent> {
     let extents = by_size.range((lengths.start, DiskAddr(0))..(lengths.end, DiskAddr(0)));
     extents.map(|&(len, start)| Extent { start, len })
 }

@@ -107,8 +107,12 @@ async fn do_job(
     match job {
         Job::Merge(job) => shoal_tree::merge(env, volume, space, job).await.map(Product::Merged),
         Job::Compact(CompactJob { inputs, entries }) => {
-            let settings = Settings { compact_slice_entries: *entries, ..settings.clone() };
-            shoal_tags::compact_slice(volume, space, inputs, &settings).await.map(Product::Sliced)
+            // The leader's limit holds, though a helping server's own may be lower.
+            let compact_slice_entries = settings.compact_slice_entries.max(*entries);
+            let settings = Settings { compact_slice_entries, ..settings.clone() };
+            shoal_tags::compact_slice_within(volume, space, inputs, &settings, *entries)
+                .await
+                .map(Product::Sliced)
         }
     }
 }

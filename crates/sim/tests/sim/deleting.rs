@@ -1,5 +1,6 @@
 //! Deleting goes on on a full volume, whatever the file, the other nodes and the operator.
 
+use futures::future::{Either, select};
 use shoal_env::Mark;
 use shoal_format::Filter;
 use shoal_node::{Caller, Query, Rename};
@@ -289,5 +290,112 @@ fn so_does_an_allocation_and_one_that_can_never_fit_is_refused_at_once() {
         assert_eq!(node.node.allocate(target, 0, 100 * MIB, false, false).await, Err(Error::NoSpace));
         assert!(cluster.world.elapsed() - began < SECOND);
         assert_eq!(node.node.allocate(target, 0, 8 * MIB, false, false).await, Ok(()));
+    });
+}
+
+/// About 7 MB of tags, on files that are named by their numbers.
+async fn make_tagged_files(cluster: &Cluster, node: &Client) -> Vec<String> {
+    let (mut random, names) = (cluster.world.random(), Vec::from_iter((0..900).map(|n| n.to_string())));
+    for name in &names {
+        let file = node.create(Ino::ROOT, name, FileType::Regular).await.unwrap();
+        for key in 0..8 {
+            node.tag(file, &format!("k{key}"), &letters(&mut random, 1000)).await.unwrap();
+        }
+    }
+    node.sync().await.unwrap();
+    names
+}
+
+#[test]
+fn an_outage_of_a_store_does_not_end_a_wait_for_the_space_of_deleted_tags() {
+    for allocates in [true, false] {
+        play(0..2, usual(), async |cluster, [node]| {
+            let target = tagged_file(&node, "target").await;
+            let names = make_tagged_files(cluster, &node).await;
+            drained(cluster).await;
+            fill_up(cluster, &node).await;
+            for name in &names {
+                node.call(Op::Unlink(in_root(name))).await.unwrap();
+            }
+            node.sync().await.unwrap();
+            let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
+            let call = async {
+                if allocates {
+                    return node.node.allocate(target, 0, 8 * MIB, false, false).await;
+                }
+                for index in 0..32 {
+                    node.write(target, index << 18, piece.clone()).await?;
+                }
+                Ok(())
+            };
+            let (began, outage) = (cluster.world.elapsed(), 15 * SECOND);
+            let pausing = async {
+                cluster.world.sleep(SECOND / 50).await;
+                cluster.process(Machine::Store(0)).strike(Blow::Pause(outage));
+            };
+            assert_eq!(futures::join!(call, pausing).0, Ok(()));
+            assert!(cluster.world.elapsed() - began > outage, "the outage missed the wait");
+        });
+    }
+}
+
+/// Merging would make room, so the leader waits for it. But it is held.
+#[test]
+fn a_full_volume_says_so_even_if_every_answer_of_its_store_is_slow() {
+    play(0..2, usual(), async |cluster, [node]| {
+        let target = tagged_file(&node, "target").await;
+        cluster.hold(Work::Merging, true);
+        make_tagged_files(cluster, &node).await;
+        fill_up(cluster, &node).await;
+        cluster.judge.model.lock().may_be_full = true;
+        let piece = Blob::noise(&mut cluster.world.random(), 1 << 18);
+        let time_a_refusal = async || {
+            let began = cluster.world.elapsed();
+            assert_eq!(node.write(target, 0, piece.clone()).await, Err(Error::NoSpace));
+            cluster.world.elapsed() - began
+        };
+        let took = time_a_refusal().await;
+        assert!((9 * SECOND..11 * SECOND).contains(&took), "it took {took:?} with a prompt store");
+
+        let slowing = async {
+            for _ in 0..40 {
+                cluster.process(Machine::Store(0)).strike(Blow::Pause(2 * SECOND));
+                cluster.world.sleep(2 * SECOND + SECOND / 100).await;
+            }
+        };
+        let took = futures::join!(time_a_refusal(), slowing).0;
+        assert!(took < 20 * SECOND, "it took {took:?} with a slow store");
+        cluster.hold(Work::Merging, false);
+    });
+}
+
+#[test]
+fn an_outage_of_a_store_fails_no_deletion_that_waits_for_room() {
+    play(0..1, usual(), async |cluster, [node]| {
+        let mut random = cluster.world.random();
+        let names = Vec::from_iter((0..4000).map(|_| letters(&mut random, 250)));
+        for name in &names {
+            let file = node.create(Ino::ROOT, name, FileType::Regular).await.unwrap();
+            node.tag(file, "k", &letters(&mut random, 1000)).await.unwrap();
+        }
+        node.sync().await.unwrap();
+        drained(cluster).await;
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, true));
+        fill_up(cluster, &node).await;
+        let mut outages = 0;
+        for name in &names {
+            let mut call = Box::pin(node.call(Op::Unlink(in_root(name))));
+            if let Either::Left((done, _)) = select(&mut call, cluster.world.sleep(SECOND / 25)).await {
+                done.unwrap();
+                continue;
+            }
+            outages += 1;
+            cluster.process(Machine::Store(0)).strike(Blow::Pause(25 * SECOND));
+            call.await.unwrap();
+            cluster.world.sleep(SECOND / 50).await;
+        }
+        assert!(outages > 0, "no deletion waited");
+        node.sync().await.unwrap();
+        [Work::Merging, Work::Compacting].into_iter().for_each(|work| cluster.hold(work, false));
     });
 }

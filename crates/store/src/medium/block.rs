@@ -79,14 +79,16 @@ impl BlockDevice {
         cache::settle(&file)?;
         sys::expect_random_reads(&file);
         let lines = read_twins(LINE_OFFSETS, |offset| read(&file, offset, SECTOR))?;
-        let line = match lines.iter().position(|line| line.starts_with(b"shoal-store ")) {
-            Some(0) => &lines[0],
-            Some(_) if has_nothing_foreign(&file) => &lines[1],
-            _ => return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk")),
-        };
-        let (line, end) = (String::from_utf8_lossy(line), file.seek(SeekFrom::End(0))?);
-        let size = line.strip_prefix(SIGNATURE).and_then(|rest| rest.lines().next()?.parse().ok());
-        let size: u64 = size.filter(|size| *size <= end.saturating_sub(HEADER_BYTES)).ok_or_else(|| {
+        let is_signed = |copy: usize| lines[copy].starts_with(b"shoal-store ");
+        let is_nearly_its_twin = lines[0].len() == lines[1].len()
+            && lines[0].iter().zip(&lines[1]).filter(|(first, twin)| first != twin).count() == 1;
+        if !(is_signed(0) || is_signed(1) && (is_nearly_its_twin || has_nothing_foreign(&file))) {
+            return Err(io::Error::new(ErrorKind::NotFound, "it holds no disk"));
+        }
+        // The line has no checksum. Too large a size does no harm, since a volume goes by its label.
+        let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
+        let sizes = lines.iter().filter_map(|line| size_in(line));
+        let size = sizes.filter(|size| *size <= room && size % SECTOR == 0).max().ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
         })?;
         let counts = read_twins(COUNT_OFFSETS, |offset| read(&file, offset, COUNT_BYTES as u64))?;
@@ -180,6 +182,10 @@ impl Medium for BlockDevice {
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         STATE_OFFSETS.into_iter().try_for_each(|offset| self.save_state_at(offset, state))
     }
+}
+
+fn size_in(line: &[u8]) -> Option<u64> {
+    String::from_utf8_lossy(line).strip_prefix(SIGNATURE)?.lines().next()?.parse().ok()
 }
 
 /// The line's twin can outlast the store, if a file system or a partition table is put on the device.

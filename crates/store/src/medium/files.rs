@@ -13,7 +13,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -45,6 +45,9 @@ pub struct Files {
     creating: Mutex<()>,
     /// The counts that are durable. Never held across I/O.
     roll: Mutex<Roll>,
+    /// Holds until the first save, which is that of a start. Any further one is a client's doing. So a store that is
+    /// upgraded before its clients, who can't talk to it, can be put back.
+    is_of_format_7: AtomicBool,
     /// tmpfs never waits for a disk, but refuses to promise that.
     in_memory: bool,
 }
@@ -100,6 +103,10 @@ impl Files {
             if !(SECTOR..=DiskAddr::MAX_DISK_SIZE).contains(&size) {
                 return Err(io::Error::new(ErrorKind::InvalidInput, "a disk holds 4 KiB to 2 PiB"));
             }
+            if is_among_devices(path) {
+                let why = "there is no such block device, and /dev is kept in memory";
+                return Err(io::Error::new(ErrorKind::InvalidInput, why));
+            }
             DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             let dir = lock(path, File::try_lock)?;
             for entry in fs::read_dir(path)? {
@@ -109,9 +116,11 @@ impl Files {
                 }
             }
             replace(&dir, "disk", format!("{SIGNATURE}{}\n", size - size % SECTOR).as_bytes())?;
-            // Any of them may be new. One that we may not read is not.
-            let above = path.canonicalize()?;
-            above.ancestors().filter_map(|dir| File::open(dir).ok()).for_each(|dir| _ = dir.sync_all());
+            // Any of them may be new. One that we may not read is not, nor is one on another file system.
+            let (above, device) = (path.canonicalize()?, dir.metadata()?.dev());
+            let above = above.ancestors().filter_map(|dir| File::open(dir).ok());
+            let is_elsewhere = |dir: &File| dir.metadata().is_ok_and(|it| it.dev() != device);
+            above.filter(|dir| !is_elsewhere(dir)).for_each(|dir| _ = dir.sync_all());
             Self::load(dir, true)
         };
         create().map_err(|error| about(path, "can't make a store in", error))
@@ -159,6 +168,7 @@ impl Files {
                 }
             });
         }
+        let is_of_format_7 = state.as_ref().is_some_and(|file| file.is_of_format_7).into();
         if let Some(file) = state {
             roll.saves = file.saves;
             witnesses.push(("state".into(), file.roll));
@@ -177,7 +187,7 @@ impl Files {
             dir.sync_all()?;
         }
         let (in_memory, creating) = (sys::is_on_tmpfs(&dir), Mutex::default());
-        Ok(Self { dir, size, chunks, creating, roll: roll.into(), in_memory })
+        Ok(Self { dir, size, chunks, creating, roll: roll.into(), is_of_format_7, in_memory })
     }
 
     fn chunk(&self, index: u64) -> Option<&Chunk> {
@@ -292,14 +302,22 @@ impl Medium for Files {
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         let roll = self.roll.lock().clone();
         let saves = roll.saves + 1;
-        let file = StateFile { size: Some(self.size), saves, roll, state: state.into() };
+        let is_of_format_7 = self.is_of_format_7.swap(false, SeqCst);
+        let file = StateFile { size: Some(self.size), saves, roll, state: state.into(), is_of_format_7 };
         replace(&self.dir, "state", &file.encode())?;
         self.roll.lock().saves = saves;
         Ok(())
     }
 }
 
-/// From the file `disk`. `None` if that is damaged.
+/// Whoever names such a place means a device. `/dev/shm` is known to be memory, and is chosen for that.
+fn is_among_devices(path: &Path) -> bool {
+    let path = std::path::absolute(path).unwrap_or_default();
+    let existing = path.ancestors().find_map(|above| above.canonicalize().ok());
+    existing.is_some_and(|place| place.starts_with("/dev") && !place.starts_with("/dev/shm"))
+}
+
+/// From the file `disk`. `None` if that is damaged. It has no checksum, so only `state` can tell of a newer layout.
 fn read_size(dir: &File) -> io::Result<Option<u64>> {
     let mut bytes = Vec::new();
     let read = sys::open_in(dir, "disk", OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut bytes));
@@ -307,11 +325,8 @@ fn read_size(dir: &File) -> io::Result<Option<u64>> {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => return Ok(None),
         line => String::from_utf8_lossy(&line?).into_owned(),
     };
-    match line.strip_prefix(SIGNATURE) {
-        Some(size) => Ok(size.trim_end().parse().ok().filter(|size| *size <= DiskAddr::MAX_DISK_SIZE)),
-        None if line.starts_with("shoal-store ") => Err(bad_size()),
-        None => Ok(None),
-    }
+    let size = line.strip_prefix(SIGNATURE).and_then(|size| size.trim_end().parse().ok());
+    Ok(size.filter(|size| *size <= DiskAddr::MAX_DISK_SIZE))
 }
 
 fn bad_size() -> io::Error {

@@ -14,7 +14,7 @@ use shoal_format::codec;
 use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::common::{COUNT_BYTES, decode_count};
+use super::common::{COUNT_BYTES, decode_count, encode_count};
 use super::roll::Roll;
 use super::sys;
 
@@ -29,10 +29,17 @@ pub struct StateFile {
     pub saves: u64,
     pub roll: Roll,
     pub state: Vec<u8>,
+    /// It was read in that layout, or is to be written in it.
+    #[serde(skip)]
+    pub is_of_format_7: bool,
 }
 
 impl StateFile {
     pub fn encode(&self) -> Vec<u8> {
+        if self.is_of_format_7 {
+            let [len, saves] = [self.state.len() as u64, self.saves].map(encode_count);
+            return [&self.state[..], &self.roll.encode(), &len, &saves].concat();
+        }
         let mut half = codec::encode_onto(self, [SIGNATURE, &[0; 8]].concat());
         half.resize(half.len().next_multiple_of(SECTOR as usize), 0);
         let checksum = xxh3_64(&half[HEADER..]);
@@ -74,6 +81,7 @@ impl StateFile {
                 saves: decode_count(saves),
                 roll: Roll::decode(roll),
                 state: state.into(),
+                is_of_format_7: true,
             })
         };
         let all_state = || Self { state: bytes.into(), ..Self::default() };

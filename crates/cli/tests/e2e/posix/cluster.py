@@ -50,11 +50,11 @@ def pause(pid):
     eventually(lambda: {state(task) for task in os.listdir(f"/proc/{pid}/task")} - {b"D", None} == {b"T"})
 
 
-def eventually(check):
+def eventually(check, rest=0.02):
     deadline = time.monotonic() + 120
     while not (found := check()):
         assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.02)
+        time.sleep(rest)
     return found
 
 

@@ -197,8 +197,20 @@ def a_mount_that_root_did_not_make_gives_no_false_end():
         # Its node may not look into our calls, since we have changed our user.
         file = os.open("own/mnt/log", os.O_WRONLY)
         append(f"{A}/log", b"third")
-        same(insist(file, b"T", 11), 1), insist(file, b"fourth", 0, os.RWF_APPEND)
+        assert insist(file, b"T", 11) <= 1
+        insist(file, b"fourth", 0, os.RWF_APPEND)
         same(read(f"{A}/log"), b"firstsecondThirdfourth")
+        # An end that the file has grown beyond is struck off, unless the node is slow to do that (H211).
+        write(f"{A}/grown", b"x")
+        file, refusals = os.open("own/mnt/grown", os.O_WRONLY), []
+        for end in 1, 3, 5:
+            append(f"{A}/grown", b"xx"), refusals.append(insist(file, b"Y", end))
+        same((min(refusals), read(f"{A}/grown")), (0, b"xYxYxYx")), os.close(file)
+        # An end that was cut off stays in doubt.
+        write(f"{A}/cut", b"first")
+        file = os.open("own/mnt/cut", os.O_WRONLY)
+        os.truncate(f"{A}/cut", 2)
+        same((insist(file, b"T", 5), read(f"{A}/cut")), (1, b"fi\0\0\0T")), os.close(file)
     finds_no_end_once_dead("own/mnt", node, signal.SIGKILL, A)
 
 

@@ -475,7 +475,7 @@ def nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease():
     eventually(lambda: outcome or b"fuse" in read(f"/proc/self/task/{writer.native_id}/stack"))
     os.kill(pid, signal.SIGCONT), writer.join()
     same(outcome, [-1])
-    os.close(fd), eventually(lambda: not next(it for it in processes() if it["name"] == "node-0")["alive"])
+    same(libc.close(fd), -1), eventually(lambda: not next(it for it in processes() if it["name"] == "node-0")["alive"])
     shoal("restart", "--dir", "D", "node-0")
     same(read(path), b"another's")
 
@@ -483,7 +483,7 @@ def nothing_is_taken_for_a_node_that_is_dead_or_past_its_lease():
     ended, (fd, path) = os.pidfd_open(pid), fast(top)
     os.kill(pid, signal.SIGKILL), select.select([ended], [], [])
     assert is_placeholder(fd) and libc.write(fd, b"late", 4) < 0 and libc.fsync(fd) < 0 and libc.openat(handle, b"z", NEW, 0o644) < 0
-    os.close(fd), os.close(handle), shoal("restart", "--dir", "D", "node-0")
+    same(libc.close(fd), -1), os.close(handle), shoal("restart", "--dir", "D", "node-0")
     fd, path = fast(top)
     os.write(fd, b"anew"), os.fsync(fd)
     same(read(there(path)), b"anew")

@@ -104,15 +104,15 @@ def what_was_truncated_is_never_sent_as_zeros():
             change(log)
 
     def rotate(log):
-        # Truncations can fall in step with appends, so that the reader seldom finds any bytes. If that lasts, they make way.
-        time.sleep(random.random() / (5 if is_late[0] else 200))
+        time.sleep(random.random() / 200)
         os.ftruncate(log, 0)
 
-    began, is_late = time.monotonic(), mmap.mmap(-1, 1)
+    began = time.monotonic()
     writers = [Child(repeat, lambda log: os.write(log, b"x" * random.randrange(1, 3000))), Child(repeat, rotate)]
     for _ in range(500):
-        same(eventually(lambda: by_sendfile(fd, 0)).count(0), 0)
-        is_late[0] = time.monotonic() > began + 120
+        # Truncations can fall in step with appends, so that the file is nearly always empty. If that lasts, we ask more often.
+        rest = 0.02 if time.monotonic() < began + 60 else 0
+        same(eventually(lambda: by_sendfile(fd, 0), rest).count(0), 0)
     for writer in writers:
         writer.kill()
 

@@ -31,6 +31,8 @@ struct Promise {
     outdated: Outdated,
     /// The kernel has let these pages go, but we have yet to make some of their write-backs.
     is_dropped: bool,
+    /// The bound on holes wants these pages gone. Others may too.
+    has_holes_to_free: bool,
 }
 
 /// Whether the kernel may yet have to take in a change of our own, or may have stores that we lack.
@@ -42,7 +44,7 @@ enum Outdated {
 
 impl Promise {
     fn new() -> Self {
-        Self { revoking: None, outdated: Outdated::No, is_dropped: false }
+        Self { revoking: None, outdated: Outdated::No, is_dropped: false, has_holes_to_free: false }
     }
 }
 

@@ -48,6 +48,8 @@ pub enum PageUse {
     Turn,
     /// They can't go before a program has had more of them, so the bounds are waived. It comes with a turn.
     Pinned,
+    /// A direct read is under way into them, so the bound on holes leaves them alone.
+    Filling,
 }
 
 #[derive(Default)]

@@ -11,6 +11,7 @@ use std::sync::Weak;
 use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
+use super::pages::key_of;
 use super::{Cached, Outdated, PageUse, Promise};
 use crate::state::{Core, State};
 
@@ -49,6 +50,28 @@ impl Revocation {
             Some([PageUse::Pinned, PageUse::Turn].map(|how| state.use_pages(self.key.ino, how)))
         });
         if uses.is_some() {
+            wait.await;
+        }
+    }
+
+    /// Whether the bound on holes is among those that want it.
+    pub fn is_for_holes(&self) -> bool {
+        let is_for_holes = |state: &mut State| self.promise_in(state).is_some_and(|it| it.has_holes_to_free);
+        self.core.upgrade().is_some_and(|core| core.with(is_for_holes))
+    }
+
+    /// For pages that a direct read is filling. Until `wait` is over their holes don't count. Whoever else wants them revokes them anew.
+    pub async fn spare_holes(self, wait: impl Future) {
+        let Some(core) = self.core.upgrade() else { return };
+        let filling = core.with(|state| {
+            let promise = self.promise_in(state)?;
+            (promise.revoking, promise.has_holes_to_free) = (None, false);
+            let filling = state.use_pages(self.key.ino, PageUse::Filling);
+            state.signals.progress.raise();
+            state.answer_recalls();
+            Some(filling)
+        });
+        if filling.is_some() {
             wait.await;
         }
     }
@@ -121,6 +144,11 @@ impl State {
             self.signals.alarm.raise();
         }
         !waiting
+    }
+
+    pub fn revoke_for_holes(&mut self, ino: Ino) {
+        self.promises.made.entry(key_of(ino)).and_modify(|promise| promise.has_holes_to_free = true);
+        self.revoke(&key_of(ino).only());
     }
 
     /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.

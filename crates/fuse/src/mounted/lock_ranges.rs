@@ -1,0 +1,57 @@
+//! Puts an `fcntl` lock from `SEEK_END` at the file's true end.
+//!
+//! The kernel works its range out from the size that it has, without asking. That size is stale if the file is open only
+//! for appending, and [`ENDLESS`] after a time without a lease. It keeps no record of the lock, so we may choose another range.
+
+use std::ops::Range;
+
+use fuser::FileHandle;
+use shoal_node::{Error, FileLock, Result};
+
+use super::Mounted;
+use super::opens::needs_no_size;
+use crate::callers;
+use crate::open_files::ENDLESS;
+
+/// Just past the last byte that can be locked.
+const LIMIT: i128 = i64::MAX as i128 + 1;
+
+impl Mounted {
+    /// The `lock` is as the kernel gave it, and stays so if its caller can't be seen.
+    pub async fn lock_as_meant(&self, thread: u32, by: FileHandle, lock: FileLock) -> Result<FileLock> {
+        if !needs_no_size(by) && lock.bytes.start < ENDLESS / 2 {
+            return Ok(lock);
+        }
+        let Some((start, len)) = self.node.env().blocking(move || callers::lock_from_end(thread)).await
+        else {
+            return Ok(lock);
+        };
+        let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
+        let bytes =
+            from_end(size, start, len).ok_or(Error::Invalid("a lock outside the file's possible range"))?;
+        Ok(FileLock { bytes, ..lock })
+    }
+}
+
+/// A length of 0 has no end, and a negative one goes backwards.
+fn from_end(size: u64, start: i64, len: i64) -> Option<Range<u64>> {
+    let at = i128::from(size) + i128::from(start);
+    let other = if len == 0 { LIMIT } else { at + i128::from(len) };
+    let (first, end) = (at.min(other), at.max(other));
+    (first >= 0 && at < LIMIT && end <= LIMIT).then_some(first as u64..end as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::from_end;
+
+    #[test]
+    fn a_range_is_worked_out_as_posix_says() {
+        assert_eq!(from_end(100, 0, 10), Some(100..110));
+        assert_eq!(from_end(100, -100, 0), Some(0..1 << 63));
+        assert_eq!(from_end(100, 5, -105), Some(0..105));
+        for (start, len) in [(-101, 1), (0, -101), (0, i64::MAX), (i64::MAX, 0), (i64::MIN, i64::MIN)] {
+            assert_eq!(from_end(100, start, len), None);
+        }
+    }
+}

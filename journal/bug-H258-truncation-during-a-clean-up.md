@@ -1,0 +1,9 @@
+# H258: truncating a tiny file can give `ENOSPC` on a full volume (open)
+
+**How it shows.** An independent attack on the fix of L220 found it. While tagged files were deleted from a full volume, 13 to 32% of the truncations of empty or tiny files gave `ENOSPC`. None did before that fix.
+
+**Cause.** Such a call frees no sector, and moving the `ctime` makes the inode a few bytes longer. So it needs room to add, and the deletions have used that until compaction catches up.
+
+**Not built.** Asking for room only if the size grows would let those few bytes come from the reserve again, once for each file. That is L220, which leaves a volume unable to delete, so its fix stays. Inodes whose times have a fixed length would mend both, and need a new format.
+
+**Test.** The trial `truncation-during-a-clean-up` is expected to fail.
