@@ -20,7 +20,9 @@ impl Filter {
         match (Filter::parse(text), Tag::parse(text)) {
             (Ok(filter), Ok(tag)) if only_trims(&filter, &tag) => Ok(Filter::tags([tag])),
             (Ok(filter), _) => Ok(filter),
-            (Err(mistake), _) if was_meant_for_a_query(text) => Err(BadArgument::Query(mistake)),
+            (Err(mistake), _) if mistake.is_in_range || was_meant_for_a_query(text) => {
+                Err(BadArgument::Query(mistake))
+            }
             (Err(_), tag) => tag.map(|tag| Filter::tags([tag])).map_err(BadArgument::Tag),
         }
     }

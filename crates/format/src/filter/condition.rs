@@ -21,21 +21,16 @@ pub enum Condition {
     Within(Interval),
 }
 
-/// Of numbers, or of dates. No other value is within it.
+/// Of numbers, or of dates; or of both, if each bound reads as either, as a year does. No other value is within it.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Interval {
     pub(super) key: Bytes,
     /// As they were written.
     pub(super) low: Bound<Bytes>,
     pub(super) high: Bound<Bytes>,
-    scale: Scale,
-}
-
-#[derive(Debug, Clone, PartialEq)]
-enum Scale {
     /// The low bound and the high one.
-    Numbers(Box<[Option<Limit>; 2]>),
-    Dates(Range<Moment>),
+    numbers: Option<Box<[Option<Limit>; 2]>>,
+    dates: Option<Range<Moment>>,
 }
 
 impl Condition {
@@ -73,15 +68,16 @@ impl Condition {
                 let numbers = may_be_number.then(|| starting_with(at(&RANKED)));
                 numbers.into_iter().chain([starting_with(at(start))]).collect()
             }
-            Self::Within(Interval { scale: Scale::Numbers(limits), .. }) => {
-                let [low, high] = [(&limits[0], f64::NEG_INFINITY), (&limits[1], f64::INFINITY)]
-                    .map(|(limit, none)| limit.as_ref().map_or(none, |limit| limit.nearest))
-                    .map(|nearest| starting_with(at(&tag::rank(nearest))));
-                vec![low.start..high.end]
-            }
-            Self::Within(Interval { scale: Scale::Dates(moments), .. }) => {
-                let texts = time::texts(moments);
-                vec![Position(at(&texts.start).into())..Position(at(&texts.end).into())]
+            Self::Within(Interval { numbers, dates, .. }) => {
+                let numbers = numbers.as_deref().map(|limits| {
+                    let [low, high] = [(&limits[0], f64::NEG_INFINITY), (&limits[1], f64::INFINITY)]
+                        .map(|(limit, none)| limit.as_ref().map_or(none, |limit| limit.nearest))
+                        .map(|nearest| starting_with(at(&tag::rank(nearest))));
+                    low.start..high.end
+                });
+                let texts = dates.as_ref().map(time::texts);
+                let dates = texts.map(|it| Position(at(&it.start).into())..Position(at(&it.end).into()));
+                numbers.into_iter().chain(dates).collect()
             }
         }
     }
@@ -103,38 +99,42 @@ impl Interval {
             Bound::Included(text) | Bound::Excluded(text) => Limit::parse(text).map(Some),
             Bound::Unbounded => Some(None),
         };
-        let scale = match (limit(&low), limit(&high)) {
-            (Some(low), Some(high)) => Scale::Numbers(Box::new([low, high])),
-            _ => {
-                let start = match &low {
-                    Bound::Included(text) => time::period(text)?.start,
-                    Bound::Excluded(text) => time::period(text)?.end,
-                    Bound::Unbounded => Moment::MIN,
-                };
-                let end = match &high {
-                    Bound::Included(text) => time::period(text)?.end,
-                    Bound::Excluded(text) => time::period(text)?.start,
-                    Bound::Unbounded => Moment::MAX,
-                };
-                Scale::Dates(start..end)
-            }
+        let numbers = limit(&low).zip(limit(&high)).map(|limits| Box::new(limits.into()));
+        let start = match &low {
+            Bound::Included(text) => time::period(text).map(|period| period.start),
+            Bound::Excluded(text) => time::period(text).map(|period| period.end),
+            Bound::Unbounded => Some(Moment::MIN),
         };
-        Some(Self { key, low, high, scale })
+        let end = match &high {
+            Bound::Included(text) => time::period(text).map(|period| period.end),
+            Bound::Excluded(text) => time::period(text).map(|period| period.start),
+            Bound::Unbounded => Some(Moment::MAX),
+        };
+        let dates = start.zip(end).map(|(start, end)| start..end);
+        (numbers.is_some() || dates.is_some()).then_some(Self { key, low, high, numbers, dates })
+    }
+
+    /// Whether it ends before it starts.
+    pub(super) fn is_backward(&self) -> bool {
+        let (Bound::Included(low), Bound::Included(_)) = (&self.low, &self.high) else { return false };
+        match &self.numbers {
+            Some(_) => !self.contains(low),
+            None => self.dates.as_ref().is_some_and(Range::is_empty),
+        }
     }
 
     fn contains(&self, value: &[u8]) -> bool {
-        match &self.scale {
-            Scale::Dates(moments) => time::moment(value).is_some_and(|moment| moments.contains(&moment)),
-            Scale::Numbers(limits) => Number::parse(value).is_some_and(|number| {
-                let is_inside = |bound: &Bound<Bytes>, limit: &Option<Limit>, side| match (bound, limit) {
-                    (_, None) => true,
-                    (Bound::Excluded(_), Some(limit)) => number.compare(limit) == side,
-                    (_, Some(limit)) => number.compare(limit).reverse() != side,
-                };
-                is_inside(&self.low, &limits[0], std::cmp::Ordering::Greater)
-                    && is_inside(&self.high, &limits[1], std::cmp::Ordering::Less)
-            }),
+        if let Some((limits, number)) = self.numbers.as_ref().and_then(|it| Some((it, Number::parse(value)?)))
+        {
+            let is_inside = |bound: &Bound<Bytes>, limit: &Option<Limit>, side| match (bound, limit) {
+                (_, None) => true,
+                (Bound::Excluded(_), Some(limit)) => number.compare(limit) == side,
+                (_, Some(limit)) => number.compare(limit).reverse() != side,
+            };
+            return is_inside(&self.low, &limits[0], std::cmp::Ordering::Greater)
+                && is_inside(&self.high, &limits[1], std::cmp::Ordering::Less);
         }
+        self.dates.as_ref().is_some_and(|dates| time::moment(value).is_some_and(|it| dates.contains(&it)))
     }
 }
 

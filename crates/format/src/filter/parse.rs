@@ -15,7 +15,7 @@ use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 
-use super::{Condition, Filter, Interval};
+use super::{Condition, Filter, Interval, number, time};
 use crate::Tag;
 use crate::limits::MAX_QUERY_TAGS;
 
@@ -33,9 +33,15 @@ pub struct BadFilter {
     /// The bytes of the text that are wrong. It is empty where something is missing.
     pub at: Range<usize>,
     pub why: String,
+    /// It is in a range of numbers or dates, so the text was not meant for a plain tag.
+    pub(super) is_in_range: bool,
 }
 
 impl BadFilter {
+    fn new(at: Range<usize>, why: impl ToString) -> Self {
+        Self { at, why: why.to_string(), is_in_range: false }
+    }
+
     /// Two lines: the text, and carets under the mistake.
     pub fn underline(&self, text: &[u8]) -> String {
         let shown = |bytes| String::from_utf8_lossy(bytes).replace(char::is_control, " ");
@@ -136,7 +142,7 @@ impl Parser<'_> {
             Tag::new(key.key(), &value.unwrap_or_default()).map_err(|why| parser.since(from, why))
         };
         if is_doubled {
-            Err(BadFilter { at: from..from + 1, why: "one `=` is enough".into() })
+            Err(BadFilter::new(from..from + 1, "one `=` is enough"))
         } else if self.take(b"*") {
             match self.word()? {
                 None => tag(self, first).map(Condition::Prefix),
@@ -153,10 +159,21 @@ impl Parser<'_> {
     }
 
     fn interval(&self, from: usize, key: &Tag, low: Bound<Bytes>, high: Bound<Bytes>) -> Result<Condition> {
-        let has_bound = (&low, &high) != (&Unbounded, &Unbounded);
-        let interval = Interval::new(Bytes::copy_from_slice(key.key()), low, high).filter(|_| has_bound);
-        let why = "a range is of numbers, or of dates such as 2024-03-01 or 2024-03-01T12:00Z";
-        interval.map(Condition::Within).ok_or_else(|| self.since(from, why))
+        let words = [&low, &high].map(|bound| match bound {
+            Included(word) | Excluded(word) => Some(word),
+            Unbounded => None,
+        });
+        let has_bound = words != [None, None];
+        let is_like_a_bound = |word: &&Bytes| number::nearest(word).is_some() || time::resembles_a_date(word);
+        let is_in_range = has_bound && words.iter().flatten().all(is_like_a_bound);
+        let why = match Interval::new(Bytes::copy_from_slice(key.key()), low, high).filter(|_| has_bound) {
+            Some(interval) if !interval.is_backward() => return Ok(Condition::Within(interval)),
+            Some(_) => {
+                "this range runs backwards; swap its ends, or for one that wraps round write `k>=A or k<=B`"
+            }
+            None => "a range is of numbers, or of dates such as 2024-03-01 or 2024-03-01T12:00Z",
+        };
+        Err(BadFilter { is_in_range, ..self.since(from, why) })
     }
 
     fn count(&mut self, start: usize, condition: Condition) -> Result<Filter> {
@@ -170,9 +187,7 @@ impl Parser<'_> {
     fn close(&mut self, open: usize) -> Result<()> {
         match self.sign(")") {
             true => Ok(()),
-            false if self.rest().is_empty() => {
-                Err(BadFilter { at: open..open + 1, why: "this is never closed".into() })
-            }
+            false if self.rest().is_empty() => Err(BadFilter::new(open..open + 1, "this is never closed")),
             false => Err(self.unexpected("expected `and`, `or` or `)`")),
         }
     }
@@ -213,7 +228,7 @@ impl Parser<'_> {
         self.at += 1;
         loop {
             let (byte, len) = match self.text[self.at..] {
-                [] => return Err(BadFilter { at: start..start + 1, why: "this is never closed".into() }),
+                [] => return Err(BadFilter::new(start..start + 1, "this is never closed")),
                 [b'\\', byte @ (b'\\' | b'"' | b'\''), ..] => (Some(byte), 2),
                 [b'\\', b'x', high, low, ..] => {
                     (hex(high).zip(hex(low)).map(|(high, low)| high << 4 | low), 4)
@@ -223,7 +238,7 @@ impl Parser<'_> {
                 [byte, ..] => (Some(byte), 1),
             };
             let why = r#"the escapes are \\, \", \' and \x with two hexadecimal digits"#;
-            bytes.push(byte.ok_or_else(|| BadFilter { at: self.at..self.at + 1, why: why.into() })?);
+            bytes.push(byte.ok_or_else(|| BadFilter::new(self.at..self.at + 1, why))?);
             self.at += len;
         }
         self.at += 1;
@@ -265,12 +280,12 @@ impl Parser<'_> {
     // Mistakes.
 
     fn since(&self, start: usize, why: impl ToString) -> BadFilter {
-        BadFilter { at: start..self.at, why: why.to_string() }
+        BadFilter::new(start..self.at, why)
     }
 
     /// Blames what comes next, up to a space.
     fn unexpected(&self, why: &str) -> BadFilter {
         let len = self.text[self.at..].iter().take_while(|byte| !byte.is_ascii_whitespace()).count();
-        BadFilter { at: self.at..self.at + len, why: why.into() }
+        BadFilter::new(self.at..self.at + len, why)
     }
 }

@@ -14,18 +14,34 @@ const SECOND: Moment = 2 * NANOSECONDS;
 const DAY: Moment = 86_400 * SECOND;
 const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 
-/// The moment that a value stands for. A day stands for its start.
+/// The moment that a value stands for. A day or a month stands for its start.
 pub fn moment(text: &[u8]) -> Option<Moment> {
-    day_or_moment(text).map(|period| period.start)
+    hyphenated(text).map(|period| period.start)
 }
 
-/// All that a query's bound stands for: a whole month, a whole day, or one moment.
+/// All that a query's bound stands for: a whole year, month or day, or one moment. `2024` and `20240301` count here.
 pub fn period(text: &[u8]) -> Option<Range<Moment>> {
+    match (text.iter().all(u8::is_ascii_digit), text.len()) {
+        (true, 4) => {
+            let [first, last] = [b"-01", b"-12"].map(|month| hyphenated(&[text, month].concat()));
+            Some(first?.start..last?.end)
+        }
+        (true, 8) => day_or_moment(&[&text[..4], &text[4..6], &text[6..]].join(&b'-')),
+        _ => hyphenated(text),
+    }
+}
+
+/// Whether it starts as a date does, though it may be none: `2024-02-30`, `2024-3`.
+pub fn resembles_a_date(text: &[u8]) -> bool {
+    matches!(text.split_at_checked(4), Some((year, [b'-' | b'/', b'0'..=b'9', ..])) if year.iter().all(u8::is_ascii_digit))
+}
+
+fn hyphenated(text: &[u8]) -> Option<Range<Moment>> {
     if text.len() != "2024-03".len() {
         return day_or_moment(text);
     }
     let first = [text, b"-01"].concat();
-    let (start, days) = (moment(&first)?, Pieces::parse(&first).ok()?.date().days_in_month());
+    let (start, days) = (day_or_moment(&first)?.start, Pieces::parse(&first).ok()?.date().days_in_month());
     Some(start..start + DAY * Moment::from(days))
 }
 
