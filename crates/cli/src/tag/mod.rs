@@ -7,6 +7,7 @@
 
 mod batches;
 mod bulk;
+mod words;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,7 +100,7 @@ impl Tagging {
         match self {
             Tagging::Set { words, files, change } => {
                 change.input.enter()?;
-                let (tags, files) = tags_and_files(words, files)?;
+                let (tags, files) = words::tags_and_files(words, files)?;
                 let xattrs: Vec<_> = tags.iter().map(|tag| (xattr(tag.key()), tag.value())).collect();
                 let retag = Retag { set: tags.clone(), remove: Vec::new() };
                 let (devices, outside) = (Mutex::new(BTreeSet::new()), OnceLock::new());
@@ -147,19 +148,6 @@ fn xattr(key: &[u8]) -> Vec<u8> {
 
 fn usage(word: &OsStr, why: impl std::fmt::Display) -> anyhow::Error {
     Exit::with(Exit::USAGE, format!("`{}`: {why}", printable(word.as_bytes())))
-}
-
-/// Without `--`, the tags end at the first word that has no `=`.
-fn tags_and_files(mut words: Vec<OsString>, mut files: Vec<PathBuf>) -> Result<(Vec<Tag>, Vec<PathBuf>)> {
-    if files.is_empty() {
-        let tags = 1 + words[1..].iter().take_while(|word| word.as_bytes().contains(&b'=')).count();
-        files = words.drain(tags..).map(PathBuf::from).collect();
-        if let Some(word) = words[1..].iter().find(|word| fs::symlink_metadata(word).is_ok()) {
-            return Err(usage(word, "it could be a tag or a file; put `--` between the tags and the files"));
-        }
-    }
-    let tags = words.iter().map(|word| Tag::parse(word.as_bytes()).map_err(|why| usage(word, why)));
-    Ok((tags.collect::<Result<_>>()?, files))
 }
 
 impl Input {
