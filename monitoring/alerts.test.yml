@@ -150,6 +150,18 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="ShoalStoreHostFilling"}', value: 1}
+  - name: a disk is down
+    interval: 1m
+    input_series:
+      - {series: 'shoal_disk_silent_seconds{job="shoal", instance="server-0", disk="a:1"}', values: 0x2 3 0 60+60x5}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="ShoalDiskDown"}', value: 1}
   - name: damage
     interval: 1m
     input_series:

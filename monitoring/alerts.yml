@@ -72,6 +72,12 @@ groups:
           runbook: docs/runbook.md#a-node-was-fenced
   - name: shoal-space
     rules:
+      - alert: ShoalDiskDown
+        expr: shoal_disk_silent_seconds > 20
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk at {{ $labels.disk }} doesn't read or flush, and every sync waits for it."
+          runbook: docs/runbook.md#a-disk-is-down
       - alert: ShoalVolumeFilling
         expr: min by (job) (shoal_volume_free_bytes / shoal_volume_size_bytes) < 0.1
         for: 5m

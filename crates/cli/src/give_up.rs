@@ -36,9 +36,9 @@ impl GiveUp {
         let config = self.cluster.config()?;
         let (env, devices) = config.connect(Threads::NODE)?;
         let mut damage = block_on(shoal_cluster::status(&env, &devices, &config.settings))?.damage;
-        damage.retain(|damage| !damage.is_given_up);
+        damage.retain(|damage| !damage.is_given_up && !damage.is_of_data());
         if damage.is_empty() {
-            return print("No block is known to be damaged, so there is nothing to give up.\n");
+            return print("No block of items is known to be damaged, so there is nothing to give up.\n");
         }
         let mut list =
             String::from("These would be lost for good. Of a directory, that may be only some names.\n");

@@ -1,5 +1,6 @@
 //! How using a disk, or the volume on it, can fail.
 
+use shoal_env::{Env, Mark};
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};
@@ -34,6 +35,14 @@ pub enum Error {
     Lost,
     #[error("the volume is full")]
     NoSpace,
+}
+
+impl Error {
+    /// Counts it too. Readers take such a sector for zeros, so only the count tells this from lasting damage.
+    pub(crate) fn bad_sector(env: &Env, disk: &str, offset: u64, len: u64) -> Self {
+        env.mark(Mark::ReadError);
+        Self::BadSector { disk: disk.into(), offset, len }
+    }
 }
 
 /// For the server's own records. One is refused only if something is wrong with the volume.

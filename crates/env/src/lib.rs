@@ -102,6 +102,10 @@ pub enum Side {
 pub trait Host: Send + Sync {
     /// Never goes back, and goes on while the process is paused.
     fn now(&self) -> Instant;
+    /// How many different threads [`Lane::PromptOn`] can name.
+    fn prompt_threads(&self) -> usize {
+        1
+    }
     /// The time of day, which may jump. Only for files' times.
     fn wall_time(&self) -> Timestamp;
     /// The processor time that this thread has used. Only for counting; in the simulation, computing takes none.

@@ -14,6 +14,8 @@ pub enum Mark {
     FencedIoRefused,
     WritesResent,
     StoreSilent,
+    /// A disk answered a read with an error.
+    ReadError,
     HandshakeEvicted,
 
     // In the server.
@@ -22,6 +24,10 @@ pub enum Mark {
     /// It began with the state that it had been following, and not with the checkpoint.
     HeadStart,
     SteppedAside,
+    /// A leader has given up the lead because one of its threads stood still.
+    LeaderStalled,
+    /// A server couldn't lead because of read errors, and will try again.
+    LeadRetried,
     /// A standby has taken over from a leader that was alive, but didn't reach every disk.
     CutOffLeaderReplaced,
     /// A node that was needed was given more time, because the leader had been out of touch with everybody.
@@ -90,6 +96,8 @@ pub enum Mark {
     MiddleLevel,
     /// A merge met a block that it couldn't read, and left its keys to wait.
     DamageFound,
+    /// The leader has confirmed that a file's data doesn't read right.
+    DataDamageFound,
     DamageMended,
     DamageGivenUp,
     ShardSplit,

@@ -180,6 +180,10 @@ impl Host for RealHost {
         Self::now()
     }
 
+    fn prompt_threads(&self) -> usize {
+        self.first_transfer
+    }
+
     fn wall_time(&self) -> Timestamp {
         SystemTime::now().into()
     }

@@ -39,6 +39,8 @@ pub struct Status {
     pub free_bytes: u64,
     /// By store, or `None` for one that doesn't answer.
     pub traffic: Vec<Option<Traffic>>,
+    /// In the same order.
+    pub disks: Vec<DiskStatus>,
     pub locked_ranges: u64,
     pub lock_waiters: u64,
     /// The standbys that grant the locks. With none, the leader does.
@@ -47,6 +49,22 @@ pub struct Status {
     pub waits: Vec<Wait>,
     /// How often each notable thing has happened in this process.
     pub marks: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub address: String,
+    /// For how long a read and a flush have gone unanswered, or have failed. `None` if the last ones worked.
+    pub silent_s: Option<f64>,
+}
+
+impl DiskStatus {
+    /// A busy disk can take seconds to flush. One that is silent for this long is taken to be down.
+    pub const PATIENCE_S: f64 = 5.0;
+
+    pub fn is_down(&self) -> bool {
+        self.silent_s.is_some_and(|silent| silent >= Self::PATIENCE_S)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -102,10 +120,43 @@ pub struct ShardStatus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DamageStatus {
     pub block: Ptr,
-    pub place: Place,
+    pub place: DamagedPart,
     /// Each pair is a first and a last inode. Of a directory, only some names may be affected.
     pub inodes: Vec<(Ino, Ino)>,
     pub is_given_up: bool,
+}
+
+/// What a damaged block is part of: one of the [`Place`]s of items, or a file's data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DamagedPart {
+    Tree,
+    Middle,
+    Run(CommitNo),
+    Data { offset: u64 },
+}
+
+impl From<Place> for DamagedPart {
+    fn from(place: Place) -> Self {
+        match place {
+            Place::Tree => Self::Tree,
+            Place::Middle => Self::Middle,
+            Place::Run(commit) => Self::Run(commit),
+        }
+    }
+}
+
+impl DamageStatus {
+    pub fn is_of_data(&self) -> bool {
+        matches!(self.place, DamagedPart::Data { .. })
+    }
+}
+
+/// A sector of a file, and where it was stored when a node read it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSector {
+    pub ino: Ino,
+    pub number: u64,
+    pub ptr: Ptr,
 }
 
 /// What some commits held.

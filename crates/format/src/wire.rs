@@ -21,7 +21,7 @@ use crate::record::{Commit, Refusal};
 use crate::reservation::{Progress, Written};
 use crate::shard::{self, Shard, TreeUpdate};
 use crate::spread::LockMap;
-use crate::status::{DamageStatus, Status};
+use crate::status::{DamageStatus, FileSector, Status};
 use crate::tag::Change;
 use crate::{
     CommitNo, ExtentSet, Incarnation, Ino, Key, KeyRange, Ptr, Slot, Tag, Term, TreeVersion, VolumeId,
@@ -442,6 +442,8 @@ pub enum Call {
     FileLock(LockCall),
     /// This block of the index doesn't match, though it is in use. [`Reply::Done`].
     Damaged(Ptr),
+    /// Nor does this sector of a file. [`Reply::Done`] once the leader has looked into it.
+    DamagedData(FileSector),
     /// [`Reply::Done`] once the other nodes know, or [`Reply::Unheeded`]. For an owner, [`Reply::Kept`].
     Announce(Ino, Notice),
     /// Merge all sorted files into one. [`Reply::Done`] once that has begun.

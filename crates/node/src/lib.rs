@@ -10,6 +10,7 @@
 mod changes;
 mod commit;
 mod cut_off;
+mod damaged_data;
 mod error;
 mod file_locks;
 mod fill;

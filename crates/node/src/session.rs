@@ -232,6 +232,7 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
         written = writing => written,
         given_up = give_up(core, term) => return given_up,
         never = lock_servers::stay_connected(core, lock_map.as_ref(), who) => match never {},
+        never = crate::damaged_data::report(core) => match never {},
         never = search::stay_connected(core, &address, who) => match never {},
     };
     broken.map_err(no_leader)

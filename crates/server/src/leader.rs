@@ -17,6 +17,7 @@ use tracing::{info, warn};
 
 use crate::backlog::{Backlog, TIERS};
 use crate::compact::{self, Compactor};
+use crate::damaged_data::DamagedData;
 use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
@@ -25,12 +26,14 @@ use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
 use crate::pace::Holds;
+use crate::probes::Probes;
 use crate::search::{SearchThreads, Searches};
 use crate::sessions::{self, Parts};
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
 use crate::view::Publisher;
+use crate::watchdog;
 use crate::workers::hiring::Hiring;
 use crate::workers::{Links, Workers};
 
@@ -207,6 +210,8 @@ impl Leader {
             term,
             address: address.to_owned(),
             events,
+            probes: Probes::new(env, volume.clone(), settings.heartbeat),
+            damaged_data: Arc::new(DamagedData::new(env, volume.clone(), locks.clone())),
             workers: workers.clone(),
         });
         let searches = Searches::for_leader(env, settings, term, threads, published.clone(), workers);
@@ -328,6 +333,7 @@ impl Leader {
             env.start(Lane::Bulk, space::discard_rested(allocator.clone(), volume.clone())),
             env.start(Lane::Bulk, merge::run(merger.clone())),
             env.start(Lane::Bulk, merge::try_again(merger.clone())),
+            env.start(Lane::Bulk, parts.reporter.damaged_data.clone().recheck(settings.clone())),
             env.start(Lane::Prompt, parts.hiring.clone().close_former_helpers()),
             env.start(Lane::Bulk, compact::purge_when_due(compactor.clone())),
             env.start(Lane::Bulk, locks.clone().build_name_filters()),
@@ -359,6 +365,7 @@ impl Leader {
                 biased;
                 (failed, ..) = select_all(duties) => Err(failed.expect_err("duties end only by failing")),
                 lost_most_nodes = watching => lost_most_nodes.map(|()| Ending::SteppedAside),
+                () = watchdog::run(parts.clone()) => Ok(Ending::SteppedAside),
                 Err(error) = welcoming => Err(error),
             }
         });

@@ -9,10 +9,11 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `leader`, `standby` | Start the parts, and stop them |
+//! | `watchdog` | Ends a lead whose threads stand still |
 //! | `sessions` | Connections, and their requests |
 //! | `status`, `search`, `spread` | The leader's account of itself; its part in searches; standbys that grant locks |
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
-//! | `events`, `workers` | The operator's log; who does a job, the leader or a helping server |
+//! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
@@ -21,6 +22,7 @@
 
 mod backlog;
 mod compact;
+mod damaged_data;
 mod duty;
 mod election;
 mod events;
@@ -31,6 +33,7 @@ mod members;
 mod merge;
 mod mkfs;
 mod pace;
+mod probes;
 mod search;
 mod sessions;
 mod space;
@@ -38,6 +41,7 @@ mod spread;
 mod standby;
 mod status;
 mod view;
+mod watchdog;
 mod workers;
 
 use std::sync::{Arc, Weak};
@@ -45,7 +49,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use shoal_disk::recover::refuse_old_disks;
 use shoal_disk::{Access, Device, Error, Result, Volume};
-use shoal_env::{Env, Listener, Signal};
+use shoal_env::{Env, Listener, Mark, Signal};
 use shoal_format::status::Status;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
@@ -85,11 +89,11 @@ impl Server {
         Self { witness, ..self }
     }
 
-    /// If it believes that it leads. It asks no disk, and so has no traffic to tell of.
+    /// If it believes that it leads. It waits for no disk, and so has no traffic to tell of, and only earlier probes.
     pub fn status(&self) -> Option<Status> {
         let reporter = self.reporter.lock().upgrade()?;
         let leads = *self.leading.0.lock() == Some(reporter.term);
-        leads.then(|| status::report(&reporter, Vec::new()))
+        leads.then(|| status::report(&reporter, Vec::new())).inspect(|_| reporter.probes.start())
     }
 
     /// Stops `work` after its present step, or lets it go on.
@@ -134,13 +138,15 @@ impl Server {
             opened = open => opened?,
         };
         let (mut patience, mut stepped_aside) = (std::time::Duration::ZERO, None);
+        let (mut has_seen_led, read_errors) = (false, || self.env.marks().get(Mark::ReadError));
         loop {
+            let earlier_read_errors = read_errors();
             let elected = async {
                 self.env.sleep(patience).await;
                 let followed = search::Followed::default();
                 let term = tokio::select! {
                     biased;
-                    won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside) => won?,
+                    won = election::win(&self.env, &self.settings, &observer, &address, stepped_aside, &mut has_seen_led) => won?,
                     never = workers::helping::help(&self.env, &self.settings, &observer, &address) => match never {},
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
@@ -170,6 +176,7 @@ impl Server {
             };
             let ending = match leader {
                 Ok(leader) => {
+                    has_seen_led = true;
                     *self.reporter.lock() = Arc::downgrade(leader.reporter());
                     leader
                         .lead(
@@ -198,6 +205,20 @@ impl Server {
                 Err(error @ Error::Unreachable { .. }) => {
                     warn!(%error, "can't lead; standing by");
                     self.settings.heartbeat
+                }
+                // What looks like damage may then be a loose cable. A server that has only just been started says
+                // so to whoever started it, but one that has seen the volume work must be there when it does again.
+                Err(error) if read_errors() > earlier_read_errors => {
+                    let why = format!(
+                        "a disk is failing reads, which may pass; look at its cables and its store's kernel log. \
+                         Only if those sectors are gone for good: {error}"
+                    );
+                    if !has_seen_led {
+                        return Err(Error::Volume(why));
+                    }
+                    warn!(event = "lead_retried", "can't lead, and will try again: {why}");
+                    self.env.mark(Mark::LeadRetried);
+                    self.settings.leader_timeout
                 }
                 Err(error) => return Err(error),
             };

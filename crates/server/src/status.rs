@@ -10,10 +10,12 @@ use shoal_format::status::{MemberStatus, Status, Tier, Wait, Wanted};
 use shoal_format::{Settings, Term};
 
 use crate::backlog::Backlog;
+use crate::damaged_data::DamagedData;
 use crate::events::Events;
 use crate::locks::{Locks, Report, WAITS};
 use crate::members::{Members, Roster};
 use crate::merge::{self, Merger};
+use crate::probes::Probes;
 use crate::view::{self, Published};
 use crate::workers::Workers;
 
@@ -29,17 +31,22 @@ pub struct Reporter {
     pub locks: Arc<Locks>,
     pub members: Arc<Members>,
     pub events: Arc<Events>,
+    pub probes: Probes,
+    pub damaged_data: Arc<DamagedData>,
     pub workers: Arc<Workers>,
     pub merger: Arc<Merger>,
 }
 
-/// A store that is down must not keep the status from whoever is looking for that.
+/// Probes the disks too. A store that is down must not keep the status from whoever is looking for that.
 pub async fn traffic(reporter: &Reporter) -> Vec<Option<Traffic>> {
     let asked = reporter
         .prompt_volume
         .disks()
         .map(|disk| reporter.env.timeout(reporter.settings.heartbeat, disk.traffic()));
-    join_all(asked).await.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
+    reporter.probes.start();
+    let probed = reporter.env.timeout(reporter.settings.heartbeat, reporter.probes.until_answered());
+    let (answers, _) = futures::join!(join_all(asked), probed);
+    answers.into_iter().map(|answer| Some(answer.ok()?.ok()?.unwrap_or_default())).collect()
 }
 
 pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
@@ -91,7 +98,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         merged_through: catalog.main.floor,
         servers: reporter.workers.report(),
         shards: reporter.merger.shards(now),
-        damage: merge::damage_report(&catalog.main),
+        damage: [merge::damage_report(&catalog.main), reporter.damaged_data.report()].concat(),
         backlog: reporter.backlog.report_on(&published, now),
         tiers,
         inodes: news.inodes,
@@ -99,6 +106,7 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
         traffic,
+        disks: reporter.probes.report(),
         locked_ranges: lock_servers
             .iter()
             .map(|it| it.locked_ranges)

@@ -96,6 +96,7 @@ pub fn server(page: &mut Page, server: &Server) {
     }
     let damage = [
         ("items", Mark::DamageFound),
+        ("data", Mark::DataDamageFound),
         ("index", Mark::IndexFrozen),
         ("free_tree", Mark::FreeTreeRebuilt),
         ("double_free", Mark::DoubleFreeRefused),
@@ -138,7 +139,14 @@ fn leader(page: &mut Page, status: &Status) {
     let damaged = [("waiting", false), ("given_up", true)].map(|(state, is_given_up)| {
         (state, status.damage.iter().filter(|damage| damage.is_given_up == is_given_up).count() as u64)
     });
-    page.gauges("shoal_damaged_blocks", "Blocks of items that don't read right", "state", damaged);
+    page.gauges("shoal_damaged_blocks", "Blocks that don't read right", "state", damaged);
+    let silent = status.disks.iter().map(|disk| (&disk.address, disk.silent_s.unwrap_or(0.0)));
+    page.gauges(
+        "shoal_disk_silent_seconds",
+        "How long each disk has failed to read and flush",
+        "disk",
+        silent,
+    );
     let shards_of = |server: &str| {
         let server = Some(server.to_owned());
         status.shards.iter().filter(move |shard| shard.server == server)

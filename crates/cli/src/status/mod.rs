@@ -4,12 +4,13 @@ pub mod words;
 
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::executor::block_on;
 use shoal_env::Threads;
-use shoal_format::status;
+use shoal_format::status::{self, DiskStatus};
 
 pub use self::words::State;
 use self::words::{bytes, count, time};
@@ -46,6 +47,7 @@ impl Target {
 }
 
 #[derive(Args)]
+#[command(after_help = "Exits with 1 if there is no leader, or a disk is down.")]
 pub struct Status {
     /// List every member and every wait, however many there are
     #[arg(long)]
@@ -59,8 +61,27 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<()> {
-        let status = self.target.asker()?()?;
-        if self.json { print_json(&status) } else { print(&describe(&status, self.all)?) }
+        let ask = self.target.asker()?;
+        let (mut status, began) = (ask()?, Instant::now());
+        // Each answer comes only after a heartbeat, while a disk is silent. It is slow or down: wait to see which.
+        let is_down = |status: &status::Status| status.disks.iter().any(DiskStatus::is_down);
+        let mut doubted =
+            Vec::from_iter((0..status.disks.len()).filter(|disk| status.disks[*disk].silent_s.is_some()));
+        while !doubted.is_empty()
+            && !is_down(&status)
+            && began.elapsed().as_secs_f64() < 2.0 * DiskStatus::PATIENCE_S
+        {
+            status = ask()?;
+            doubted.retain(|disk| status.disks.get(*disk).is_some_and(|disk| disk.silent_s.is_some()));
+        }
+        if self.json { print_json(&status) } else { print(&describe(&status, self.all)?) }?;
+        let down = status.disks.iter().filter(|disk| disk.is_down()).map(|disk| words::name(&disk.address));
+        ensure!(
+            !is_down(&status),
+            "every sync waits for the store at {}",
+            Vec::from_iter(down).join(" and ")
+        );
+        Ok(())
     }
 }
 

@@ -3,8 +3,9 @@
 use bytesize::ByteSize;
 use shoal_format::Ino;
 use shoal_format::accounts::Standing;
-use shoal_format::shard::Place;
-use shoal_format::status::{Backlog, DamageStatus, Fence, Limit, MemberStatus, Status, Wait, Wanted};
+use shoal_format::status::{
+    Backlog, DamageStatus, DamagedPart, Fence, Limit, MemberStatus, Status, Wait, Wanted,
+};
 use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Several heartbeats at the usual settings. A paused node stays connected, so that tells nothing.
@@ -123,8 +124,7 @@ pub fn troubles(status: &Status) -> Vec<String> {
     if status.recovering {
         all.push("no lock is granted until every member has come back, or is fenced".into());
     }
-    let silent = status.traffic.iter().enumerate().filter(|(_, traffic)| traffic.is_none());
-    all.extend(silent.map(|(disk, _)| format!("the store of disk {disk} is slow or down")));
+    all.extend(silent_disks(status));
     if status.backlog.refuses_searches {
         all.push("searches are refused until compaction catches up".into());
     }
@@ -142,11 +142,21 @@ pub fn troubles(status: &Status) -> Vec<String> {
     all
 }
 
+pub fn silent_disks(status: &Status) -> impl Iterator<Item = String> {
+    status.disks.iter().enumerate().filter_map(|(number, disk)| {
+        let (address, silent) = (name(&disk.address), time(disk.silent_s?));
+        Some(format!(
+            "the store of disk {number} is slow or down: {address} hasn't read and flushed for {silent}"
+        ))
+    })
+}
+
 pub fn damaged_block(damage: &DamageStatus) -> String {
     let whose = match damage.place {
-        Place::Tree => "the main tree".into(),
-        Place::Middle => "a middle level".into(),
-        Place::Run(commit) => format!("the run of commit {commit}"),
+        DamagedPart::Tree => "the main tree".into(),
+        DamagedPart::Middle => "a middle level".into(),
+        DamagedPart::Run(commit) => format!("the run of commit {commit}"),
+        DamagedPart::Data { offset } => format!("a file's data, from byte {offset},"),
     };
     format!("the block at {:?} of {whose}", damage.block)
 }

@@ -242,11 +242,7 @@ impl Driver {
             }
             (_, chunk::ERROR) => Err(match body.try_get_u32().map_err(|_| Malformed("NBD error"))? {
                 error::FENCED => return Err(Break::ForGood(Error::Fenced)),
-                error::IO => Error::BadSector {
-                    disk: store.name.clone(),
-                    offset: request.offset,
-                    len: request.len.into(),
-                },
+                error::IO => Error::bad_sector(&store.env, &store.name, request.offset, request.len.into()),
                 error::NOT_PERMITTED => store.failed("only the leader may ask that of it"),
                 other => store.failed(format!("it refused a request with error {other}")),
             }),

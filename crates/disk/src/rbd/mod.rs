@@ -279,7 +279,7 @@ impl Disk for RbdDisk {
         let (done, outcome) = oneshot::channel();
         self.0.image.start(HEADER_BYTES + offset, Request::Read(len), |result| drop(done.send(result)));
         outcome.await.expect("every request is answered").map_err(|error| match error.raw_os_error() {
-            Some(libc::EIO) => Error::BadSector { disk: self.0.bounds.disk.clone(), offset, len: len as u64 },
+            Some(libc::EIO) => Error::bad_sector(&self.0.env, &self.0.bounds.disk, offset, len as u64),
             _ => self.0.fail(&error),
         })
     }

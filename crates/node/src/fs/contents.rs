@@ -11,6 +11,7 @@ use shoal_format::Key;
 use shoal_format::inode::FileType;
 use shoal_format::item::Span;
 use shoal_format::limits::{MAX_FILE_SIZE, SECTOR, SPAN_BYTES, SPAN_SECTORS};
+use shoal_format::status::FileSector;
 
 use super::File;
 use crate::txn::{Step, Txn};
@@ -85,7 +86,9 @@ impl File {
                 let mut sector = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
                 if sector.len() < SECTOR as usize {
                     let mut whole = match *place {
-                        Some(old) => BytesMut::from(&txn.sector(old)?[..]),
+                        Some(old) => {
+                            BytesMut::from(&txn.sector(FileSector { ino: self.ino, number, ptr: old })?[..])
+                        }
                         None => BytesMut::zeroed(SECTOR as usize),
                     };
                     whole[(part.start - start) as usize..][..sector.len()].copy_from_slice(&sector);

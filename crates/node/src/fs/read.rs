@@ -12,8 +12,8 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::limits::{SECTOR, SPAN_SECTORS};
 use shoal_format::lock::Intent;
+use shoal_format::status::FileSector;
 use shoal_format::{Ino, Ptr};
-use tracing::error;
 
 use super::File;
 use super::ahead::{Wanted, stretches};
@@ -33,6 +33,7 @@ static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
 /// What a read found under the lock.
 #[derive(Default)]
 struct Plan {
+    ino: Ino,
     bytes: Range<u64>,
     is_whole_file: bool,
     /// Where it is, if it is worth keeping in the cache.
@@ -89,7 +90,6 @@ impl Core {
             Ok(sectors) => Ok(Some(sectors)),
             Err(Mismatch(ptr)) => match suspect.filter(|earlier| ptrs.contains(earlier)) {
                 Some(damaged) if damaged == ptr || self.volume.read_sectors(&[damaged]).await.is_err() => {
-                    error!("the file data at {damaged:?} is damaged; run `shoal check`");
                     Err(Mismatch(damaged).into())
                 }
                 _ => {
@@ -113,7 +113,7 @@ impl Core {
         let is_cached = self.sectors.is_for(read.end - read.start, file.size);
         let area = is_cached.then(|| Area::of(ino, bytes.start, file.size));
         let mut plan =
-            Plan { is_whole_file: bytes == (0..file.size), area, bytes, sectors, ..Plan::default() };
+            Plan { ino, is_whole_file: bytes == (0..file.size), area, bytes, sectors, ..Plan::default() };
         if numbers.start == 0 && !file.inline.is_empty() {
             let mut first = file.inline.to_vec();
             first.resize(plan.bytes.end.min(SECTOR) as usize, 0);
@@ -184,8 +184,14 @@ impl Core {
             {
                 sectors.extend(some);
             }
-            let rest = self.read_sectors(&plan.missing[sectors.len()..], suspect).await?;
-            Ok(rest.map(|rest| sectors.into_iter().chain(rest).collect()))
+            let rest = self.read_sectors(&plan.missing[sectors.len()..], suspect).await;
+            if let Err(Error::Disk(Mismatch(ptr))) = rest
+                && let Some(at) = plan.missing.iter().position(|missing| *missing == ptr)
+            {
+                let number = plan.bytes.start / SECTOR + plan.places[at] as u64;
+                self.damaged_data.note(FileSector { ino: plan.ino, number, ptr });
+            }
+            Ok(rest?.map(|rest| sectors.into_iter().chain(rest).collect()))
         };
         // In this order, so that what is wanted now is first in the queue.
         futures::future::join(reading, async { fetch_more() }).await.0

@@ -1,9 +1,10 @@
 //! What an operation can lack.
 
 use shoal_env::Instant;
+use shoal_format::KeyRange;
 use shoal_format::lock::Intent;
+use shoal_format::status::FileSector;
 use shoal_format::wire::News;
-use shoal_format::{KeyRange, Ptr};
 use shoal_tree::Reach;
 
 use crate::Error;
@@ -23,7 +24,7 @@ pub enum Miss {
     /// All within one inode.
     Locks(Vec<(KeyRange, Intent)>),
     Items(KeyRange, Reach),
-    Sector(Ptr),
+    Sector(FileSector),
     Space(Shortfall),
     Inodes,
     /// The open set is full, or the backlog is at its hard limit.

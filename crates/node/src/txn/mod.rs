@@ -16,6 +16,7 @@ use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::{Intent, Mode};
+use shoal_format::status::FileSector;
 use shoal_format::tag::Change;
 use shoal_format::{Ino, Key, KeyRange, Kind, Malformed, Ptr, Tag, Timestamp};
 use shoal_tree::Reach;
@@ -223,7 +224,7 @@ impl Txn<'_> {
     }
 
     /// A sector of a file that is locked.
-    pub fn sector(&self, ptr: Ptr) -> Step<Bytes> {
+    pub fn sector(&self, sector @ FileSector { ptr, .. }: FileSector) -> Step<Bytes> {
         let fetched =
             || self.op.sectors.iter().find(|(held, _)| *held == ptr).map(|(_, sector)| sector.clone());
         let found = self
@@ -233,7 +234,7 @@ impl Txn<'_> {
             .cloned()
             .or_else(fetched)
             .or_else(|| self.op.core.sectors.get(ptr));
-        found.map_or_else(|| Miss::Sector(ptr).stop(), Ok)
+        found.map_or_else(|| Miss::Sector(sector).stop(), Ok)
     }
 
     /// Makes sure that so many calls of [`Txn::write_sector`] will find space.

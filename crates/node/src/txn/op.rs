@@ -14,6 +14,7 @@ use bytes::Bytes;
 use shoal_env::Instant;
 use shoal_format::key::range;
 use shoal_format::lock::Need;
+use shoal_format::status::FileSector;
 use shoal_format::wire::Reply;
 use shoal_format::{Ino, Key, KeyRange, Kind, Ptr};
 use shoal_tree::Reach;
@@ -79,7 +80,7 @@ enum Wait {
     /// Likewise for a read of pages, or what that waits for, until this file has a turn.
     GrantOrTurn(Answer, Ino),
     Fill(Box<Fill>),
-    Sector(Ptr),
+    Sector(FileSector),
     Space(Shortfall),
     Inodes,
     Room,
@@ -252,7 +253,7 @@ impl<'a> Op<'a> {
                 Wait::Grant(state.look(keys, None, id))
             }
             Miss::Items(keys, reach) => Wait::Fill(Box::new(state.plan_fill(keys, reach))),
-            Miss::Sector(ptr) => Wait::Sector(ptr),
+            Miss::Sector(sector) => Wait::Sector(sector),
             Miss::Lease => Wait::Lease,
             Miss::Space(shortfall) => Wait::Space(shortfall),
             Miss::Inodes => Wait::Inodes,
@@ -332,9 +333,12 @@ impl<'a> Op<'a> {
                 }
                 Ok(())
             }
-            Wait::Sector(ptr) => {
-                let read = core.read_sectors(&[ptr], &mut self.damaged).await?;
-                self.sectors.extend(read.into_iter().flatten().map(|sector| (ptr, sector)));
+            Wait::Sector(wanted @ FileSector { ptr, .. }) => {
+                let read = core.read_sectors(&[ptr], &mut self.damaged).await;
+                if let Err(Error::Disk(shoal_disk::Error::Mismatch(_))) = read {
+                    core.damaged_data.note(wanted);
+                }
+                self.sectors.extend(read?.into_iter().flatten().map(|sector| (ptr, sector)));
                 Ok(())
             }
             Wait::Space(shortfall) => core.get_space(shortfall, effect, &mut self.refused_at).await,

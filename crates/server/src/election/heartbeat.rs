@@ -22,6 +22,7 @@ struct Beats {
     started: u64,
     finished: u64,
     hurry: bool,
+    is_halted: bool,
     /// When the other disks were asked for a beat that they haven't all answered.
     others_asked: Option<Instant>,
 }
@@ -32,6 +33,11 @@ impl Heartbeat {
         try_join(self.beat_first(env, volume, interval), self.beat_others(env, volume, interval))
             .await
             .map(drop)
+    }
+
+    /// Beats no more on the first disk, so that a standby takes over.
+    pub fn halt(&self) {
+        self.beats.lock().is_halted = true;
     }
 
     /// Apart from the first, so that leases are renewed while one of these is away.
@@ -45,7 +51,7 @@ impl Heartbeat {
     }
 
     async fn beat_first(&self, env: &Env, volume: &Volume, interval: Duration) -> Result<()> {
-        loop {
+        while !self.beats.lock().is_halted {
             let beat = {
                 let mut beats = self.beats.lock();
                 beats.hurry = false;
@@ -61,6 +67,7 @@ impl Heartbeat {
             let _ =
                 env.timeout(interval, self.hurried.when(|| !lacks_a_disk && self.beats.lock().hurry)).await;
         }
+        std::future::pending().await
     }
 
     /// Returns once we are known to have led at some moment after the call. Gives how many beats that took.

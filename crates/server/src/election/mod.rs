@@ -31,24 +31,27 @@ const LONGEST_LOOK: Duration = Duration::from_secs(30);
 /// Waits until the lead is vacant or abandoned, and takes it on every founder.
 ///
 /// `stepped_aside` is the term in which this server last did that, and when. If a successor soon does the same,
-/// the servers that haven't had a turn go first.
+/// the servers that haven't had a turn go first. `has_seen_led` is set once a leader has been seen to beat.
 pub async fn win(
     env: &Env,
     settings: &Settings,
     volume: &Volume,
     address: &str,
     stepped_aside: Option<(Term, Instant)>,
+    has_seen_led: &mut bool,
 ) -> Result<Term> {
     let interval = settings.heartbeat / 2;
     let enough = settings.leader_timeout.div_duration_f64(interval).ceil() as u32;
     let mut lookout = Lookout::default();
     loop {
+        let had_looked = !lookout.beats.is_empty();
         let Ok(looked) = env.timeout(LONGEST_LOOK, lookout.look(volume)).await else {
             lookout.looks_until_search = 0;
             continue;
         };
         looked?;
         let first = &lookout.beats[0];
+        *has_seen_led |= had_looked && first.still_for == 0;
         // Only we can be listening at our address, so a lead in our name is one of our past lives.
         let vacant = first.lead.address.as_ref().is_none_or(|leader| leader == address);
         let yields = stepped_aside.is_some_and(|(ours, when)| {

@@ -9,9 +9,11 @@
 use shoal_disk::Caching;
 use shoal_env::Mark;
 use shoal_format::inode::{FileType, Inode};
-use shoal_format::item::Entry;
+use shoal_format::item::{Entry, Span};
 use shoal_format::key::range;
+use shoal_format::limits::SPAN_SECTORS;
 use shoal_format::lock::{Intent, LeafRef, Mode, Need};
+use shoal_format::status::FileSector;
 use shoal_format::wire::Found;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 use shoal_tree::{Cursor, Layers, Reach};
@@ -90,14 +92,25 @@ impl Locks {
 
     /// A file's size in the latest commit, whoever has its lock.
     pub async fn committed_size(&self, ino: Ino) -> Option<u64> {
+        Some(Inode::decode(&self.committed(Key::inode(ino)).await?.items.first()?.1).ok()?.size)
+    }
+
+    /// Whether the file has this sector in the latest commit. `None` if that can't be read.
+    pub async fn is_committed(&self, FileSector { ino, number, ptr }: FileSector) -> Option<bool> {
+        let found = self.committed(Key::span(ino, number / SPAN_SECTORS)).await?;
+        let Some((_, span)) = found.items.first() else { return Some(false) };
+        Some(Span::decode(span).ok()?.0[(number % SPAN_SECTORS) as usize] == Some(ptr))
+    }
+
+    async fn committed(&self, key: Key) -> Option<Found> {
         /// A merge may reuse a block meanwhile.
         const ATTEMPTS: u32 = 8;
-        if ino >= self.published.read().state.accounts.next_ino {
+        if key.ino >= self.published.read().state.accounts.next_ino {
             return None;
         }
         for _ in 0..ATTEMPTS {
-            if let Some(found) = self.read(Key::inode(ino).only(), Mode::Shared).await {
-                return Some(Inode::decode(&found.items.first()?.1).ok()?.size);
+            if let Some(found) = self.read(key.clone().only(), Mode::Shared).await {
+                return Some(found);
             }
         }
         None

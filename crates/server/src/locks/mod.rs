@@ -288,6 +288,11 @@ impl Locks {
 
     /// Whoever has the mutex is running, and will be done far sooner than a sleeper could be woken. So we keep
     /// trying, even when another waiter gets in first.
+    /// Returns once the locks' mutex has been free.
+    pub fn await_mutex(&self) {
+        drop(self.lock());
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         for _ in 0..SPINS {
             if let Some(guard) = self.state.try_lock() {

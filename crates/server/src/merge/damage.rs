@@ -168,7 +168,7 @@ pub fn report(main: &MainTree) -> Vec<DamageStatus> {
     for Damage { block, place, keys, is_given_up } in all_damage(&main.shards).cloned() {
         let known = all.iter().position(|it| (it.block, it.is_given_up) == (block, is_given_up));
         let at = known.unwrap_or_else(|| {
-            all.push(DamageStatus { block, place, inodes: Vec::new(), is_given_up });
+            all.push(DamageStatus { block, place: place.into(), inodes: Vec::new(), is_given_up });
             all.len() - 1
         });
         for (start, last) in keys.iter().map(inodes_of) {

@@ -67,6 +67,10 @@ impl Session<'_> {
                 compact::examine(&parts.compactor, ptr);
                 Ok(Reply::Done)
             }
+            Call::DamagedData(sector) => {
+                parts.reporter.damaged_data.examine(sector).await;
+                Ok(Reply::Done)
+            }
             Call::Room { is_deleting } => {
                 space::wait_for_room(&parts.allocator, is_deleting).await;
                 Ok(Reply::News(parts.backlog.news()))

@@ -9,5 +9,6 @@ mod nonsense;
 mod records;
 mod rig;
 mod searchers;
+mod stalls;
 mod strangers;
 mod versions;
