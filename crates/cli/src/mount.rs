@@ -2,7 +2,8 @@
 //!
 //! A node that has lost changes, or its connection to the kernel, exits *without* unmounting. Programs then
 //! get errors, where on the bare directory their writes and syncs would succeed and mean nothing. For the same
-//! reason a dead mount is cleared only at the moment when the new one can take its place.
+//! reason a dead mount is cleared only at the moment when the new one can take its place, and a node that a signal
+//! stops seals the directory before it unmounts.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -29,7 +30,7 @@ const SAVING: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
 pub struct Mount {
-    /// The directory to mount on
+    /// The empty directory to mount on
     at: PathBuf,
     /// What `status` calls this node [default: HOST:AT]
     #[arg(long)]
@@ -102,6 +103,7 @@ impl Mount {
             .metadata()
             .map_or_else(|error| error.kind() == std::io::ErrorKind::NotFound, |it| !it.is_dir());
         ensure!(!absent, "can't mount on {at}: there is no such directory");
+        shoal_fuse::ensure_empty(&self.at).with_context(|| format!("can't mount on {at}"))?;
         let Self { ro, nosuid, nodev, noexec, only_fsync_saves, .. } = self;
         let restrictions = Restrictions { ro, nosuid, nodev, noexec };
         let options = Options { restrictions, only_fsync_saves, volume: volume_name(&config.stores) };

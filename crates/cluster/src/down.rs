@@ -84,6 +84,7 @@ impl Cluster {
         }
         for index in keep..self.manifest.nodes {
             // So that nobody writes there, taking it for a mount. It stays if somebody has.
+            let _ = shoal_fuse::unseal(&self.mount(index));
             let _ = fs::remove_dir(self.mount(index));
         }
         stopped

@@ -1,7 +1,7 @@
 //! Puts a mount into the tree and takes it out. An ordinary user's goes by `fusermount`.
 //!
-//! A dead mount is replaced without ever uncovering a directory that can be written, on which a program's
-//! writes and syncs would succeed and mean nothing.
+//! On the bare directory a program's writes and syncs would succeed and mean nothing. So neither a node that ends nor
+//! one that replaces a dead mount ever uncovers a directory that can be written (`seal`). And no mount hides files.
 //!
 //! `sync` and `syncfs` never reach a plain FUSE daemon on most kernels, yet return success. Since
 //! Linux 6.18 they reach one that is mounted on a block device, so ours is: on an empty loop device that
@@ -18,8 +18,8 @@ use rustix::io::Errno;
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags};
 use tracing::debug;
 
-use crate::fusermount;
 use crate::options::Restrictions;
+use crate::{claims, fusermount, seal};
 
 /// Dirty pages are dropped one round trip at a time, and all must go in the last quarter of a lease that
 /// isn't renewed. The default lease has room for about six times this.
@@ -29,26 +29,46 @@ const MAX_DIRTY: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 pub struct Placed {
     pub on_block_device: bool,
-    /// Whether a dead mount was there.
-    pub is_replacement: bool,
-    /// That one, if it is still beneath ours.
+    /// Whether the place refused writes before: it had a dead mount, or was sealed.
+    was_guarded: bool,
+    /// That dead mount, if it is still beneath ours.
     covered: Option<Identity>,
     by_fusermount: bool,
 }
 
 impl Placed {
-    /// For once the mount has been taken out of the tree.
+    /// After a start that has failed. A place that refused writes keeps the mount, which does so too.
+    pub fn undo(self, at: &Path) -> io::Result<()> {
+        if self.was_guarded { Ok(()) } else { force_unmount(at).and_then(|()| self.tidy(at)) }
+    }
+
+    /// Makes sure that the place will refuse writes once the mount has gone.
+    pub fn guard(self, at: &Path) -> io::Result<()> {
+        if self.by_fusermount {
+            // The next node may start before this one has ended.
+            fusermount::check_sealed(at).map(|()| claims::give_up())
+        } else if self.covered.is_some() {
+            Ok(())
+        } else {
+            seal::seal_beneath(at)
+        }
+    }
+
+    /// For once somebody has asked for the mount to be taken out of the tree, and it is.
     pub fn tidy(self, at: &Path) -> io::Result<()> {
         if self.covered.is_some() && self.covered == identify(at).ok() {
             while is_dead(at) {
                 detach_dead(at)?;
             }
         }
-        if self.by_fusermount {
-            fusermount::unseal(at);
-        }
-        Ok(())
+        unseal(at)
     }
+}
+
+/// Makes `at` an ordinary directory again, unless something is mounted there.
+pub fn unseal(at: &Path) -> io::Result<()> {
+    let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
+    if is_bare { seal::unseal(at).and_then(|()| fusermount::unseal(at)) } else { Ok(()) }
 }
 
 /// `at` without links. Unlike `canonicalize`, this asks nothing of a mount that is there.
@@ -59,9 +79,12 @@ pub fn resolve(at: &Path) -> io::Result<PathBuf> {
 
 /// Mounts in the best way that this process may. Gives the connection to serve.
 pub fn attach(at: &Path, restrictions: Restrictions) -> io::Result<(OwnedFd, Placed)> {
-    let is_replacement = is_dead(at);
-    let dead = is_replacement.then(|| identify(at)).transpose()?;
-    let mut placed = Placed { on_block_device: true, is_replacement, covered: dead, by_fusermount: false };
+    ensure_empty(at)?;
+    let dead = is_dead(at).then(|| identify(at)).transpose()?;
+    let was_guarded = dead.is_some() || seal::is_sealed(at) || fusermount::is_sealed(at);
+    let beneath = rustix::fs::open(at, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let beneath = (!was_guarded).then_some(beneath);
+    let mut placed = Placed { on_block_device: true, was_guarded, covered: dead, by_fusermount: false };
     let detached = detached("fuseblk", restrictions).or_else(|error| {
         debug!(%error, "can't mount on a loop device");
         placed.on_block_device = false;
@@ -72,7 +95,7 @@ pub fn attach(at: &Path, restrictions: Restrictions) -> io::Result<(OwnedFd, Pla
             let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
             let place = |flags| mount::move_mount(&mount, "", CWD, at, flags);
             // Linux before 6.5 can't do it, and ours then goes on top.
-            if is_replacement && place(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
+            if dead.is_some() && place(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok() {
                 detach_dead(at)?;
                 placed.covered = None;
             } else {
@@ -86,7 +109,27 @@ pub fn attach(at: &Path, restrictions: Restrictions) -> io::Result<(OwnedFd, Pla
             fusermount::mount(at, restrictions)?
         }
     };
+    // A program may have made a file since the first look.
+    if let Some(Err(refusal)) =
+        beneath.map(|it| ensure_empty(format!("/proc/self/fd/{}", it.as_raw_fd()).as_ref()))
+    {
+        drop(connection);
+        return placed.undo(at).and(Err(refusal));
+    }
     Ok((connection, placed))
+}
+
+/// Fails if a mount at `at` would hide files. A dead mount, or a sealed directory, lists none.
+pub fn ensure_empty(at: &Path) -> io::Result<()> {
+    let Some(Ok(first)) = at.read_dir().ok().and_then(|mut names| names.next()) else { return Ok(()) };
+    let name = first.file_name();
+    Err(io::Error::other(if crate::is_outside_shoal(at).unwrap_or(true) {
+        format!(
+            "it isn't empty, and a mount would hide {name:?} and whatever else is in it; move that away first"
+        )
+    } else {
+        format!("it isn't empty: it has {name:?}, of a volume that is mounted already")
+    }))
 }
 
 const FLAGS: [&str; 2] = ["default_permissions", "allow_other"];

@@ -8,6 +8,7 @@ use std::io;
 use std::path::Path;
 
 use nix::fcntl::{FcntlArg, fcntl};
+use parking_lot::Mutex;
 
 /// ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, tmpfs, ramfs and overlayfs.
 const LOCAL: [u32; 9] = [
@@ -26,11 +27,17 @@ pub fn is_local(dir: &Path) -> bool {
     rustix::fs::statfs(dir).is_ok_and(|found| LOCAL.contains(&(found.f_type as u32)))
 }
 
-/// It lasts as long as this process.
+static CLAIMED: Mutex<Option<File>> = Mutex::new(None);
+
+/// It lasts as long as this process, or until [`give_up`].
 pub fn claim(dir: File, connection: u32) -> io::Result<()> {
     fcntl(&dir, FcntlArg::F_OFD_SETLK(&lock(libc::F_RDLCK, connection, 1)))?;
-    std::mem::forget(dir);
+    *CLAIMED.lock() = Some(dir);
     Ok(())
+}
+
+pub fn give_up() {
+    *CLAIMED.lock() = None;
 }
 
 /// The claim of the `dead` connection doesn't count: its node may be paused, or slow to end.

@@ -20,7 +20,7 @@ use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use crate::attach::{force_unmount, identify, is_dead};
+use crate::attach::{ensure_empty, force_unmount, identify, is_dead};
 use crate::claims;
 use crate::options::Restrictions;
 
@@ -33,7 +33,7 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
         let refusal = |why: io::Error| {
             io::Error::other(format!(
                 "its dead mount can't be replaced safely ({why}); stop the programs that write there, \
-                 run `fusermount3 -uz` on it, and mount again"
+                 run `fusermount3 -uz` and `chmod u+rwx` on it, and mount again"
             ))
         };
         let beside = check_sealed(at).and_then(|()| Beside::new(at)).map_err(refusal)?;
@@ -48,22 +48,30 @@ pub fn mount(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
             return Err(io::Error::other("what is there now can't be replaced"));
         }
         set_sealed(at, true)?;
-        return beside.mount_and_rename(at, Some(dead), restrictions).map_err(|why| {
-            io::Error::other(format!("{why}; stop the programs that write there, and mount again"))
-        });
+        return beside.mount_and_rename(at, Some(dead), restrictions).map_err(advise_unsealing);
     }
-    // A sealed one has lost its dead mount to somebody else, and programs may still be trying it.
-    let was_sealed = may_seal(at) && at.metadata().is_ok_and(|dir| dir.mode() & libc::S_IRWXU == 0);
-    let moved = was_sealed.then(|| Beside::new(at)?.mount_and_rename(at, None, restrictions));
-    moved.and_then(Result::ok).map_or_else(|| mount_and_seal(at, restrictions), Ok)
+    // Programs may still be trying a sealed one. If another node claims it, it is only bare in our namespace.
+    if is_sealed(at) && !claims::is_claimed(&open_sealed(at)?, None)? {
+        let moved = Beside::new(at).and_then(|beside| beside.mount_and_rename(at, None, restrictions));
+        return moved.map_err(advise_unsealing);
+    }
+    mount_and_seal(at, restrictions)
 }
 
-/// For once the mount has gone, and no other has come.
-pub fn unseal(at: &Path) {
-    let is_bare = at.parent().is_some_and(|above| identify(above).ok() == identify(at).ok());
-    if is_bare && may_seal(at) {
-        let _ = set_sealed(at, false);
-    }
+fn advise_unsealing(why: io::Error) -> io::Error {
+    io::Error::other(format!(
+        "an earlier mount has sealed it, and it can't be replaced safely ({why}); \
+         stop the programs that write there, run `chmod u+rwx` on it, and mount again"
+    ))
+}
+
+/// Root is kept out by no mode.
+pub fn is_sealed(bare: &Path) -> bool {
+    !crate::is_root() && may_seal(bare) && bare.metadata().is_ok_and(|dir| dir.mode() & libc::S_IRWXU == 0)
+}
+
+pub fn unseal(bare: &Path) -> io::Result<()> {
+    if is_sealed(bare) { set_sealed(bare, false) } else { Ok(()) }
 }
 
 fn may_seal(dir: &Path) -> bool {
@@ -85,25 +93,33 @@ fn open_sealed(dir: &Path) -> io::Result<File> {
     fs::set_permissions(dir, sealed).and(opened)
 }
 
-fn check_sealed(at: &Path) -> io::Result<()> {
+/// For the directory beneath the mount at `at`.
+pub fn check_sealed(at: &Path) -> io::Result<()> {
     let (major, minor) = identify(at)?.device;
     let (device, source) = (format!(" {major}:{minor} "), format!(" - fuse.shoal {UNSEALED} "));
     let table = fs::read("/proc/self/mountinfo")?;
     let is_unsealed = |line: &str| line.contains(&device) && line.contains(&source);
     if String::from_utf8_lossy(&table).lines().any(is_unsealed) {
-        return Err(io::Error::other("the directory is another user's, has files in it, or isn't local"));
+        return Err(io::Error::other("the directory is another user's, or isn't local"));
     }
     Ok(())
 }
 
 fn mount_and_seal(at: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
-    // No directory can be renamed over one that has files.
-    if !may_seal(at) || set_sealed(at, false).is_err() || at.read_dir()?.next().is_some() {
+    if !may_seal(at) || set_sealed(at, false).is_err() {
         return run(at, UNSEALED, restrictions);
     }
+    ensure_empty(at)?;
     let beneath = File::open(at)?;
     let connection = run(at, "shoal", restrictions)?;
-    set_sealed(format!("/proc/self/fd/{}", beneath.as_raw_fd()).as_ref(), true)?;
+    let covered = PathBuf::from(format!("/proc/self/fd/{}", beneath.as_raw_fd()));
+    // It can't be listed once it is sealed, so it loses the right to write first.
+    fs::set_permissions(&covered, Permissions::from_mode(covered.metadata()?.mode() & !libc::S_IWUSR))?;
+    if let Err(refusal) = ensure_empty(&covered) {
+        drop(connection);
+        return unmount(at).and_then(|()| set_sealed(&covered, false)).and(Err(refusal));
+    }
+    set_sealed(&covered, true)?;
     claims::claim(beneath, identify(at)?.device.1)?;
     Ok(connection)
 }

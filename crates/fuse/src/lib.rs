@@ -65,6 +65,7 @@ mod resizers;
 mod retries;
 mod revoker;
 mod rings;
+mod seal;
 mod seekers;
 mod sentinel;
 mod setters;
@@ -93,7 +94,7 @@ use futures::future::Shared;
 use shoal_node::Node;
 use tracing::{debug, error, warn};
 
-pub use crate::attach::{force_unmount, open_abort, remount, resolve};
+pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
 pub use crate::control::{counts, query, query_after, retag, search, status};
 use crate::linger::Linger;
 pub use crate::mount_table::is_outside_shoal;
@@ -192,9 +193,7 @@ impl Mount {
             let _ = ending.send(());
         })?;
         if let Ok(Err(error)) = started.recv() {
-            if !placed.is_replacement {
-                let _ = force_unmount(&at).and_then(|()| placed.tidy(&at));
-            }
+            let _ = placed.undo(&at);
             return Err(io::Error::other(format!("can't start the mount's warden: {error}")));
         }
         Ok(Mount { identity, placed, at, warden: ours, ended: ended.shared() })
@@ -216,15 +215,16 @@ impl Mount {
         self.has_ended() && self.is_in_place() && attach::is_dead(&self.at)
     }
 
-    /// Takes it out of the tree at once, if it is still there. Files that are open may fail from then on.
+    /// Takes it out of the tree at once, if it is still there and its directory can be sealed. Open files fail from then on.
     pub fn unmount(&self) -> io::Result<()> {
         let is_ours = if self.has_ended() { self.is_aborted() } else { self.is_in_place() };
+        if is_ours && let Err(why) = self.placed.guard(&self.at) {
+            warn!(%why, "the mount stays, dead, since the directory beneath can't be sealed; mount again, or unmount it");
+            return Ok(());
+        }
         // No page can be dropped once the connection has been cut.
         self.warden.dismiss();
-        if is_ours {
-            force_unmount(&self.at)?;
-        }
-        self.placed.tidy(&self.at)
+        if is_ours { force_unmount(&self.at) } else { self.placed.tidy(&self.at) }
     }
 
     fn has_ended(&self) -> bool {

@@ -77,19 +77,50 @@ fn only_fsync_saves_turns_that_off() {
 fn a_users_dead_mount_is_replaced_safely_or_left_alone() {
     let script = "shoal up --dir D --nodes 0 --servers 1 > /dev/null
         start() { shoal mount -d --log-file log --config D/shoal.toml \"$@\"; }
-        stop() { kill -$1 $2; while grep -qs 'State:.[^Z]' /proc/$2/task/*/status; do sleep 0.05; done; }
+        stop() { kill -$1 $2 2> /dev/null; while grep -qs 'State:.[^Z]' /proc/$2/task/*/status; do sleep 0.05; done; }
         mkdir -m 750 own
         stop KILL $(start own)
         node=$(start own --ro); findmnt -no VFS-OPTIONS own | cut -d, -f1; ls own
-        stop TERM $node; stat -c %a own; ls -A | grep -c shoal- || true
+        stop TERM $node; stat -c %a own
+        node=$(start own); fusermount3 -u own; stop 0 $node || true
+        stat -c %a own; ls -A | grep -c shoal- || true
         for at in closed/own roots; do
             stop KILL $(start $at)
             start $at 2>&1 | grep -c \"can't be replaced safely\"
             touch $at/file 2>&1 | grep -c 'not connected'
-            fusermount3 -uz $at; stop TERM $(start $at); touch $at/file
-        done";
+            fusermount3 -uz $at; chmod -f u+rwx $at || true; stop TERM $(start $at)
+            ! touch $at/file 2> /dev/null || echo landed
+            start $at 2>&1 | grep -c \"can't be replaced safely\"
+        done; fusermount3 -uz roots";
     let ready = "mkdir -p closed/own; chown 65534 closed/own; mkdir -m 777 roots";
-    assert_eq!(as_user(ready, script), "ro\n750\n0\n1\n1\n1\n1\n");
+    assert_eq!(as_user(ready, script), "ro\n50\n750\n0\n1\n1\n1\n1\n1\n1\n");
+}
+
+#[test]
+fn no_mount_hides_files() {
+    let cluster = Scratch::up("--servers 1");
+    cluster.ok("mkdir at; touch at/.kept D/mnt/0/file; ln -s $(command -v shoal) mount.shoal");
+    cluster.refuses("shoal mount --config D/shoal.toml at", 1, r#"would hide ".kept""#);
+    cluster.refuses("./mount.shoal $PWD/D/shoal.toml at -o log-file=$PWD/log", 32, "isn't empty");
+    cluster.refuses("shoal mount --config D/shoal.toml D/mnt/0", 1, "mounted already");
+    cluster.ok("shoal down --dir D; mkdir -p D/mnt/0/stray");
+    cluster.refuses("shoal up --dir D --servers 1", 1, r#"would hide "stray""#);
+    cluster.ok("test -e at/.kept -a -e D/mnt/0/stray");
+}
+
+#[test]
+fn umount_lifts_the_seal_that_a_signal_left_but_not_an_operators_own() {
+    let cluster = Scratch::up("--nodes 0 --servers 1");
+    let script = "start() { node=$(shoal mount -d --log-file log --config D/shoal.toml at); }
+        ended() { while grep -qs 'State:.[^Z]' /proc/$node/task/*/status; do sleep 0.02; done; }
+        show() { ! findmnt at; touch at/file 2> /dev/null && rm at/file && echo open || echo sealed; }
+        mkdir at; trap 'chattr -i at' EXIT
+        for _ in ours theirs; do
+            start; kill $node; ended; show
+            start; umount at; ended; show
+            chattr +i at
+        done";
+    assert_eq!(cluster.ok(script), "sealed\nopen\nsealed\nsealed\n");
 }
 
 #[test]
