@@ -46,7 +46,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(
     name = "shoal",
-    version,
+    version = version(),
     args_override_self = true,
     after_help = "Set SHOAL_LOG to error, warn, info or debug to choose what is logged,
 and SHOAL_LOG_FORMAT to json for an object on each line."
@@ -54,6 +54,14 @@ and SHOAL_LOG_FORMAT to json for an object on each line."
 struct Cli {
     #[command(subcommand)]
     command: Command,
+}
+
+/// The release, and the numbers by which two builds can work together or not.
+fn version() -> &'static str {
+    use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION};
+    let (release, store) = (env!("CARGO_PKG_VERSION"), shoal_format::nbd::option::HELLO & 0xffff);
+    let ring = shoal_ring::VERSION;
+    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, store protocol {store}, ring {ring})").leak()
 }
 
 #[derive(Subcommand)]

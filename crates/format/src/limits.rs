@@ -1,12 +1,12 @@
 //! The limits that are part of the format. Those that can be tuned are in [`crate::Settings`].
 
 /// The version of everything on the disk. A volume with a later one is refused.
-pub const FORMAT_VERSION: u32 = 9;
+pub const FORMAT_VERSION: u32 = 10;
 /// The oldest that can still be read. Its first leader relabels it, since no older program could then follow.
 pub const OLDEST_FORMAT: u32 = 7;
 
 /// The version of the messages between node and server. Both ends must have the same.
-pub const PROTOCOL_VERSION: u32 = 13;
+pub const PROTOCOL_VERSION: u32 = 14;
 
 /// The unit of allocation. A disk may tear a write, but never harms a sector that it wasn't asked
 /// to write, so two structures with different lifetimes never share one.
