@@ -40,7 +40,9 @@ def mounted(shoal, config):
             time.sleep(0.001)
         yield Path(at)
     finally:
-        node.terminate()
+        # A signal would leave the directory sealed.
+        if subprocess.run(["umount", at]).returncode:
+            node.terminate()
         node.wait()
         os.rmdir(at)
 
