@@ -9,7 +9,6 @@ mod label;
 mod meter;
 mod nbd;
 pub mod notes;
-#[cfg_attr(not(feature = "ceph"), path = "rbd/absent.rs")]
 mod rbd;
 pub mod recover;
 mod volume;
@@ -27,7 +26,6 @@ pub use error::{Error, Result};
 pub use label::{read_label, read_signpost};
 pub use meter::Meter;
 pub use nbd::device_over;
-#[cfg(feature = "ceph")]
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
 pub use rbd::accept_rollback as accept_rbd_rollback;

@@ -37,6 +37,30 @@ fn bad_usage() {
     assert_eq!(scratch.ok("ls"), "");
 }
 
+/// Files in `lib` stand in for Ceph's libraries. The last have every call, say what is set, and reach no monitor.
+#[test]
+fn libraries_for_images_are_needed_only_by_an_image_and_are_told_to_ask_primaries() {
+    let scratch = Scratch::new();
+    let mkfs = "LD_LIBRARY_PATH=lib shoal mkfs --no-tls --store rbd:pool/image";
+    scratch.ok("mkdir lib; touch lib/librados.so.2 lib/librbd.so.1; LD_LIBRARY_PATH=lib shoal --version");
+    scratch.refuses(mkfs, 1, "install librados2 and librbd1");
+
+    scratch.ok(r#"cat > stub.c <<< '#include <stdio.h>
+        int rados_connect() { return -111; }
+        int rados_conf_set(void *client, char *name, char *value) { dprintf(3, "%s=%s\n", name, value); return 0; }'"#);
+    let build = "cc -shared -fPIC -o lib/librbd.so.1 stub.c; cp lib/librbd.so.1 lib/librados.so.2";
+    scratch.ok(build);
+    scratch.refuses(mkfs, 1, "rados_create");
+
+    let calls = concat!(env!("CARGO_MANIFEST_DIR"), "/../disk/src/rbd/sys.rs");
+    scratch.ok(&format!(
+        r"sed -En '/rados_con(nect|f_set)/d; s/^ *pub fn (r(ados|bd)_\w+).*/int \1() {{ return 0; }}/p' {calls} >> stub.c
+        {build}"
+    ));
+    scratch.refuses(&format!("{mkfs} 3> settings"), 1, "monitors");
+    scratch.ok("grep -x rados_replica_read_policy=default settings");
+}
+
 #[test]
 fn things_that_are_not_there() {
     let scratch = Scratch::new();
@@ -46,8 +70,6 @@ fn things_that_are_not_there() {
         scratch.refuses(&format!("shoal {command} --keys none --store 127.0.0.1:1"), 1, "keys");
         scratch.refuses(&format!("shoal {command} --config broken.toml"), 1, "line");
     }
-    #[cfg(not(feature = "ceph"))]
-    scratch.refuses("shoal mkfs --no-tls --store rbd:pool/image", 1, "--features ceph");
     scratch.refuses("shoal check --no-tls --store 127.0.0.1:1", 2, "can't reach the store");
     scratch.refuses("shoal mount none --no-tls --store 127.0.0.1:1", 1, "no such directory");
     scratch.refuses("shoal store --no-tls --listen 127.0.0.1:0 --disk none", 1, "--size");

@@ -3,7 +3,6 @@
 //! These need root, FUSE, `attr` and `qemu-utils`, and fail without them. `./test` sees to that.
 
 mod bad_input;
-#[cfg(feature = "ceph")]
 mod ceph;
 mod changes;
 mod compact;

@@ -7,6 +7,7 @@
 
 use std::io;
 
+use serde::Deserialize;
 use serde_json::json;
 
 use super::image::Image;
@@ -26,15 +27,26 @@ pub fn shut_out(image: &Image, addresses: &[&str]) -> io::Result<()> {
     })?;
 
     // If groups split or merge after this, that is in a later map, which they must have to answer.
+    let pools = client.command(&json!({"prefix": "osd pool ls", "detail": "detail", "format": "json"}))?;
     let name = client.pool_name(image.data_pool)?;
-    let answer = client
-        .command(&json!({"prefix": "osd pool get", "pool": name, "var": "pg_num", "format": "json"}))?;
-    let groups = serde_json::from_str::<serde_json::Value>(&answer)?["pg_num"].as_u64();
-    let groups =
-        groups.ok_or_else(|| io::Error::other(format!("a monitor said {answer:?} of the pool {name}")))?;
+    let groups = groups_that_answer(&serde_json::from_str::<Vec<_>>(&pools)?, &name, image.data_pool)
+        .ok_or_else(|| io::Error::other(format!("the monitors know no pool called {name}")))?;
     client.catch_up()?;
     let pool = client.pool(&name)?;
-    side_by_side(&a_name_in_each_group(groups as usize), |object| pool.touch(object))
+    side_by_side(&a_name_in_each_group(groups), |object| pool.touch(object))
+}
+
+#[derive(Deserialize)]
+struct PoolDetail {
+    pool_name: String,
+    pg_num: usize,
+    /// The pool for which this one is a cache.
+    tier_of: i64,
+}
+
+/// A cache tier answers in its pool's place, and may have more placement groups.
+fn groups_that_answer(pools: &[PoolDetail], name: &str, id: i64) -> Option<usize> {
+    pools.iter().filter(|pool| pool.pool_name == name || pool.tier_of == id).map(|pool| pool.pg_num).max()
 }
 
 /// An object's group is told by the low bits of its name's hash.
@@ -57,4 +69,12 @@ fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync
         let threads: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic is a bug"))
     })
+}
+
+#[test]
+fn a_fence_asks_as_many_groups_as_a_cache_tier_has() {
+    let pool = |name: &str, pg_num, tier_of| PoolDetail { pool_name: name.into(), pg_num, tier_of };
+    let pools = [pool("data", 8, -1), pool("cache", 32, 1), pool("other", 64, -1)];
+    assert_eq!(groups_that_answer(&pools, "data", 1), Some(32));
+    assert_eq!(groups_that_answer(&pools, "other", 3), Some(64));
 }

@@ -14,8 +14,16 @@ use super::rados::{Client, Pool};
 use super::sys::{self, Handle, checked, doing, text};
 use super::{Address, exit};
 
-/// What right answers rest on. A pool or an image can override them, so they are checked too.
-const REQUIRED: [(&str, &str); 2] = [("rbd_cache", "false"), ("rbd_read_from_replica_policy", "default")];
+/// What right answers rest on: each request goes to its object's primary OSD, and is answered by nothing else.
+/// A pool or an image can override those of librbd, so they are checked too.
+const REQUIRED: [(&str, &str); 5] = [
+    ("rbd_cache", "false"),
+    ("rbd_persistent_cache_mode", "disabled"),
+    ("rbd_read_from_replica_policy", "default"),
+    // A replica that has heard of a fence says nothing of the primary, which takes the writes.
+    ("rados_replica_read_policy", "default"),
+    ("rados_replica_read_policy_on_objclass", "false"),
+];
 const PREFERRED: [(&str, &str); 7] = [
     // It holds writes back, in the hope of joining them.
     ("rbd_io_scheduler", "none"),

@@ -37,8 +37,10 @@ pub struct Change {
 }
 
 impl Client {
-    /// Without a file or a user, it looks where Ceph's own tools do. `settings` override all of that.
+    /// Without a file or a user, it looks where Ceph's own tools do. `settings` override all of that, and the
+    /// monitors' configuration too. One that this release of Ceph lacks is left out.
     pub fn connect(file: Option<&str>, user: Option<&str>, settings: &[(&str, &str)]) -> io::Result<Self> {
+        sys::load()?;
         let (file, user) = (file.map(text).transpose()?, user.map(text).transpose()?);
         let [file, user] = [&file, &user].map(|given| given.as_deref().map_or(null(), CStr::as_ptr));
         let mut handle = null_mut();
@@ -50,7 +52,9 @@ impl Client {
             checked(sys::rados_conf_parse_env(handle, null()))?;
             for (name, value) in settings {
                 let set = sys::rados_conf_set(handle, text(name)?.as_ptr(), text(value)?.as_ptr());
-                checked(set).map_err(doing(&format!("set {name}")))?;
+                if set != -libc::ENOENT {
+                    checked(set).map_err(doing(&format!("set {name}")))?;
+                }
             }
             exit::guard();
             checked(sys::rados_connect(handle)).map_err(doing("connect to Ceph's monitors"))?;

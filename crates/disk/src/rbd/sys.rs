@@ -1,9 +1,13 @@
 //! The calls of librados and librbd that we use, as their C headers have them.
 //!
-//! The libraries are named by version, which pins that interface, and needs no `-dev` package.
+//! The libraries are loaded when an image is first opened, so that Shoal runs on machines without them. They are
+//! named by version, which pins that interface, and needs no `-dev` package.
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::io;
+use std::sync::OnceLock;
+
+use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 
 /// Whatever a library gives out and takes back.
 pub type Handle = *mut c_void;
@@ -23,8 +27,53 @@ pub struct Setting {
     pub source: c_int,
 }
 
-#[link(name = "librados.so.2", modifiers = "+verbatim")]
-unsafe extern "C" {
+static CALLS: OnceLock<Calls> = OnceLock::new();
+
+/// Must succeed before any call below. A failure isn't remembered, so the libraries may be installed meanwhile.
+pub fn load() -> io::Result<()> {
+    if CALLS.get().is_none() {
+        let calls = Calls::find().map_err(|error| {
+            io::Error::other(format!("can't load Ceph's libraries ({error}); install librados2 and librbd1"))
+        })?;
+        CALLS.get_or_init(|| calls);
+    }
+    Ok(())
+}
+
+/// Makes a function of each declaration, and the table through which they call.
+macro_rules! libraries {
+    ($($file:literal {
+        $(pub fn $name:ident($($argument:ident: $kind:ty),* $(,)?) $(-> $result:ty)?;)*
+    })*) => {
+        struct Calls {
+            $($($name: unsafe extern "C" fn($($kind),*) $(-> $result)?,)*)*
+        }
+
+        impl Calls {
+            fn find() -> Result<Self, libloading::Error> {
+                $(
+                    // SAFETY: it is never unloaded, and its functions have these types.
+                    let ($($name,)*) = unsafe {
+                        let library = Library::open(Some($file), RTLD_NOW | RTLD_LOCAL | libc::RTLD_NODELETE)?;
+                        ($(*library.get(stringify!($name).as_bytes())?,)*)
+                    };
+                )*
+                Ok(Self { $($($name,)*)* })
+            }
+        }
+
+        $($(
+            #[allow(clippy::too_many_arguments)]
+            pub unsafe fn $name($($argument: $kind),*) $(-> $result)? {
+                // SAFETY: the caller's to see to.
+                unsafe { (CALLS.get().expect("the libraries are loaded").$name)($($argument),*) }
+            }
+        )*)*
+    };
+}
+
+libraries! {
+"librados.so.2" {
     pub fn rados_create(client: *mut Handle, user: Text) -> c_int;
     pub fn rados_conf_read_file(client: Handle, path: Text) -> c_int;
     pub fn rados_conf_parse_env(client: Handle, variable: Text) -> c_int;
@@ -100,8 +149,7 @@ unsafe extern "C" {
     pub fn rados_release_write_op(op: Handle);
 }
 
-#[link(name = "librbd.so.1", modifiers = "+verbatim")]
-unsafe extern "C" {
+"librbd.so.1" {
     pub fn rbd_open(pool: Handle, name: Text, image: *mut Handle, snapshot: Text) -> c_int;
     pub fn rbd_open_read_only(pool: Handle, name: Text, image: *mut Handle, snapshot: Text) -> c_int;
     pub fn rbd_close(image: Handle) -> c_int;
@@ -133,6 +181,7 @@ unsafe extern "C" {
     pub fn rbd_aio_discard(image: Handle, offset: u64, len: u64, call: Handle) -> c_int;
     pub fn rbd_aio_get_return_value(call: Handle) -> isize;
     pub fn rbd_aio_release(call: Handle);
+}
 }
 
 /// Both libraries return an `errno`, negated.

@@ -23,7 +23,6 @@ macro_rules! suite {
 
             on_stores!(async |env: &Env, device: &dyn Device, medium: &Tapped| $test(env, device, medium.size()).await);
 
-            #[cfg(feature = "ceph")]
             #[test]
             fn on_ceph() {
                 let address = format!("rbd:{}", crate::ceph::image("rbd"));

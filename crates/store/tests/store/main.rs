@@ -1,6 +1,5 @@
 //! The store and its client, together.
 
-#[cfg(feature = "ceph")]
 mod ceph;
 mod conformance;
 mod faults;
