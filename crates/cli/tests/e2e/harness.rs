@@ -206,6 +206,8 @@ impl Drop for Scratch {
         let hung = !self.watchdog.wait().is_ok_and(|status| status.success());
         if hung || std::thread::panicking() {
             eprintln!("{}", String::from_utf8_lossy(&self.run("tail -n 30 *.log D/log/*.log").stdout));
+            // `tests/isolated` copies the logs, and removes the rest.
+            self.dir.disable_cleanup(std::env::var_os("KEEP_LOGS").is_some());
         }
         assert!(!hung || std::thread::panicking(), "the watchdog took the cluster down");
     }
