@@ -31,6 +31,7 @@ def parse() -> argparse.Namespace:
     add("names", nargs="*", metavar="NAME")
     add("--trials", action="store_true", help="only trials")
     add("--soak", action="store_true", help="new seeds, and every trial on the true release build")
+    add("--seed", type=positive, help="for the tests that draw from one; 1 by default, and a new one for --soak")
     add("--list", action="store_true", help="print the names, and run nothing")
     add("--cores", type=positive, metavar="N", help="give each test this many, whatever tests/times says")
     add("--repeat", type=positive, default=1, metavar="N", help="run each test N times; each must pass")
@@ -77,7 +78,7 @@ def gather(options: argparse.Namespace) -> list[Job]:
     shoal = Path(given).resolve() if given else TARGET / ("release" if options.soak else "debug") / "shoal"
     if given and not (shoal.is_file() and os.access(shoal, os.X_OK)):
         raise Refusal(f"SHOAL names no program: {given}")
-    seed = random.randrange(1 << 20, 1 << 30) if options.soak else 0
+    seed = options.seed or (random.randrange(2, 1 << 30) if options.soak else 1)
     trials = catalog.trials(shoal)
     jobs = trials + (catalog.new_seeds(seed, shoal) if options.soak else catalog.linters())
     if options.save_times:
@@ -108,7 +109,7 @@ def gather(options: argparse.Namespace) -> list[Job]:
     start({need for job in chosen() for need in job.needs})
     preparations.finish()
     if options.soak:
-        print(f"The new seed is {seed}. PROPTEST_RNG_SEED={seed} repeats a property test.")
+        print(f"To repeat a test of this run, add --seed {seed}.")
     return chosen()
 
 

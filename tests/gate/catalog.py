@@ -80,13 +80,16 @@ def rust_tests(messages: Path, seed: int) -> list[Job]:
                 command = [str(ROOT / "bench/ceph"), "run", *command]
             module = E2E / f"{name.split('::')[0]}.rs"
             needs = needs_of(module.read_text()) if prefix == "e2e" and module.exists() else set()
-            environment = {"PROPTEST_RNG_SEED": os.environ.get("PROPTEST_RNG_SEED", str(seed))}
+            environment = {"PROPTEST_RNG_SEED": str(seed), "SHOAL_SEED": str(seed)}
             jobs.append(Job(f"{prefix}/{name}", command, directory, environment, needs=needs))
     return jobs
 
 
 def draws_from_a_seed(test: Job) -> bool:
-    """The programs that have property tests. They are quick, so the soak runs them whole."""
+    """The programs that have property tests are quick, so the soak runs them whole."""
+    if module := re.match(r"e2e/posix::(\w+)::", test.name):
+        source = E2E / f"posix/{module[1]}.py"
+        return source.exists() and "SEED" in source.read_text()
     return not test.name.startswith(("e2e/", "sim/")) and "ceph" not in test.name
 
 

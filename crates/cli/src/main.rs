@@ -183,7 +183,17 @@ fn keep_freed_memory_a_while() {
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, MILLISECONDS) };
 }
 
+/// As a release build does. Cargo builds for tests with unwinding, and a process that lost one task would carry on.
+fn abort_at_a_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_at_a_panic();
     keep_freed_memory_a_while();
     let Err(error) = parse().and_then(|command| {
         logging::start(matches!(command, Command::Store(_) | Command::Server(_) | Command::Mount(_)));
