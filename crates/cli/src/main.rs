@@ -46,7 +46,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(
     name = "shoal",
-    version,
+    version = version(),
     args_override_self = true,
     after_help = "Set SHOAL_LOG to error, warn, info or debug to choose what is logged,
 and SHOAL_LOG_FORMAT to json for an object on each line."
@@ -54,6 +54,14 @@ and SHOAL_LOG_FORMAT to json for an object on each line."
 struct Cli {
     #[command(subcommand)]
     command: Command,
+}
+
+/// The release, and the numbers by which two builds can work together or not.
+fn version() -> &'static str {
+    use shoal_format::limits::{FORMAT_VERSION, PROTOCOL_VERSION};
+    let (release, store) = (env!("CARGO_PKG_VERSION"), shoal_format::nbd::option::HELLO & 0xffff);
+    let ring = shoal_ring::VERSION;
+    format!("{release} (format {FORMAT_VERSION}, protocol {PROTOCOL_VERSION}, store protocol {store}, ring {ring})").leak()
 }
 
 #[derive(Subcommand)]
@@ -183,7 +191,17 @@ fn keep_freed_memory_a_while() {
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, MILLISECONDS) };
 }
 
+/// As a release build does. Cargo builds for tests with unwinding, and a process that lost one task would carry on.
+fn abort_at_a_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_at_a_panic();
     keep_freed_memory_a_while();
     let Err(error) = parse().and_then(|command| {
         logging::start(matches!(command, Command::Store(_) | Command::Server(_) | Command::Mount(_)));
