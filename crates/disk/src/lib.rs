@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term, VolumeId};
 
 pub use address::{device, devices, is_rbd};
@@ -47,6 +49,12 @@ pub trait Device: Send + Sync {
     /// Waits out a disk that is unreachable, as calls on an open one do.
     async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
         self.open(access).await
+    }
+
+    /// As an observer that any disk lets in, even one that was rolled back or belongs to a copy. The handle remembers nothing, and so
+    /// outlasts a restore. It is for [`Disk::attend`], [`Disk::why_closed`], claims and labels.
+    async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
+        self.open(Access::Observer).await
     }
 
     /// The device at another address, if there is a way to one.
@@ -130,6 +138,38 @@ pub trait Disk: Send + Sync {
     /// `met` has histories that had it, of which the pool may not know.
     async fn take_name(&self, _: VolumeId, _met: Vec<u64>) -> Result<()> {
         Ok(())
+    }
+
+    /// The copy that the disk belonged to when it was opened. `None` for the volume itself.
+    fn copy(&self) -> Option<Fork> {
+        None
+    }
+
+    /// For the leader, before it labels a blank disk: marks that as part of the volume or of this copy. A first disk gets its roster.
+    async fn enlist(&self, _: &Label, _copy: Option<&Fork>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Gives a witness's report, if any, and returns the roll call, unless the disk has no roster. After a report it first waits
+    /// a moment for the round to change.
+    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(None)
+    }
+
+    /// For the first disk, which has this label: why nobody may lead it now, in words for the operator.
+    async fn why_closed(&self, _: &Label) -> Result<Option<String>> {
+        Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
+    }
+
+    /// For the first disk: fails if it would refuse `claim`. It changes nothing.
+    async fn check_claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Ok(())
+    }
+
+    /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given only those that
+    /// [overrule](shoal_format::witness::ClaimKind::overrules), and before the first is.
+    async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Err(Error::Failed { disk: self.name().into(), why: "it takes no claims".into() })
     }
 
     /// Waits while the store takes this process's connections, and yet its data doesn't get through, as with a wrong MTU.

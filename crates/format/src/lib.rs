@@ -40,6 +40,7 @@ pub mod tag;
 mod varint;
 pub mod warden;
 pub mod wire;
+pub mod witness;
 pub mod work;
 
 pub use block::{Ptr, VolumeId};

@@ -1,0 +1,278 @@
+//! What a first disk's store makes of its witnesses: when it opens, what a claim allows, and who may lead.
+//!
+//! Opening takes two rounds. In the first every member vouches, and nothing is written, so a disk that is refused leaves no
+//! trace. In the second the store records a new boot, and each member notes that durably. After that no other copy of the
+//! disk can get their word.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Claim, ClaimKind, Fork, Line, Member, Past, Role, Roster, Stance, WitnessId, old_disk, why_other_line,
+};
+use crate::reservation::Written;
+
+/// The first formats whose servers, and whose stores, kept notes.
+const SERVERS_NOTE_SINCE: u32 = 8;
+const STORES_NOTE_SINCE: u32 = 9;
+
+/// What a store tells whoever asks about its first disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// Drawn whenever the phase changes. Only reports that answer it count.
+    pub round: u64,
+    pub phase: Phase,
+    pub roster: Roster,
+    /// For a disk that has never had a roster: its format.
+    pub upgrade: Option<u32>,
+    pub copy: Option<Fork>,
+    pub past: Past,
+    pub written: Option<Written>,
+    /// From the processes that are attending.
+    pub reports: Vec<Report>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Vouching,
+    Signing(Signing),
+    Open,
+    /// A client has seen the disk further on, or a leader has found its journal short. Only a claim that overrules helps.
+    Disproved,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signing {
+    pub claim: Option<ClaimKind>,
+    /// What the disk will have once it is open. All its members must sign.
+    pub roster: Roster,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub round: u64,
+    pub id: WitnessId,
+    pub member: Member,
+    /// Where a server would lead from. It also tells apart servers that share a directory.
+    pub address: Option<String>,
+    /// The process's `--copy`.
+    pub copy: Option<String>,
+    pub stance: Stance,
+    /// The highest that it has noted, of the disk's line or of the volume's own.
+    pub timeline: u64,
+    /// How far the journal must reach, by its notes.
+    pub written: Option<Written>,
+}
+
+impl Report {
+    /// A store that wasn't told of a copy serves whichever its disk is.
+    pub fn is_for(&self, copy: Option<&Fork>) -> bool {
+        self.member.role == Role::Store && self.copy.is_none()
+            || why_other_line(self.copy.as_deref(), copy).is_none()
+    }
+}
+
+/// What a store is to do next. Each is durable before anybody hears of it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Step {
+    /// Record a new boot, and ask for signatures.
+    Start(Signing),
+    Open(Signing),
+    Enrol(WitnessId, Member),
+}
+
+impl RollCall {
+    pub fn line(&self) -> Line {
+        Line::of(self.roster.volume, self.copy.as_ref())
+    }
+
+    /// The copy that the disk is, or is becoming.
+    pub fn next_copy(&self) -> Option<&Fork> {
+        match &self.phase {
+            Phase::Signing(Signing { claim: Some(claim), .. }) => claim.copy(self.copy.as_ref()),
+            _ => self.copy.as_ref(),
+        }
+    }
+
+    fn present<'a>(&'a self, copy: Option<&'a Fork>) -> impl Iterator<Item = &'a Report> + Clone {
+        self.reports.iter().filter(move |report| report.round == self.round && report.is_for(copy))
+    }
+
+    fn says(&self, id: WitnessId, stance: &Stance) -> bool {
+        self.present(self.next_copy()).any(|report| report.id == id && report.stance == *stance)
+    }
+
+    pub fn next_step(&self) -> Option<Step> {
+        let all_say = |roster: &Roster, stance| roster.members.keys().all(|id| self.says(*id, &stance));
+        match &self.phase {
+            Phase::Vouching => {
+                let roster = match self.upgrade {
+                    Some(format) => self.first_roster(format)?,
+                    None => self.roster.clone(),
+                };
+                // A crash may have come before `mkfs` enrolled the store. It had written no label then.
+                (self.upgrade.is_some() || all_say(&roster, Stance::Vouches))
+                    .then_some(Step::Start(Signing { claim: None, roster }))
+            }
+            Phase::Signing(signing) => {
+                all_say(&signing.roster, Stance::Signed).then(|| Step::Open(signing.clone()))
+            }
+            Phase::Open => self
+                .present(self.copy.as_ref())
+                .find(|report| {
+                    report.stance == Stance::Signed && !self.roster.members.contains_key(&report.id)
+                })
+                .map(|report| Step::Enrol(report.id, report.member.clone())),
+            Phase::Disproved => None,
+        }
+    }
+
+    /// A disk of an earlier release needs the word of its store and of one server, where that release kept their notes.
+    fn first_roster(&self, format: u32) -> Option<Roster> {
+        let present = self.present(None);
+        let is_calm = |report: &Report| matches!(report.stance, Stance::Vouches | Stance::Unknown);
+        present.clone().all(is_calm).then_some(())?;
+        let pick = |role, since| {
+            let is_enough = |report: &&Report| format < since || report.stance == Stance::Vouches;
+            let report = present.clone().filter(|report| report.member.role == role).find(is_enough)?;
+            Some((report.id, report.member.clone()))
+        };
+        let members = [pick(Role::Store, STORES_NOTE_SINCE)?, pick(Role::Server, SERVERS_NOTE_SINCE)?];
+        Some(Roster { members: members.into(), ..self.roster.clone() })
+    }
+
+    /// Whether the store's own witness and a server have answered, and so could sign a claim of this kind.
+    pub fn can_sign(&self, kind: &ClaimKind) -> bool {
+        let has = |role| self.present(kind.copy(self.copy.as_ref())).any(|report| report.member.role == role);
+        has(Role::Store) && has(Role::Server)
+    }
+
+    /// The members that haven't answered.
+    pub fn absent(&self) -> impl Iterator<Item = (WitnessId, &Member)> {
+        let is_present = |id| self.present(self.next_copy()).any(|report| report.id == id);
+        self.roster.members.iter().map(|(id, member)| (*id, member)).filter(move |(id, _)| !is_present(*id))
+    }
+
+    /// What is to be signed for `claim`, or why it is refused. Those who are present become the roster.
+    pub fn allow(&self, Claim { kind, without }: &Claim) -> Result<Signing, String> {
+        if self.phase == Phase::Open {
+            return Err("the volume is open, and needs no claim. To put another disk in its place, \
+                        stop its store and start that on the other disk"
+                .into());
+        }
+        let copy = kind.copy(self.copy.as_ref());
+        if !self.can_sign(kind) {
+            let flag = copy.map_or("no --copy".into(), |copy| format!("--copy {}", copy.name));
+            return Err(format!(
+                "a claim needs a server to witness it; start `shoal server` with {flag} first"
+            ));
+        }
+        let present = self.present(copy);
+        if let Some(why) = present.clone().find_map(why_unable) {
+            return Err(why);
+        }
+        if !kind.overrules() {
+            let objector = present.clone().find(|report| report.stance == Stance::SawMore);
+            if let Some(why) = self.why_disproved().or_else(|| objector.and_then(why_old)) {
+                return Err(why);
+            }
+        }
+        // The members of another line know nothing of this one.
+        if Line::of(self.roster.volume, copy) == self.line() {
+            let is_named = |id: WitnessId, member: &Member| {
+                without.iter().any(|name| *name == member.name || *name == id.to_string())
+            };
+            if self.absent().any(|(id, member)| !is_named(id, member)) {
+                let verb = if kind.overrules() { "restore" } else { "latest" };
+                return Err(self.waiting_for_absent(verb));
+            }
+        }
+        let timelines = present.clone().map(|report| report.timeline);
+        let timeline = timelines.fold(self.roster.timeline, u64::max).saturating_add(1);
+        let members = BTreeMap::from_iter(present.map(|report| (report.id, report.member.clone())));
+        let roster = Roster { timeline, members, ..Roster::empty(self.roster.volume, self.roster.opened) };
+        Ok(Signing { claim: Some(kind.clone()), roster })
+    }
+
+    /// Whether the process at `address` may take the lead, and as which member. Until a server has joined, `mkfs` may.
+    pub fn may_lead(&self, address: &str) -> Option<Option<WitnessId>> {
+        (self.phase == Phase::Open).then_some(())?;
+        let members = &self.roster.members;
+        let mut there = self.present(self.copy.as_ref()).filter(|it| it.address.as_deref() == Some(address));
+        match there.find(|report| report.stance == Stance::Signed && members.contains_key(&report.id)) {
+            Some(report) => Some(Some(report.id)),
+            None => members.values().all(|member| member.role != Role::Server).then_some(None),
+        }
+    }
+
+    /// Whether a member that has long been silent may be dropped: another leads, and has noted all that it can know.
+    pub fn may_drop(&self, id: WitnessId) -> bool {
+        self.phase == Phase::Open
+            && self.roster.members.get(&id).is_some_and(|member| member.role == Role::Server)
+            && self.roster.leader.is_some_and(|leader| leader != id && self.says(leader, &Stance::Signed))
+    }
+
+    /// For the operator. `None` if the disk is open.
+    pub fn why_closed(&self) -> Option<String> {
+        let present = self.present(self.next_copy());
+        let members = match &self.phase {
+            Phase::Open => return None,
+            Phase::Signing(signing) => &signing.roster.members,
+            Phase::Vouching | Phase::Disproved => &self.roster.members,
+        };
+        let mut counted = present.filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
+        let why = counted.clone().find_map(why_old).or_else(|| self.why_disproved());
+        let why = why.or_else(|| counted.clone().find_map(why_unable));
+        let closed = |why: &str| format!("the volume is closed: {why}");
+        let if_latest = |why: &str| closed(&format!("{why}. If this is the latest disk: shoal claim latest"));
+        Some(why.unwrap_or_else(|| match &self.phase {
+            Phase::Signing(_) => {
+                let late = members.iter().filter(|(id, _)| !self.says(**id, &Stance::Signed));
+                closed(&format!("waiting for {} to sign", list(late.map(|(id, member)| (*id, member)))))
+            }
+            _ if self.absent().next().is_some() => closed(&self.waiting_for_absent("latest")),
+            _ if self.upgrade.is_some() && !self.can_sign(&ClaimKind::Latest) => {
+                closed("it is from an earlier release, and waits for a server of this one")
+            }
+            _ => match counted.find(|report| report.stance != Stance::Vouches) {
+                Some(Report { member, stance: Stance::Doubts, .. }) => if_latest(&format!(
+                    "under an earlier release, {} saw this disk further on, or another in its place",
+                    member.name
+                )),
+                Some(report) => {
+                    if_latest(&format!("{} has no note of this disk's last use", report.member.name))
+                }
+                None => closed("its store is starting"),
+            },
+        }))
+    }
+
+    fn why_disproved(&self) -> Option<String> {
+        (self.phase == Phase::Disproved)
+            .then(|| old_disk("it was rolled back, and lacks writes that were acknowledged"))
+    }
+
+    fn waiting_for_absent(&self, verb: &str) -> String {
+        let flags = String::from_iter(self.absent().map(|(_, member)| format!(" --without {}", member.name)));
+        let (them, they_are) = if self.absent().count() > 1 { ("them", "they are") } else { ("it", "it is") };
+        let proviso = if verb == "latest" { " and this is the latest disk" } else { "" };
+        format!(
+            "waiting for {}. Start {them}. If {they_are} gone for good{proviso}: shoal claim {verb}{flags}",
+            list(self.absent())
+        )
+    }
+}
+
+fn list<'a>(members: impl Iterator<Item = (WitnessId, &'a Member)>) -> String {
+    Vec::from_iter(members.map(|(id, member)| format!("{} ({id})", member.name))).join(" and ")
+}
+
+fn why_old(Report { member, stance, .. }: &Report) -> Option<String> {
+    stance.objection(&member.name)
+}
+
+fn why_unable(Report { member, stance, .. }: &Report) -> Option<String> {
+    let Stance::Unable(why) = stance else { return None };
+    Some(format!("{} can't be a witness: {why}", member.name))
+}

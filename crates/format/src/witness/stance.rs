@@ -1,0 +1,124 @@
+//! What one witness makes of a disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Note, old_disk};
+use crate::reservation::{Progress, Written};
+
+/// All that a disk has been through.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    pub now: Progress,
+    /// Where each of the last boots ended. Progress from before them is judged by its count of flushes alone.
+    pub boots: Vec<Progress>,
+}
+
+impl Past {
+    /// Whether the disk was once at `seen`. Its id is left out, since a restore changes that.
+    pub fn has_reached(&self, seen: Progress) -> bool {
+        // Against the end of that boot and not the present, which other clients may have pushed past it.
+        match self.boots.iter().chain([&self.now]).find(|end| end.boot == seen.boot) {
+            Some(end) => {
+                end.boot_id == seen.boot_id && end.flushes >= seen.flushes && end.saves >= seen.saves
+            }
+            None => seen.boot < self.now.boot && seen.flushes <= self.now.flushes,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// It has no note from the disk's last opening or later, as when its directory is empty.
+    Unknown,
+    Vouches,
+    /// It has written a note of the present boot, durably.
+    Signed,
+    /// It objects: the disk hasn't reached its note.
+    SawMore,
+    /// It objects: it has signed a claim that the disk doesn't know of.
+    Overtaken,
+    /// An earlier release's notes speak against the disk. Any claim overrules those.
+    Doubts,
+    /// It can't take part, for this reason.
+    Unable(String),
+}
+
+impl Stance {
+    pub fn objects(&self) -> bool {
+        matches!(self, Self::SawMore | Self::Overtaken)
+    }
+
+    /// For the operator, if the witness with this name objects.
+    pub fn objection(&self, name: &str) -> Option<String> {
+        match self {
+            Self::SawMore => Some(old_disk(format_args!("{name} has seen it further on"))),
+            Self::Overtaken => Some(format!(
+                "{name} has signed a claim that this disk doesn't know of. If that was interrupted, give it again"
+            )),
+            _ => None,
+        }
+    }
+}
+
+/// A witness's notes of one line that still count: those of its highest timeline. Each process that shares the
+/// directory writes its own.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Notes(Vec<Note>);
+
+impl FromIterator<Note> for Notes {
+    fn from_iter<I: IntoIterator<Item = Note>>(notes: I) -> Self {
+        let mut notes = Self(Vec::from_iter(notes));
+        let timeline = notes.timeline();
+        notes.0.retain(|note| note.timeline == timeline);
+        notes
+    }
+}
+
+impl Notes {
+    pub fn timeline(&self) -> u64 {
+        self.0.iter().map(|note| note.timeline).max().unwrap_or(0)
+    }
+
+    pub fn contains(&self, note: &Note) -> bool {
+        self.0.contains(note)
+    }
+
+    /// How far the journal of a disk on that timeline must reach.
+    pub fn written(&self, timeline: u64) -> Option<Written> {
+        let notes = self.0.iter().filter(|note| note.timeline >= timeline);
+        notes.filter_map(|note| note.written).max_by_key(|written| written.end)
+    }
+
+    /// On a disk of that timeline, which was last opened in the boot `opened`.
+    pub fn stance(&self, timeline: u64, opened: u64, past: &Past) -> Stance {
+        if self.timeline() >= timeline && self.0.iter().any(|note| !past.has_reached(note.progress)) {
+            Stance::SawMore
+        } else if self.timeline() > timeline {
+            Stance::Overtaken
+        } else if self.timeline() == timeline && self.0.iter().any(|note| note.progress.boot >= opened) {
+            Stance::Vouches
+        } else {
+            Stance::Unknown
+        }
+    }
+}
+
+/// What releases from before the roster left in a state directory about one disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FormerNotes {
+    pub notes: Notes,
+    /// They have seen another disk take its place.
+    pub is_replaced: bool,
+}
+
+impl FormerNotes {
+    /// For a disk that has no roster yet. `stance` is that of the present release's notes.
+    pub fn amend(&self, stance: Stance, past: &Past) -> Stance {
+        match self.notes.stance(0, 0, past) {
+            _ if stance.objects() => stance,
+            former if former.objects() || self.is_replaced => Stance::Doubts,
+            Stance::Vouches => Stance::Vouches,
+            _ => stance,
+        }
+    }
+}
