@@ -11,7 +11,21 @@ use shoal_format::superblock::{Label, Signpost};
 use crate::{Access, Device, Disk, Error, Result, read_label};
 
 /// The devices that were named, in the volume's order.
-pub(crate) struct Named(pub Vec<(Label, Arc<dyn Device>)>);
+/// Then the id of the copy that they belong to, if any.
+pub(crate) struct Named(pub Vec<(Label, Arc<dyn Device>)>, pub Option<u64>);
+
+pub(crate) fn copy_id(disk: &dyn Disk) -> Option<u64> {
+    disk.copy().map(|copy| copy.id)
+}
+
+/// For a signpost of a copy, which may still lead to its original's disk.
+pub(crate) fn may_be_anothers(Signpost { address, label }: &Signpost) -> Error {
+    Error::Volume(format!(
+        "the disk that was added at {address} may belong to the original or to another copy; \
+         name this one's disk {} too, with --store",
+        label.index
+    ))
+}
 
 impl Named {
     pub fn founders(&self) -> impl Iterator<Item = &Arc<dyn Device>> {
@@ -25,9 +39,10 @@ impl Named {
     /// Waits for the disk: where it was named, since its store may have moved, or else where it was added.
     pub async fn open(
         &self,
-        Signpost { address, label }: &Signpost,
+        signpost: &Signpost,
         access: Access,
     ) -> Result<Arc<dyn Disk>> {
+        let Signpost { address, label } = signpost;
         let device = match self.device_for(label) {
             Some(device) => device.clone(),
             None => self.0[0].1.neighbour(address).ok_or_else(|| Error::Unreachable {
@@ -37,7 +52,7 @@ impl Named {
         };
         let (disk, name) = (device.open_when_reachable(access).await?, device.name());
         if read_label(&*disk).await? == Ok(*label) && label.size <= disk.size() {
-            return Ok(disk);
+            return if copy_id(&*disk) == self.1 { Ok(disk) } else { Err(may_be_anothers(signpost)) };
         }
         let why = "it isn't the disk that was added there; start that store on its own directory, \
                    or list its new address under `stores`";

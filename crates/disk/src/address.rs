@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use parking_lot::Mutex;
 use shoal_env::Env;
+use shoal_format::witness::why_other_line;
 
-use crate::{Device, nbd, rbd};
+use crate::{Access, Device, Disk, Error, Result, nbd, rbd};
 
 pub(crate) const RBD: &str = "rbd:";
 
@@ -21,6 +23,46 @@ pub fn device(env: &Env, address: &str) -> Arc<dyn Device> {
 
 pub fn devices(env: &Env, addresses: &[String]) -> Vec<Arc<dyn Device>> {
     addresses.iter().map(|address| device(env, address)).collect()
+}
+
+/// A device that opens only a disk of the copy with this name, or with none only the volume's own.
+pub fn of_line(device: Arc<dyn Device>, copy: Option<String>) -> Arc<dyn Device> {
+    Arc::new(OfLine { device, copy })
+}
+
+struct OfLine {
+    device: Arc<dyn Device>,
+    copy: Option<String>,
+}
+
+impl OfLine {
+    fn check(&self, disk: Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+        let other = why_other_line(self.copy.as_deref(), disk.copy().as_ref());
+        other.map_or(Ok(disk), |why| Err(Error::Volume(format!("can't use {}: {why}", self.name()))))
+    }
+}
+
+#[async_trait]
+impl Device for OfLine {
+    fn name(&self) -> &str {
+        self.device.name()
+    }
+
+    async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        self.check(self.device.open(access).await?)
+    }
+
+    async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
+        self.check(self.device.open_when_reachable(access).await?)
+    }
+
+    async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
+        self.device.open_as_witness().await
+    }
+
+    fn neighbour(&self, address: &str) -> Option<Arc<dyn Device>> {
+        self.device.neighbour(address)
+    }
 }
 
 /// The devices that one device has led to, kept for what they have seen.

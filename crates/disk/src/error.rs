@@ -1,5 +1,6 @@
 //! How using a disk, or the volume on it, can fail.
 
+use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};
@@ -30,6 +31,15 @@ pub enum Error {
     /// The volume can't be used as it is. The text says why, and what to do.
     #[error("{0}")]
     Volume(String),
+    /// Somebody has heard of more of the journal than the disks have.
+    #[error(
+        "the journal batch at {} was acknowledged, and no trace of it is left; restore the volume's disks, \
+         or give up the last syncs: shoal claim restore", .0.0
+    )]
+    CutShort(JournalPos),
+    /// A witness's own fault, which says nothing of the disk.
+    #[error("{0}")]
+    Notes(String),
     #[error("this part of the volume is damaged; `shoal status` says more")]
     Lost,
     #[error("the volume is full")]

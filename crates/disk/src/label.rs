@@ -7,15 +7,24 @@ use crate::{Disk, Error, Result};
 
 /// A disk's label, from either copy.
 pub async fn read_label(disk: &dyn Disk) -> Result<Result<Label, Unreadable>> {
+    Ok(read_label_with_format(disk).await?.map(|(label, _)| label))
+}
+
+pub(crate) async fn require_label(disk: &dyn Disk) -> Result<Label> {
+    read_label(disk).await?.map_err(|why| Error::Unreadable { disk: disk.name().to_owned(), why })
+}
+
+/// As [`read_label`], with the version of the format that it was written in.
+pub async fn read_label_with_format(disk: &dyn Disk) -> Result<Result<(Label, u32), Unreadable>> {
     let mut verdict = Unreadable::Foreign;
     for offset in LABEL_OFFSETS.into_iter().filter(|offset| offset + SECTOR <= disk.size()) {
         let label = match disk.read(offset, SECTOR as usize).await {
             // Not foreign, or `mkfs` would take the disk for blank.
             Err(Error::BadSector { .. }) => Err(Unreadable::Damaged),
-            sector => superblock::unseal::<Label>(&sector?),
+            sector => sector.map(|it| Ok((superblock::unseal::<Label>(&it)?, superblock::format_of(&it))))?,
         };
         match label {
-            Ok(label) if label.is_sane() => return Ok(Ok(label)),
+            Ok(found) if found.0.is_sane() => return Ok(Ok(found)),
             Ok(_) => verdict = verdict.max(Unreadable::Damaged),
             Err(why) => verdict = verdict.max(why),
         }

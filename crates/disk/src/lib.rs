@@ -12,6 +12,7 @@ pub mod notes;
 mod rbd;
 pub mod recover;
 mod volume;
+pub mod witness;
 mod writer;
 
 use std::sync::Arc;
@@ -20,17 +21,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use shoal_format::superblock::Label;
 use shoal_format::witness::{Claim, Fork, Report, RollCall};
-use shoal_format::{Incarnation, Term, VolumeId};
+use shoal_format::{Incarnation, Term};
 
-pub use address::{device, devices, is_rbd};
+pub use address::{device, devices, is_rbd, of_line};
 pub use cache::Caching;
 pub use error::{Error, Result};
-pub use label::{read_label, read_signpost};
+pub use label::{read_label, read_label_with_format, read_signpost};
 pub use meter::Meter;
 pub use nbd::device_over;
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
-pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};
@@ -103,7 +103,7 @@ pub trait Disk: Send + Sync {
     fn progress(&self) -> Progress;
 
     /// The same for two ways to one disk, and not for a copy. A store draws it at each start, and an image when it is
-    /// first led or a rollback is accepted.
+    /// first led or restored.
     fn history(&self) -> u64 {
         self.progress().boot_id
     }
@@ -121,22 +121,6 @@ pub trait Disk: Send + Sync {
 
     /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
     async fn has_reached(&self, progress: Progress) -> Result<bool>;
-
-    /// Whether the machine or the pool that holds the disk has seen it further on, or replaced. Only for a volume's first disk must that matter.
-    async fn is_outdated(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether that machine knows the volume only by an id from a later acceptance of a rollback.
-    async fn has_later_id(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// For an image in Ceph that is about to be served: the volume's others that have had its name are outdated from now on.
-    /// `met` has histories that had it, of which the pool may not know.
-    async fn take_name(&self, _: VolumeId, _met: Vec<u64>) -> Result<()> {
-        Ok(())
-    }
 
     /// The copy that the disk belonged to when it was opened. `None` for the volume itself.
     fn copy(&self) -> Option<Fork> {

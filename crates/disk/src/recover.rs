@@ -200,7 +200,7 @@ async fn recover_up_to(
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
     if written.is_some_and(|written| written.is_beyond(volume.id(), pos)) {
-        return Err(cut_short(pos));
+        return Err(Error::CutShort(pos));
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
@@ -220,14 +220,6 @@ async fn recover_up_to(
 async fn has_been_led(volume: &Volume) -> Result<bool> {
     let lead = volume.arbiter().lead().await?;
     Ok(lead.term > Term(1 + u64::from(lead.address.is_some())))
-}
-
-/// For a journal that ends at `end`, though somebody has heard of more.
-pub fn cut_short(JournalPos(end): JournalPos) -> Error {
-    Error::Volume(format!(
-        "the journal batch at {end} was acknowledged, and no trace of it is left; restore the volume's disks, \
-         or give up the last syncs with `shoal store --accept-rollback` on the first"
-    ))
 }
 
 fn damaged(what: String) -> Error {

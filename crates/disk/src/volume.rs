@@ -15,9 +15,9 @@ use shoal_format::superblock::{Label, Signpost};
 use shoal_format::wire::{Cost, Hello, Purpose};
 use shoal_format::{DiskAddr, Extent, ExtentSet, Malformed, Ptr, VolumeId, block};
 
-use crate::added::Named;
+use crate::added::{Named, copy_id};
 use crate::cache::{BlockCache, Caching, new_cache};
-use crate::label::{read_label, read_signpost};
+use crate::label::{read_signpost, require_label};
 use crate::{Access, Device, Disk, Error, Meter, Progress, Result};
 
 const OUTSIDE: Malformed = Malformed("pointer: it leads outside the volume");
@@ -72,20 +72,14 @@ impl Volume {
         let mut named: Vec<_> = labels.zip(devices.iter().cloned()).collect();
         named.sort_by_key(|(label, _)| label.index);
         disks.sort_by_key(|(_, label)| label.index);
-        let (first, _) = *named.first().ok_or_else(|| Error::Volume("no disk was named".into()))?;
-        let belongs = |(i, (disk, label)): (usize, &Opened)| {
-            (label.volume, label.disks) == (first.volume, first.disks)
-                && (label.index == i || i >= first.disks && !label.is_founder())
-                && label.size <= disk.size()
-        };
-        if disks.len() < first.disks || !disks.iter().enumerate().all(belongs) {
-            let count = first.disks;
-            return Err(Error::Volume(format!(
-                "these are not the {count} disks of one volume; name each of them once"
-            )));
+        let count = check_set(disks.iter().map(|(disk, label)| (&**disk, label)))?;
+        let copy = copy_id(&*disks[0].0);
+        if let Some((disk, _)) = disks.iter().find(|(disk, _)| copy_id(&**disk) != copy) {
+            let name = disk.name();
+            return Err(Error::Volume(format!("disk {name} belongs to another copy; name the disks of one")));
         }
-        disks.truncate(first.disks);
-        Ok(Self::assemble(disks, Some((Arc::new(Named(named)), access)), new_cache(cache_bytes)))
+        disks.truncate(count);
+        Ok(Self::assemble(disks, Some((Arc::new(Named(named, copy)), access)), new_cache(cache_bytes)))
     }
 
     /// The same disks for another access.
@@ -332,11 +326,24 @@ impl Volume {
     }
 }
 
+/// Fails unless these, in order, are all of one volume's founders and any of its added disks. Gives how many founders it has.
+pub(crate) fn check_set<'a>(disks: impl ExactSizeIterator<Item = (&'a dyn Disk, &'a Label)> + Clone) -> Result<usize> {
+    let (_, first) = disks.clone().next().ok_or_else(|| Error::Volume("no disk was named".into()))?;
+    let belongs = |(i, (disk, label)): (usize, (&dyn Disk, &Label))| {
+        (label.volume, label.disks) == (first.volume, first.disks)
+            && (label.index == i || i >= first.disks && !label.is_founder())
+            && label.size <= disk.size()
+    };
+    let count = first.disks;
+    if disks.len() < count || !disks.enumerate().all(belongs) {
+        return Err(Error::Volume(format!("these are not the {count} disks of one volume; name each of them once")));
+    }
+    Ok(count)
+}
+
 async fn open_labelled(device: &Arc<dyn Device>, access: Access) -> Result<Opened> {
     let disk = device.open(access).await?;
-    let unreadable = |why| Error::Unreadable { disk: device.name().to_owned(), why };
-    let label = read_label(&*disk).await?.map_err(unreadable)?;
-    Ok((disk, label))
+    require_label(&*disk).await.map(|label| (disk, label))
 }
 
 impl Member {

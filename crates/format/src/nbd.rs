@@ -44,7 +44,7 @@ pub mod option {
     pub const SET_META_CONTEXT: u32 = 10;
     /// Like `GO` with structured replies. Holds a `Hello`, and its `ACK` a `Result<Welcome, Unwelcome>`.
     /// The low bits are the version of Shoal's additions.
-    pub const HELLO: u32 = 0x5300_0005;
+    pub const HELLO: u32 = 0x5300_0006;
 }
 
 /// The kinds of reply to an option.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::JournalPos;
-use crate::{Incarnation, Term, Timestamp, VolumeId};
+use crate::witness::{Claim, Fork, Report, RollCall};
+use crate::{Incarnation, Term, VolumeId};
 
 /// Whose I/O an open disk carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub struct Lead {
 /// less than a client was told has lost something.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
-    /// Drawn when the disk is first served, and [again](accepted_id) when a rollback is accepted.
+    /// Drawn when the disk is first served, and again by a claim that [overrules](crate::witness::ClaimKind::overrules).
     pub disk: u64,
     /// How often a store has started on it. Each start may have lost what wasn't flushed.
     pub boot: u64,
@@ -54,29 +55,6 @@ impl Progress {
         let later = if other.boot > self.boot { other } else { self };
         Self { flushes: self.flushes.max(other.flushes), saves: self.saves.max(other.saves), ..later }
     }
-}
-
-/// The top 12 bits of an id that tells when it was drawn. Seconds since 1970 follow in 32 bits.
-const DATED: u64 = 0xacc;
-
-/// A disk's id after a rollback that is accepted `now`. A server may meet an id for the first time after a later one.
-pub fn accepted_id(now: Timestamp, random: u64) -> u64 {
-    DATED << 52 | u64::from(seconds(now)) << 20 | random >> 44
-}
-
-pub fn is_dated(id: u64) -> bool {
-    id >> 52 == DATED
-}
-
-/// Whether `id` is known to be later than `other`. A time that is yet to come is a wrong clock's, or is there by chance.
-pub fn was_accepted_after(id: u64, other: u64, now: Timestamp) -> bool {
-    const CLOCKS_DIFFER: u32 = 3600;
-    let [time, other] = [id, other].map(|id| if is_dated(id) { (id >> 20) as u32 } else { 0 });
-    time > other && time <= seconds(now).saturating_add(CLOCKS_DIFFER)
-}
-
-fn seconds(time: Timestamp) -> u32 {
-    (time.0 / 1_000_000_000).try_into().unwrap_or(0)
 }
 
 /// A place in the journal, all before which was flushed when the leader of `term` told of it. Damage can wipe out every
@@ -123,26 +101,36 @@ pub struct Hello {
     /// The furthest that the client has known the disk to be.
     pub seen: Option<Progress>,
     pub written: Option<Written>,
+    /// An observer that is let in even if the disk was rolled back, and that no claim shuts out.
+    pub is_witness: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub size: u64,
     pub progress: Progress,
+    pub copy: Option<Fork>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Unwelcome {
     #[error("fenced")]
     Fenced,
-    #[error("the store came back empty, or with another disk; start it on its own directory")]
+    #[error(
+        "the store came back empty, or with another disk; start it on its own directory, \
+         or after `shoal claim` start this process again"
+    )]
     OtherDisk,
     #[error(
-        "the store was rolled back, and has lost writes that it had flushed; start it on its latest directory"
+        "the store was rolled back, and has lost writes that it had flushed; start it on its latest directory, \
+         or give those up with `shoal claim restore`"
     )]
     RolledBack,
     #[error("this process has met an older copy of the store's disk; start the process again")]
     MetOlderCopy,
+    /// This one passes.
+    #[error("the disk is closed until its witnesses have signed; `shoal status` says more")]
+    Closed,
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.
@@ -169,14 +157,16 @@ pub enum Control {
     Wrote(Written),
     /// A new leader has found the journal to end here. The answer is no if anybody has heard of more.
     TakeJournal(Written),
-    /// Asks whether the store's own machine has seen this disk further on.
-    IsOutdated,
-    /// Asks whether that machine knows this volume only by a later id.
-    HasLaterId,
     /// From a node that can't reach the leader.
     Knock,
     /// Asks whether any has knocked since this was last asked. A repeat may lose a knock, so nodes knock again.
     TakeKnocks,
+    /// Asks for the roll call. After a report, the answer waits a moment for the next round.
+    Attend(Option<Report>),
+    /// From the leader, for a blank disk: the volume that it is to be the first disk of, if any, and the copy.
+    Enlist(Option<VolumeId>, Option<Fork>),
+    /// With the round in which it is allowed, or none for a further disk. The answer says whether it was taken.
+    Claim(Option<u64>, Claim),
 }
 
 /// The reply to a [`Control`], and to a flush.
@@ -188,6 +178,8 @@ pub struct Answer {
     pub yes: bool,
     pub traffic: Traffic,
     pub written: Option<Written>,
+    /// For [`Control::Attend`] and [`Control::Claim`], if the disk has a roster.
+    pub call: Option<Box<RollCall>>,
 }
 
 /// What all clients together have asked of a store since it started.

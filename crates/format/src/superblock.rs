@@ -4,13 +4,12 @@
 //! every disk   0       label            first disk   128 KiB  superblock
 //!              64 KiB  label, again                  192 KiB  superblock, again
 //!              256 KiB signpost, if any              96, 160 KiB  the receipts
-//!              320 KiB signpost, again               224, 288 KiB  its home, if a disk was added
-//!                                                    1 MiB    journal, then its mirror
+//!              320 KiB signpost, again               1 MiB    journal, then its mirror
 //!              512 KiB note             second disk  1 MiB    the two spares
 //!              768 KiB another note
 //! ```
 //!
-//! A label, a signpost or a home is seldom rewritten. Like the superblock it is then overwritten in
+//! A label or a signpost is seldom rewritten. Like the superblock it is then overwritten in
 //! place, one copy at a time with a flush between, so one is always whole. Each of these is a sector:
 //! magic (8 bytes), format version (`u32`), length (`u32`), checksum (`u64`, of all the rest), and
 //! the contents, with numbers little-endian.
@@ -28,7 +27,6 @@ use crate::{DiskAddr, Extent, Malformed, Ptr, VolumeId, codec};
 pub const LABEL_OFFSETS: [u64; 2] = [0, 64 << 10];
 pub const SUPERBLOCK_OFFSETS: [u64; 2] = [128 << 10, 192 << 10];
 pub const SIGNPOST_OFFSETS: [u64; 2] = [256 << 10, 320 << 10];
-pub const HOME_OFFSETS: [u64; 2] = [224 << 10, 288 << 10];
 /// What every disk keeps for itself. On the first, the journal comes after it, and on the second the spares.
 const HEAD_BYTES: u64 = 1 << 20;
 
@@ -55,14 +53,6 @@ pub struct Signpost {
     /// Where its store was then.
     pub address: String,
     pub label: Label,
-}
-
-/// Where the first disk's store was when the signposts were written. From anywhere else they may lead to
-/// the disks of the volume that this one is a copy of.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Home {
-    pub volume: VolumeId,
-    pub address: String,
 }
 
 impl Label {
@@ -207,6 +197,11 @@ pub fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Result<T, Unreadable> {
     }
     let contents = sector[HEADER..].get(..word(12) as usize).ok_or(Unreadable::Damaged)?;
     codec::decode(contents, "header").map_err(|_| Unreadable::Damaged)
+}
+
+/// The version in a sector that [`unseal`] has taken.
+pub fn format_of(sector: &[u8]) -> u32 {
+    u32::from_le_bytes(sector[8..12].try_into().expect("four bytes"))
 }
 
 fn checksum(sector: &[u8]) -> u64 {

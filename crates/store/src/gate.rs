@@ -13,12 +13,15 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use shoal_env::{Mark, Signal};
+use shoal_env::{Instant, Mark, Signal};
+use shoal_format::Term;
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::nbd::error;
-use shoal_format::reservation::{Access, Answer, Control, Hello, Unwelcome, Written};
+use shoal_format::reservation::{Access, Answer, Control, Hello, Lead, Unwelcome, Written};
+use shoal_format::witness::Phase;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::attendance::Attendance;
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::{Refusal, Shared};
@@ -26,29 +29,44 @@ use crate::{Refusal, Shared};
 /// An answer waits no longer for a new leader. The link would begin to doubt the connection.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// How long a leader's hello waits for a closed disk, so that it is back as soon as that opens. Nodes are too many for that.
+const OPENING_TIME: Duration = Duration::from_secs(2);
+
 pub struct Gate {
-    shared: Arc<Shared>,
+    pub shared: Arc<Shared>,
+    /// Whether a disk that becomes a volume's first gets a roster.
+    pub keeps_roster: bool,
     /// Never held across I/O, so that confirming the lead never waits for the disk.
-    inner: Mutex<Inner>,
+    pub inner: Mutex<Inner>,
     saves: Rounds,
     lead_taken: Signal,
-    pub is_outdated: AtomicBool,
-    pub has_later_id: AtomicBool,
-    pub has_new_batch: AtomicBool,
+    /// Held through each step of `opening`.
+    pub stepping: tokio::sync::Mutex<()>,
+    /// Raised after each step.
+    pub changed: Signal,
     has_knocks: AtomicBool,
 }
 
-struct Inner {
+/// A change that nobody may hear of until it is saved, and what is then done along with it.
+type Step = (Box<dyn Fn(&mut State) + Send>, Box<dyn FnOnce(&mut Inner) + Send>);
+
+pub struct Inner {
     /// A change takes effect here at once, but its caller hears of it only when it is saved.
-    state: State,
+    pub state: State,
+    pub attendance: Attendance,
+    /// For the next save.
+    step: Option<Step>,
+    /// A leader of this release has come, so no earlier release will need to read the medium again.
+    has_been_led: bool,
     /// A link lives for as long as it has a connection, or a write under way.
     links: BTreeMap<u64, Weak<Link>>,
     /// How many were alive when the dead were last cleared out.
     live_links: usize,
 }
 
-struct Link {
+pub struct Link {
     access: Access,
+    is_witness: bool,
     fenced: AtomicBool,
     /// That of the one connection that may still do I/O.
     attempt: AtomicU64,
@@ -82,6 +100,10 @@ impl Session {
         self.link.access
     }
 
+    pub fn link(&self) -> Weak<Link> {
+        Arc::downgrade(&self.link)
+    }
+
     pub fn check(&self) -> Result<(), Refusal> {
         match (self.is_replaced(), self.link.fenced.load(SeqCst)) {
             (true, _) => Err(Refusal::HangUp),
@@ -109,22 +131,34 @@ impl Session {
 }
 
 impl Gate {
-    pub fn new(shared: &Arc<Shared>, state: State) -> Self {
-        let inner = Mutex::new(Inner { state, links: BTreeMap::new(), live_links: 0 });
-        Self {
-            shared: shared.clone(),
-            inner,
-            saves: Rounds::default(),
-            lead_taken: Signal::default(),
-            is_outdated: false.into(),
-            has_later_id: false.into(),
-            has_new_batch: false.into(),
-            has_knocks: false.into(),
-        }
+    /// The disk is closed.
+    pub fn new(shared: &Arc<Shared>, state: State, keeps_roster: bool) -> Self {
+        let phase = if state.rolled_back { Phase::Disproved } else { Phase::Vouching };
+        let attendance = Attendance::new(phase, shared.env.random(), shared.env.now());
+        let (step, has_been_led, links, live_links) = Default::default();
+        let (saves, lead_taken, stepping, changed, has_knocks) = Default::default();
+        let inner = Mutex::new(Inner { state, attendance, step, has_been_led, links, live_links });
+        Self { shared: shared.clone(), keeps_roster, inner, saves, lead_taken, stepping, changed, has_knocks }
+    }
+
+    /// Opens a disk that has no roster.
+    pub async fn boot(self: &Arc<Self>) -> Result<(), Refusal> {
+        let (boot_id, now) = (self.shared.env.random(), self.shared.env.now());
+        let change = move |state: &mut State| {
+            state.begin_boot(boot_id);
+            state.move_beat();
+        };
+        self.save_first(change, move |inner| inner.attendance.enter(Phase::Open, now)).await
     }
 
     pub async fn open(self: &Arc<Self>, hello: &Hello) -> Result<Session, Unwelcome> {
-        let opened = self.inner.lock().open(hello);
+        let attempt = || self.inner.lock().open(hello, self.shared.env.now());
+        let mut opened = attempt();
+        if matches!((&opened, hello.access), (Err(Unwelcome::Closed), Access::Leader(_))) {
+            let is_open = || self.inner.lock().attendance.phase == Phase::Open;
+            let _ = self.shared.env.timeout(OPENING_TIME, self.changed.when(is_open)).await;
+            opened = attempt();
+        }
         match opened {
             Err(Unwelcome::Fenced) => self.shared.env.mark(Mark::FencedIoRefused),
             Err(Unwelcome::RolledBack) => _ = self.save().await,
@@ -134,13 +168,14 @@ impl Gate {
     }
 
     pub fn flushed(&self, flushes: u64) {
-        self.inner.lock().state.progress.flushes = flushes;
+        self.inner.lock().state.past.now.flushes = flushes;
     }
 
     pub fn answer(&self, yes: bool) -> Answer {
         let traffic = *self.shared.traffic.lock();
         let state = &self.inner.lock().state;
-        Answer { progress: state.progress, lead: state.lead.clone(), yes, traffic, written: state.written }
+        let (progress, lead, written) = (state.past.now, state.lead.clone(), state.written);
+        Answer { progress, lead, yes, traffic, written, call: None }
     }
 
     pub async fn control(self: Arc<Self>, session: Session, control: Control) -> Result<Answer, Refusal> {
@@ -149,32 +184,26 @@ impl Gate {
             let replaced = self.lead_taken.when(|| self.inner.lock().state.lead.term > term);
             let _ = self.shared.env.timeout(patience.min(LONGEST_WAIT), replaced).await;
         }
-        if let Control::Wrote(written) = control {
-            self.has_new_batch.fetch_or(matches!(session.access(), Access::Leader(_)), SeqCst);
-            return self.hear(written).await;
-        }
+        let control = match control {
+            Control::Wrote(written) => return self.hear(&session, written).await,
+            Control::Attend(report) => return self.attend(&session, report).await,
+            Control::Claim(round, claim) => return self.claim(round, claim).await,
+            other => other,
+        };
         let must_save = !matches!(control, Control::Lead | Control::LeadAfter(..) | Control::ConfirmLead);
         {
             // Under the lock, so that a leader can't be deposed between the check and the change.
             let mut inner = self.inner.lock();
             session.check()?;
+            let now = self.shared.env.now();
             let state = &mut inner.state;
             match control {
-                Control::Lead | Control::LeadAfter(..) | Control::Wrote(_) => {}
+                Control::Lead | Control::LeadAfter(..) => {}
+                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) => unreachable!("it was answered"),
                 Control::HasReached(progress) => {
-                    let has_reached = state.has_reached(progress);
+                    let has_reached = state.past.has_reached(progress);
                     drop(inner);
                     return Ok(self.answer(has_reached));
-                }
-                Control::IsOutdated => {
-                    drop(inner);
-                    return Ok(self.answer(self.is_outdated.load(SeqCst)));
-                }
-                Control::HasLaterId => {
-                    drop(inner);
-                    return Ok(
-                        self.answer(self.has_later_id.load(SeqCst) && !self.has_new_batch.load(SeqCst))
-                    );
                 }
                 Control::Knock => {
                     drop(inner);
@@ -185,7 +214,7 @@ impl Gate {
                     return Err(Refusal::Error(error::INVALID));
                 }
                 Control::TakeLead { term, address, seen, token } => {
-                    took_lead = state.take_lead(term, address, seen, token);
+                    took_lead = inner.take_lead(term, address, seen, token, now);
                     if !took_lead {
                         drop(inner);
                         return Ok(self.answer(false));
@@ -197,6 +226,9 @@ impl Gate {
                 }
                 Control::TakeJournal(found) => {
                     let is_whole = state.take_journal(found);
+                    if !is_whole && state.roster.is_some() {
+                        inner.attendance.enter(Phase::Disproved, now);
+                    }
                     drop(inner);
                     return Ok(self.answer(is_whole));
                 }
@@ -204,6 +236,7 @@ impl Gate {
                     drop(inner);
                     return Ok(self.answer(self.has_knocks.swap(false, SeqCst)));
                 }
+                Control::Enlist(first_of, copy) => self.enlist(&mut inner, first_of, copy),
                 Control::ConfirmLead => state.lead.beat += 1,
                 Control::Resign => state.lead.address = None,
                 Control::Admit(nodes) => state.admit(&nodes),
@@ -227,36 +260,71 @@ impl Gate {
         Ok(self.answer(took_lead))
     }
 
-    async fn hear(self: &Arc<Self>, written: Written) -> Result<Answer, Refusal> {
-        if self.inner.lock().state.hear(written).is_ok() {
-            return Ok(self.answer(false));
-        }
-        self.inner.lock().shut();
-        self.save().await.and(Err(Refusal::HangUp))
+    async fn hear(self: &Arc<Self>, session: &Session, written: Written) -> Result<Answer, Refusal> {
+        let is_lacking = {
+            let mut inner = self.inner.lock();
+            // Or one that a restore has shut out would bring back what that gave up.
+            if session.is_replaced() {
+                return Err(Refusal::HangUp);
+            }
+            let is_lacking = inner.state.hear(written).is_err();
+            if is_lacking {
+                inner.shut(self.shared.env.now());
+            }
+            is_lacking
+        };
+        if is_lacking { self.save().await.and(Err(Refusal::HangUp)) } else { Ok(self.answer(false)) }
     }
 
-    fn save(self: &Arc<Self>) -> impl Future<Output = Result<(), Refusal>> + use<> {
+    /// Saves a change, and only then lets it take effect, in the same moment as `then`. One runs at a time.
+    pub async fn save_first(
+        self: &Arc<Self>,
+        change: impl Fn(&mut State) + Send + 'static,
+        then: impl FnOnce(&mut Inner) + Send + 'static,
+    ) -> Result<(), Refusal> {
+        self.inner.lock().step = Some((Box::new(change), Box::new(then)));
+        self.save().await.inspect(|()| self.changed.raise())
+    }
+
+    /// It happens even if nobody waits for it.
+    pub fn save(self: &Arc<Self>) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let gate = self.clone();
         self.saves.join(&self.shared.env, move || {
-            let mut state = gate.inner.lock().state.clone();
-            state.progress.saves += 1;
+            let (mut state, step, has_been_led) = {
+                let mut inner = gate.inner.lock();
+                (inner.state.clone(), inner.step.take(), inner.has_been_led)
+            };
+            step.iter().for_each(|(change, _)| change(&mut state));
+            state.past.now.saves += 1;
+            if has_been_led {
+                gate.shared.must(|medium| medium.raise_version())?;
+            }
             gate.shared.must(|medium| medium.save_state(&state.encode()))?;
-            gate.inner.lock().state.progress.saves = state.progress.saves;
+            let inner = &mut *gate.inner.lock();
+            if let Some((change, then)) = step {
+                change(&mut inner.state);
+                then(inner);
+            }
+            inner.state.past.now.saves = state.past.now.saves;
             Ok(())
         })
     }
 }
 
 impl Inner {
-    fn open(&mut self, hello: &Hello) -> Result<Session, Unwelcome> {
+    fn open(&mut self, hello: &Hello, now: Instant) -> Result<Session, Unwelcome> {
         let vouched = hello.seen.map_or(Ok(()), |seen| self.state.vouch_for(seen));
         let vouched = vouched.and_then(|()| hello.written.map_or(Ok(()), |written| self.state.hear(written)));
         if vouched == Err(Unwelcome::RolledBack) {
-            self.shut();
+            self.shut(now);
         }
         vouched?;
-        if self.state.rolled_back {
+        let is_witness = hello.is_witness && hello.access == Access::Observer;
+        if self.state.rolled_back && !is_witness {
             return Err(Unwelcome::RolledBack);
+        }
+        if self.attendance.phase != Phase::Open && hello.access != Access::Observer {
+            return Err(Unwelcome::Closed);
         }
         if !self.state.allows(hello.access) {
             return Err(Unwelcome::Fenced);
@@ -267,7 +335,7 @@ impl Inner {
         }
         let link = self.links.get(&hello.link).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (fenced, attempt, connection, turn) = Default::default();
-            Arc::new(Link { access: hello.access, fenced, attempt, connection, turn })
+            Arc::new(Link { access: hello.access, is_witness, fenced, attempt, connection, turn })
         });
         self.links.insert(hello.link, Arc::downgrade(&link));
         // A hello that was delayed in the network replaces nothing, and its session is born dead.
@@ -275,12 +343,35 @@ impl Inner {
         Ok(Session { link, attempt: hello.attempt })
     }
 
-    /// The disk has been shown to be rolled back.
-    fn shut(&mut self) {
-        if !std::mem::replace(&mut self.state.rolled_back, true) {
-            tracing::error!("a client has seen this disk further on: {}", Unwelcome::RolledBack);
-            self.links.values().filter_map(Weak::upgrade).for_each(|link| link.replace_connection(u64::MAX));
+    /// On a first disk, only a member of the roster may, and only while that is open.
+    fn take_lead(&mut self, term: Term, address: String, seen: Option<Lead>, token: u64, now: Instant) -> bool {
+        let call = self.attendance.call(&self.state, now);
+        let Some(member) = call.map_or(Some(None), |call| call.may_lead(&address)) else { return false };
+        let took_lead = self.state.take_lead(term, address, seen, token);
+        if let Some(roster) = self.state.roster.as_mut().filter(|_| took_lead) {
+            roster.leader = member;
         }
+        self.has_been_led |= took_lead;
+        took_lead
+    }
+
+    /// The disk has been shown to be rolled back. Gives whether that is news, which the caller must save.
+    pub fn shut(&mut self, now: Instant) -> bool {
+        let is_news = !std::mem::replace(&mut self.state.rolled_back, true);
+        if is_news {
+            tracing::error!("a client has seen this disk further on: {}", Unwelcome::RolledBack);
+            self.hang_up();
+            if !self.attendance.phase.is_overruling() {
+                self.attendance.enter(Phase::Disproved, now);
+            }
+        }
+        is_news
+    }
+
+    /// Ends the connections of all but witnesses.
+    pub fn hang_up(&self) {
+        let links = self.links.values().filter_map(Weak::upgrade);
+        links.filter(|link| !link.is_witness).for_each(|link| link.replace_connection(u64::MAX));
     }
 
     /// Fails the checks of all links that the state no longer allows, and returns them.

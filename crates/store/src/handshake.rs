@@ -35,8 +35,9 @@ pub async fn negotiate(
     }
     let size = shared.medium.size();
     let export = [&size.to_be_bytes()[..], &nbd::EXPORT_FLAGS.to_be_bytes()].concat();
+    let link = shared.env.random();
     let anonymous =
-        Hello { access: Access::Observer, link: shared.env.random(), attempt: 0, seen: None, written: None };
+        Hello { access: Access::Observer, link, attempt: 0, seen: None, written: None, is_witness: false };
     let (mut needs_tls, mut dialect) = (shared.env.has_keys(), Dialect::Simple);
 
     for _ in 0..MAX_OPTIONS {
@@ -62,7 +63,10 @@ pub async fn negotiate(
             option::HELLO => {
                 let hello: Hello = codec::decode(&data, "hello").map_err(io::Error::other)?;
                 let opened = gate.open(&hello).await;
-                let welcome = Welcome { size, progress: gate.answer(false).progress };
+                let welcome = {
+                    let state = &gate.inner.lock().state;
+                    Welcome { size, progress: state.past.now, copy: state.copy.clone() }
+                };
                 let verdict = say(reply::ACK, &codec::encode(&opened.as_ref().map(|_| welcome)));
                 (session, dialect) = (Some(opened), Dialect::Shoal);
                 verdict

@@ -4,8 +4,10 @@
 //! [`shoal_disk::Disk`] says what a client can rely on.
 //!
 //! A connection goes through `handshake` and is then run by `connection`, which asks the `gate`
-//! whether its I/O may land, and has `data` carry it out on the [`Medium`].
+//! whether its I/O may land, and has `data` carry it out on the [`Medium`]. A volume's first disk lets none land until
+//! `opening` has had the word of its witnesses.
 
+mod attendance;
 mod connection;
 mod data;
 mod dialect;
@@ -13,18 +15,19 @@ mod gate;
 mod handshake;
 mod medium;
 mod offline;
+mod opening;
 mod rounds;
 mod state;
 
 use std::io;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use shoal_disk::{Device, Traffic};
+use shoal_disk::witness::Witness;
+use shoal_disk::{Device, Traffic, read_label_with_format};
 use shoal_env::{Env, Lane, Listener, Signal, Stream, Timings};
-use shoal_format::reservation::accepted_id;
+use shoal_format::witness::Roster;
 
 use crate::connection::Connection;
 use crate::data::Data;
@@ -88,9 +91,20 @@ impl Shared {
 }
 
 impl Store {
+    /// A store for which nobody bears witness. It gives no disk a roster, so those that it makes are always open.
     pub async fn new(env: &Env, medium: Arc<dyn Medium>) -> io::Result<Self> {
-        let (ids, starting) = ([env.random(), env.random()], medium.clone());
-        let state = env.blocking(move || State::boot(&*starting, ids)).await?;
+        Self::start(env, medium, false).await
+    }
+
+    /// A store that keeps a volume's first disk closed until that has been vouched for, and saves nothing before. Its own
+    /// witness must [attend](Self::attend).
+    pub async fn with_roster(env: &Env, medium: Arc<dyn Medium>) -> io::Result<Self> {
+        Self::start(env, medium, true).await
+    }
+
+    async fn start(env: &Env, medium: Arc<dyn Medium>, keeps_roster: bool) -> io::Result<Self> {
+        let (disk, starting) = (env.random(), medium.clone());
+        let state = env.blocking(move || State::find(&*starting, disk)).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
             medium,
@@ -99,29 +113,46 @@ impl Store {
             traffic: Mutex::default(),
             flushes: Mutex::default(),
         });
-        let gate = Arc::new(Gate::new(&shared, state));
-        Ok(Self { data: Arc::new(Data::new(&shared, &gate)), gate, shared })
+        let gate = Arc::new(Gate::new(&shared, state, keeps_roster));
+        let store = Self { data: Arc::new(Data::new(&shared, &gate)), gate, shared };
+        if keeps_roster && store.gate.roll_call().is_none_or(|call| call.roster.members.is_empty()) {
+            store.close_if_first().await.map_err(io::Error::other)?;
+        }
+        let started = match store.gate.roll_call() {
+            Some(_) => store.gate.advance().await,
+            None => store.gate.boot().await,
+        };
+        match started {
+            Ok(()) => Ok(store),
+            Err(_) => Err(store.failure().await),
+        }
     }
 
-    /// Declares that a disk was put back to an earlier state on purpose. It can then be served
-    /// again, as a new disk: no client that knew the old one is let in.
-    pub fn accept_rollback(env: &Env, medium: &dyn Medium) -> io::Result<()> {
-        State::accept_rollback(medium, accepted_id(env.wall_time(), env.random()))
+    /// A first disk from before there were rosters gets an empty one, until its first witnesses have signed.
+    async fn close_if_first(&self) -> shoal_disk::Result<()> {
+        let disk = self.device().open_as_witness().await?;
+        if let Ok((label, format)) = read_label_with_format(&*disk).await?
+            && label.index == 0
+        {
+            let inner = &mut *self.gate.inner.lock();
+            inner.attendance.upgrade = Some(format);
+            inner.state.roster = Some(Roster::empty(label.volume, 0));
+        }
+        Ok(())
     }
 
-    /// Has it tell whoever asks that this machine has seen the disk further on. It serves all the same.
-    pub fn set_outdated(&self) {
-        self.gate.is_outdated.store(true, SeqCst);
+    async fn failure(&self) -> io::Error {
+        let failure = self.shared.failed.until(|| self.shared.failure.get()).await;
+        io::Error::new(failure.kind(), failure.to_string())
     }
 
-    /// Has it tell whoever asks that this machine knows the volume only by a later id, until a leader writes.
-    pub fn set_has_later_id(&self) {
-        self.gate.has_later_id.store(true, SeqCst);
-    }
-
-    /// Whether a leader has added to a journal on this disk since the store started.
-    pub fn has_new_batch(&self) -> bool {
-        self.gate.has_new_batch.load(SeqCst)
+    /// Has the store's own witness attend, once the disk is a volume's first. It ends only if the store does.
+    pub async fn attend(&self, witness: &Witness) -> shoal_disk::Error {
+        self.gate.changed.when(|| self.gate.roll_call().is_some()).await;
+        match self.device().open_as_witness().await {
+            Ok(disk) => witness.attend_own(&*disk).await,
+            Err(error) => error,
+        }
     }
 
     /// Serves until it is dropped, which ends its connections, or until the medium fails.
@@ -129,9 +160,7 @@ impl Store {
         let serving = shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream));
         tokio::select! {
             biased;
-            failure = self.shared.failed.until(|| self.shared.failure.get()) => {
-                io::Error::new(failure.kind(), failure.to_string())
-            }
+            failure = self.failure() => failure,
             never = serving => match never {},
         }
     }

@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use shoal_disk::{Access, Device, Disk, Error, Lead, Progress, Result, Written};
 use shoal_env::Env;
 use shoal_format::reservation::Unwelcome;
+use shoal_format::witness::{Fork, Phase, Report, RollCall};
 use shoal_format::{Incarnation, Term};
 
+use crate::attendance::Attendance;
 use crate::state::State;
 use crate::{Files, Medium};
 
@@ -23,7 +25,7 @@ pub async fn read_only(env: &Env, dir: &Path) -> io::Result<Arc<dyn Device>> {
         let files = Files::open_read_only(&dir)?;
         let mut state = State::load(&files)?.unwrap_or_default();
         // Nothing has been written, so this only gives the count.
-        state.progress.flushes = files.flush()?;
+        state.past.now.flushes = files.flush()?;
         Ok::<_, io::Error>((Arc::new(state), Arc::new(files)))
     });
     let (state, files) = opening.await?;
@@ -73,16 +75,23 @@ impl Disk for Offline {
     }
 
     fn failure(&self) -> Option<Error> {
-        let why = || format!("{}, or accept the rollback, and lose them", Unwelcome::RolledBack);
-        self.state.rolled_back.then(|| self.failed(why()))
+        self.state.rolled_back.then(|| self.failed(Unwelcome::RolledBack))
     }
 
     fn progress(&self) -> Progress {
-        self.state.progress
+        self.state.past.now
     }
 
     async fn has_reached(&self, progress: Progress) -> Result<bool> {
-        Ok(self.state.has_reached(progress))
+        Ok(self.state.past.has_reached(progress))
+    }
+
+    fn copy(&self) -> Option<Fork> {
+        self.state.copy.clone()
+    }
+
+    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(Attendance::new(Phase::Vouching, 0, self.env.now()).call(&self.state, self.env.now()))
     }
 
     fn written(&self) -> Option<Written> {

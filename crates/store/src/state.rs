@@ -1,4 +1,4 @@
-//! What a store keeps besides sectors: the lead, the admissions, the fences, and its own history.
+//! What a store keeps besides sectors: the lead, the admissions, the fences, its own history, and its roster.
 //!
 //! It is saved whole, as two copies that each fill whole sectors:
 //! the checksum of the rest (`u64`, XXH3), then [`State`] in `postcard`, then zeros.
@@ -10,12 +10,13 @@ use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use shoal_format::limits::SECTOR;
 use shoal_format::reservation::{Access, Lead, Progress, Unwelcome, Written};
+use shoal_format::witness::{ClaimKind, Fork, Member, Past, Roster, Signing, WitnessId};
 use shoal_format::{Incarnation, Term, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Medium;
 
-/// The boots that are remembered. Progress from before them is judged by its count of flushes alone.
+/// The boots that are remembered.
 const HISTORY: usize = 256;
 /// The leaders that are.
 const TAKEOVERS: usize = 32;
@@ -32,50 +33,76 @@ pub struct State {
     /// Kept for ever, or an admission that was sent twice could undo a fence. Incarnations are
     /// numbered in order, so the ranges are few.
     fenced: RangeInclusiveSet<u64>,
-    pub progress: Progress,
-    /// Where each earlier boot ended.
-    history: VecDeque<Progress>,
+    pub past: Past,
     /// A client has shown that the disk was once further on.
     pub rolled_back: bool,
     /// The furthest that anybody has heard the journal to reach. It is saved only along with other changes.
     pub written: Option<Written>,
     /// Where each leader found the journal to end, oldest first.
     takeovers: VecDeque<Written>,
+    /// Only a volume's first disk has one.
+    pub roster: Option<Roster>,
+    pub copy: Option<Fork>,
+    /// How far the disk had come when this process found it.
+    #[serde(skip)]
+    found: Progress,
 }
 
 impl State {
-    /// Loads the state, and records that a new boot has begun. The numbers must be random.
-    pub fn boot(medium: &dyn Medium, [disk, boot_id]: [u64; 2]) -> io::Result<Self> {
+    /// Loads the state, as of the end of the last boot. It saves nothing. `disk` must be random.
+    pub fn find(medium: &dyn Medium, disk: u64) -> io::Result<Self> {
         let flushes = medium.flush()?;
         let mut state = match Self::load(medium)? {
-            Some(state) if state.rolled_back => {
-                let remedy = "or accept the rollback, and lose them";
-                return Err(io::Error::other(format!("{}, {remedy}", Unwelcome::RolledBack)));
-            }
             Some(state) => state,
             None if flushes == 0 => {
-                Self { progress: Progress { disk, ..Progress::default() }, ..Self::default() }
+                let now = Progress { disk, ..Progress::default() };
+                Self { past: Past { now, boots: Vec::new() }, ..Self::default() }
             }
             None => return Err(damaged("missing")),
         };
-        state.progress.flushes = flushes;
-        state.history.push_back(state.progress);
-        if state.history.len() > HISTORY {
-            state.history.pop_front();
-        }
-        state.progress = Progress { boot: state.progress.boot + 1, boot_id, ..state.progress };
-        if state.lead.term > Term(0) {
-            state.lead.beat = state.progress.boot << BEAT_BITS;
-        }
-        medium.save_state(&state.encode())?;
+        state.past.now.flushes = flushes;
+        state.found = state.past.now;
         Ok(state)
     }
 
-    pub fn accept_rollback(medium: &dyn Medium, disk: u64) -> io::Result<()> {
-        let mut state = Self::load(medium)?.ok_or_else(|| damaged("missing"))?;
-        (state.progress.disk, state.rolled_back) = (disk, false);
-        (state.written, state.takeovers) = Default::default();
-        medium.save_state(&state.encode())
+    /// `boot_id` must be random.
+    pub fn begin_boot(&mut self, boot_id: u64) {
+        let Past { now, boots } = &mut self.past;
+        boots.drain(..boots.len().saturating_sub(HISTORY - 1));
+        boots.push(*now);
+        *now = Progress { boot: now.boot + 1, boot_id, ..*now };
+    }
+
+    /// For a boot that is about to serve. Standbys then give the leader its full time to come back.
+    pub fn move_beat(&mut self) {
+        if self.lead.term > Term(0) {
+            self.lead.beat = self.past.now.boot << BEAT_BITS;
+        }
+    }
+
+    /// Takes on what all the witnesses have signed. `disk` must be random.
+    pub fn open(&mut self, Signing { claim, roster }: &Signing, disk: u64) {
+        self.roster = Some(Roster { opened: self.past.now.boot, ..roster.clone() });
+        // The leader may not be on the new roster.
+        if claim.is_some() && self.lead.address.take().is_some() {
+            self.lead.term = self.lead.term.next();
+        }
+        self.move_beat();
+        claim.iter().filter(|kind| kind.overrules()).for_each(|kind| self.overrule(kind, disk));
+    }
+
+    /// Forgets what the disk is known to lack. With its new id, no client that knew it before is let in.
+    pub fn overrule(&mut self, kind: &ClaimKind, disk: u64) {
+        (self.past.now.disk, self.rolled_back) = (disk, false);
+        (self.written, self.takeovers) = Default::default();
+        let last_node = Incarnation(self.admitted.last().map_or(0, |last| *last.end()));
+        self.copy = kind.copy(None).map(|copy| Fork { last_node, ..copy.clone() });
+    }
+
+    pub fn enrol(&mut self, id: WitnessId, member: Member) {
+        if let Some(roster) = &mut self.roster {
+            roster.members.insert(id, member);
+        }
     }
 
     pub fn load(medium: &dyn Medium) -> io::Result<Option<Self>> {
@@ -94,8 +121,8 @@ impl State {
         <[_; 2]>::from(bytes.split_at(bytes.len() / 2)).into_iter().find_map(|copy| {
             let (checksum, rest) = copy.split_first_chunk()?;
             (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
-            // One from before format 9 ends two fields sooner.
-            Some(codec::decode_front(&[rest, &[0, 0]].concat(), "store state").ok()?.0)
+            // An earlier release's ends sooner. Fields are only ever added, so it can read ours too.
+            Some(codec::decode_front(&[rest, &[0; 4]].concat(), "store state").ok()?.0)
         })
     }
 
@@ -109,27 +136,15 @@ impl State {
 
     /// Whether this disk has all that a client was told it had.
     pub fn vouch_for(&self, seen: Progress) -> Result<(), Unwelcome> {
-        if seen.disk != self.progress.disk {
+        if seen.disk != self.past.now.disk {
             return Err(Unwelcome::OtherDisk);
         }
-        if self.has_reached(seen) {
+        if self.past.has_reached(seen) {
             return Ok(());
         }
         // A client that waited for a leader on an old copy must not make the true disk shut itself.
-        let start = self.history.back().copied().unwrap_or_default();
-        let saw_less = seen.flushes < start.flushes && seen.saves <= start.saves;
+        let saw_less = seen.flushes < self.found.flushes && seen.saves <= self.found.saves;
         Err(if saw_less { Unwelcome::MetOlderCopy } else { Unwelcome::RolledBack })
-    }
-
-    /// Whether this disk was once at `seen`. Its id is left out, since accepting a rollback changes that.
-    pub fn has_reached(&self, seen: Progress) -> bool {
-        // Against the end of that boot and not the present, which other clients may have pushed past it.
-        match self.history.iter().chain([&self.progress]).find(|end| end.boot == seen.boot) {
-            Some(end) => {
-                end.boot_id == seen.boot_id && end.flushes >= seen.flushes && end.saves >= seen.saves
-            }
-            None => seen.boot < self.progress.boot && seen.flushes <= self.progress.flushes,
-        }
     }
 
     pub fn take_lead(&mut self, term: Term, address: String, seen: Option<Lead>, token: u64) -> bool {
@@ -138,7 +153,7 @@ impl State {
         }
         let takes = term > self.lead.term && seen.is_none_or(|seen| seen == self.lead);
         if takes {
-            let beat = (self.lead.beat + 1).max(self.progress.boot << BEAT_BITS);
+            let beat = (self.lead.beat + 1).max(self.past.now.boot << BEAT_BITS);
             (self.lead, self.token) = (Lead { term, beat, address: Some(address) }, token);
         }
         takes

@@ -30,10 +30,8 @@ pub struct Dialler {
 
 impl Dialler {
     pub fn new(store: &Arc<Store>, access: Access) -> Self {
-        Self {
-            store: store.clone(),
-            hello: Hello { access, link: store.env.random(), attempt: 0, seen: None, written: None },
-        }
+        let (link, is_witness) = (store.env.random(), store.is_witness);
+        Self { store: store.clone(), hello: Hello { access, link, attempt: 0, seen: None, written: None, is_witness } }
     }
 
     pub async fn dial_once(&mut self) -> Result<(Stream, Welcome)> {
@@ -78,8 +76,10 @@ impl Dialler {
 
     async fn attempt(&mut self) -> io::Result<Result<(Stream, Welcome)>> {
         self.hello.attempt += 1;
-        self.hello.seen = *self.store.seen.lock();
-        self.hello.written = *self.store.written.lock();
+        if !self.store.is_witness {
+            self.hello.seen = *self.store.seen.lock();
+            self.hello.written = *self.store.written.lock();
+        }
         let env = &self.store.env;
         // The resolver has limits of its own. If it fails, connecting says so.
         let _ = env.look_up(&self.store.name).await;
@@ -91,6 +91,7 @@ impl Dialler {
                 Ok((stream, welcome))
             }
             Err(Unwelcome::Fenced) => Err(Error::Fenced),
+            Err(why @ Unwelcome::Closed) => return Err(io::Error::new(ErrorKind::ResourceBusy, why)),
             Err(why) => Err(self.store.failed(why)),
         })
     }

@@ -6,6 +6,7 @@
 mod calls;
 mod dial;
 mod link;
+mod roster;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -20,6 +21,8 @@ use shoal_env::{Env, Stream};
 use shoal_format::limits::SECTOR;
 use shoal_format::nbd::{MAX_REQUEST, command};
 use shoal_format::reservation::{Answer, Control, Progress, Welcome, Written};
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, Fork, Report, RollCall};
 use shoal_format::{Incarnation, Term, codec};
 
 use self::calls::Call;
@@ -47,22 +50,19 @@ pub fn device_over(
     name: &str,
     connect: impl Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync + 'static,
 ) -> Arc<dyn Device> {
-    let store = Store {
-        env: env.clone(),
-        name: name.into(),
-        connect: Box::new(connect),
-        seen: Mutex::default(),
-        written: Mutex::default(),
-        clogs: Arc::default(),
-    };
-    Arc::new(NbdDevice { store: Arc::new(store), neighbours: Neighbours::default() })
+    let store = Store::new(env, name, Arc::new(connect), false);
+    Arc::new(NbdDevice { store, neighbours: Neighbours::default() })
 }
+
+type Connect = Arc<dyn Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync>;
 
 /// What all the disks opened from one device share.
 struct Store {
     env: Env,
     name: String,
-    connect: Box<dyn Fn() -> BoxFuture<'static, io::Result<Stream>> + Send + Sync>,
+    connect: Connect,
+    /// See [`Device::open_as_witness`].
+    is_witness: bool,
     /// Kept here so that a node that opens the disk anew doesn't forget what it has seen.
     seen: Mutex<Option<Progress>>,
     written: Mutex<Option<Written>>,
@@ -70,9 +70,14 @@ struct Store {
 }
 
 impl Store {
+    fn new(env: &Env, name: &str, connect: Connect, is_witness: bool) -> Arc<Self> {
+        let (seen, written, clogs) = Default::default();
+        Arc::new(Self { env: env.clone(), name: name.into(), connect, is_witness, seen, written, clogs })
+    }
+
     fn saw(&self, progress: Progress) {
         let mut seen = self.seen.lock();
-        *seen = Some(seen.map_or(progress, |seen| seen.merge(progress)));
+        *seen = Some(seen.filter(|_| !self.is_witness).map_or(progress, |seen| seen.merge(progress)));
     }
 
     fn hear(&self, written: Written) {
@@ -96,9 +101,12 @@ impl Device for NbdDevice {
     }
 
     async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
-        let mut dialler = Dialler::new(&self.store, access);
-        let first = dialler.dial_once().await?;
-        Ok(Arc::new(NbdDisk::new(dialler, access, first)))
+        NbdDisk::open(&self.store, access).await
+    }
+
+    async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
+        let Store { env, name, connect, .. } = &*self.store;
+        NbdDisk::open(&Store::new(env, name, connect.clone(), true), Access::Observer).await
     }
 
     async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
@@ -115,16 +123,24 @@ impl Device for NbdDevice {
 struct NbdDisk {
     store: Arc<Store>,
     bounds: Bounds,
+    copy: Option<Fork>,
     data: Link,
     control: Link,
     end: Arc<OnceLock<Error>>,
 }
 
 impl NbdDisk {
+    async fn open(store: &Arc<Store>, access: Access) -> Result<Arc<dyn Disk>> {
+        let mut dialler = Dialler::new(store, access);
+        let first = dialler.dial_once().await?;
+        Ok(Arc::new(Self::new(dialler, access, first)))
+    }
+
     fn new(dialler: Dialler, access: Access, (stream, welcome): (Stream, Welcome)) -> Self {
         let (store, end) = (dialler.store.clone(), Arc::new(OnceLock::new()));
         Self {
             bounds: Bounds { disk: store.name.clone(), size: welcome.size, access },
+            copy: welcome.copy.clone(),
             data: Link::start(dialler, Some((stream, welcome)), link::DATA_PATIENCE, &end),
             control: Link::start(Dialler::new(&store, access), None, link::CONTROL_PATIENCE, &end),
             store,
@@ -202,12 +218,29 @@ impl Disk for NbdDisk {
         Ok(self.ask(Control::HasReached(progress)).await?.yes)
     }
 
-    async fn is_outdated(&self) -> Result<bool> {
-        Ok(self.ask(Control::IsOutdated).await?.yes)
+    fn copy(&self) -> Option<Fork> {
+        self.copy.clone()
     }
 
-    async fn has_later_id(&self) -> Result<bool> {
-        Ok(self.ask(Control::HasLaterId).await?.yes)
+    async fn enlist(&self, label: &Label, copy: Option<&Fork>) -> Result<()> {
+        self.ask(Control::Enlist((label.index == 0).then_some(label.volume), copy.cloned())).await?;
+        if self.attend(None).await?.is_some() { self.until_enrolled().await } else { Ok(()) }
+    }
+
+    async fn attend(&self, report: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(self.ask(Control::Attend(report)).await?.call.map(|call| *call))
+    }
+
+    async fn check_claim(&self, _: &Label, claim: &Claim) -> Result<()> {
+        self.until_allowed(claim).await.map(drop)
+    }
+
+    async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {
+        if label.index == 0 {
+            return self.claim_first(claim).await;
+        }
+        let is_taken = self.ask(Control::Claim(None, claim.clone())).await?.yes;
+        if is_taken { Ok(()) } else { Err(self.store.failed("another disk has taken its place")) }
     }
 
     async fn until_unclogged(&self) {

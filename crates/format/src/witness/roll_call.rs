@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Claim, ClaimKind, Fork, Line, Member, Past, Role, Roster, Stance, WitnessId, old_disk, why_other_line,
+    Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, old_disk, why_other_line,
 };
-use crate::reservation::Written;
+use crate::reservation::{Progress, Written};
 
 /// The first formats whose servers, and whose stores, kept notes.
 const SERVERS_NOTE_SINCE: u32 = 8;
@@ -24,7 +24,7 @@ pub struct RollCall {
     pub round: u64,
     pub phase: Phase,
     pub roster: Roster,
-    /// For a disk that has never had a roster: its format.
+    /// For a disk that has never had a member: its format.
     pub upgrade: Option<u32>,
     pub copy: Option<Fork>,
     pub past: Past,
@@ -42,11 +42,24 @@ pub enum Phase {
     Disproved,
 }
 
+impl Phase {
+    /// Whether a claim is under way that nothing can disprove.
+    pub fn is_overruling(&self) -> bool {
+        matches!(self, Self::Signing(signing) if signing.overrules())
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signing {
     pub claim: Option<ClaimKind>,
     /// What the disk will have once it is open. All its members must sign.
     pub roster: Roster,
+}
+
+impl Signing {
+    pub fn overrules(&self) -> bool {
+        self.claim.as_ref().is_some_and(ClaimKind::overrules)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +106,49 @@ impl RollCall {
             Phase::Signing(Signing { claim: Some(claim), .. }) => claim.copy(self.copy.as_ref()),
             _ => self.copy.as_ref(),
         }
+    }
+
+    pub fn next_line(&self) -> Line {
+        Line::of(self.roster.volume, self.next_copy())
+    }
+
+    /// What a witness with these notes makes of the disk as it is.
+    pub fn stance(&self, notes: &Notes) -> Stance {
+        self.stance_on(self.roster.timeline, notes)
+    }
+
+    fn stance_on(&self, timeline: u64, notes: &Notes) -> Stance {
+        if !matches!(self.phase, Phase::Open | Phase::Signing(_)) {
+            return notes.stance(timeline, self.roster.opened, &self.past);
+        }
+        // This boot is still running, and may have gone on since the call.
+        let now = Progress { flushes: u64::MAX, saves: u64::MAX, ..self.past.now };
+        notes.stance(timeline, self.roster.opened, &Past { now, boots: self.past.boots.clone() })
+    }
+
+    /// What a witness is to write, of [`Self::next_line`], while the disk is being signed for or is open.
+    pub fn note(&self) -> Note {
+        let (timeline, progress) = (self.roster.timeline, self.past.now);
+        match &self.phase {
+            Phase::Signing(signing) => {
+                let written = self.written.filter(|_| !signing.overrules());
+                Note { timeline: signing.roster.timeline, progress, written }
+            }
+            _ => Note { timeline, progress, written: self.written },
+        }
+    }
+
+    /// Why a witness with these notes, of that line, must not write it.
+    pub fn objection(&self, notes: &[Note]) -> Option<Stance> {
+        let timeline = self.note().timeline;
+        if matches!(self.phase, Phase::Signing(Signing { claim: Some(ClaimKind::Latest), .. })) {
+            // A signature of this very claim must not hide what another process has seen meanwhile.
+            let earlier = Notes::from_iter(notes.iter().copied().filter(|note| note.timeline < timeline));
+            if self.stance(&earlier) == Stance::SawMore {
+                return Some(Stance::SawMore);
+            }
+        }
+        Some(self.stance_on(timeline, &notes.iter().copied().collect())).filter(Stance::objects)
     }
 
     fn present<'a>(&'a self, copy: Option<&'a Fork>) -> impl Iterator<Item = &'a Report> + Clone {
@@ -169,7 +225,8 @@ impl RollCall {
             ));
         }
         let present = self.present(copy);
-        if let Some(why) = present.clone().find_map(why_unable) {
+        let counts = |report: &&Report| !matches!((kind, &report.stance), (ClaimKind::Copy(_), Stance::Busy(_)));
+        if let Some(why) = present.clone().filter(counts).find_map(why_unable) {
             return Err(why);
         }
         if !kind.overrules() {
@@ -221,8 +278,9 @@ impl RollCall {
             Phase::Signing(signing) => &signing.roster.members,
             Phase::Vouching | Phase::Disproved => &self.roster.members,
         };
-        let mut counted = present.filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
-        let why = counted.clone().find_map(why_old).or_else(|| self.why_disproved());
+        let mut counted =
+            present.clone().filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
+        let why = present.clone().find_map(why_old).or_else(|| self.why_disproved());
         let why = why.or_else(|| counted.clone().find_map(why_unable));
         let closed = |why: &str| format!("the volume is closed: {why}");
         let if_latest = |why: &str| closed(&format!("{why}. If this is the latest disk: shoal claim latest"));
@@ -273,6 +331,6 @@ fn why_old(Report { member, stance, .. }: &Report) -> Option<String> {
 }
 
 fn why_unable(Report { member, stance, .. }: &Report) -> Option<String> {
-    let Stance::Unable(why) = stance else { return None };
+    let (Stance::Unable(why) | Stance::Busy(why)) = stance else { return None };
     Some(format!("{} can't be a witness: {why}", member.name))
 }

@@ -39,6 +39,8 @@ pub enum Stance {
     Overtaken,
     /// An earlier release's notes speak against the disk. Any claim overrules those.
     Doubts,
+    /// It would vouch, but for this reason only a claim of a copy may go ahead.
+    Busy(String),
     /// It can't take part, for this reason.
     Unable(String),
 }
@@ -79,8 +81,16 @@ impl Notes {
         self.0.iter().map(|note| note.timeline).max().unwrap_or(0)
     }
 
-    pub fn contains(&self, note: &Note) -> bool {
-        self.0.contains(note)
+    /// `note`, or further if another of the same boot is. The disk must have reached them all.
+    pub fn extend(&self, mut note: Note) -> Note {
+        let peers = self.0.iter().filter(|other| other.timeline == note.timeline);
+        for other in Vec::from_iter(peers) {
+            if other.progress.boot_id == note.progress.boot_id {
+                note.progress = note.progress.merge(other.progress);
+            }
+            other.written.inspect(|written| written.add_to(&mut note.written));
+        }
+        note
     }
 
     /// How far the journal of a disk on that timeline must reach.

@@ -2,7 +2,7 @@
 //!
 //! | At | Holds |
 //! |---|---|
-//! | 0, 512 KiB | One line: `shoal-store 1 SIZE`. Written last when the disk is made. |
+//! | 0, 512 KiB | One line: `shoal-store 2 SIZE`. Written last when the disk is made. |
 //! | 4 KiB, 768 KiB | The count of flushes (`u64`, little-endian, then its complement), saved along with their data. |
 //! | 4 MiB, 8 MiB | What [`Medium::save_state`] was last given, after its length and its XXH3 (`u64` each). |
 //! | 16 MiB | The disk. |
@@ -23,7 +23,7 @@ use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::{
-    COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count, read_twins, write_twins,
+    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line, read_twins, write_twins,
 };
 use super::{Medium, cache, sys};
 
@@ -38,6 +38,7 @@ const HEADER_BYTES: u64 = 16 * MIB;
 pub struct BlockDevice {
     file: File,
     size: u64,
+    is_of_earlier_version: AtomicBool,
     dirty: AtomicBool,
     flushes: AtomicU64,
 }
@@ -64,7 +65,7 @@ impl BlockDevice {
             // An earlier store's state, and an earlier volume's labels.
             file.write_all_at(&vec![0; 2 * HEADER_BYTES as usize], 0)?;
             file.sync_data()?;
-            file.write_all_at(format!("{SIGNATURE}{size}\n").as_bytes(), 0)?;
+            file.write_all_at(&encode_line(VERSION, size), 0)?;
             Self::load(file)
         };
         create().map_err(|error| about(path, "can't make a store on", error))
@@ -87,18 +88,20 @@ impl BlockDevice {
         }
         // The line has no checksum. Too large a size does no harm, since a volume goes by its label.
         let room = file.seek(SeekFrom::End(0))?.saturating_sub(HEADER_BYTES);
-        let sizes = lines.iter().filter_map(|line| size_in(line));
+        let version = lines.iter().filter_map(|line| Some(decode_line(line)?.0)).max().unwrap_or(VERSION);
+        let sizes = lines.iter().filter_map(|line| Some(decode_line(line)?.1));
         let size = sizes.filter(|size| *size <= room && size % SECTOR == 0).max().ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidData, "it has shrunk, is damaged, or is from a newer Shoal")
         })?;
         let counts = read_twins(COUNT_OFFSETS, |offset| read(&file, offset, COUNT_BYTES as u64))?;
         let flushes = decode_count(&counts[0]).max(decode_count(&counts[1]));
         if lines[0] != lines[1] || counts[0] != counts[1] {
-            write_twins(&file, format!("{SIGNATURE}{size}\n").into(), LINE_OFFSETS)?;
+            write_twins(&file, encode_line(version, size), LINE_OFFSETS)?;
             write_twins(&file, encode_count(flushes), COUNT_OFFSETS)?;
             file.sync_data()?;
         }
-        let device = Self { file, size, dirty: false.into(), flushes: flushes.into() };
+        let is_of_earlier_version = (version < VERSION).into();
+        let device = Self { file, size, is_of_earlier_version, dirty: false.into(), flushes: flushes.into() };
         // The next save spoils the first copy for a moment, so the second must be as good.
         if let Some(state) = device.state_at(STATE_OFFSETS[0])? {
             device.save_state_at(STATE_OFFSETS[1], &state)?;
@@ -182,10 +185,13 @@ impl Medium for BlockDevice {
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         STATE_OFFSETS.into_iter().try_for_each(|offset| self.save_state_at(offset, state))
     }
-}
 
-fn size_in(line: &[u8]) -> Option<u64> {
-    String::from_utf8_lossy(line).strip_prefix(SIGNATURE)?.lines().next()?.parse().ok()
+    fn raise_version(&self) -> io::Result<()> {
+        if self.is_of_earlier_version.swap(false, SeqCst) {
+            write_twins(&self.file, encode_line(VERSION, self.size), LINE_OFFSETS)?;
+        }
+        Ok(())
+    }
 }
 
 /// The line's twin can outlast the store, if a file system or a partition table is put on the device.

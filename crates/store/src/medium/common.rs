@@ -7,13 +7,25 @@ use std::path::Path;
 
 use shoal_format::limits::SECTOR;
 
-/// The start of the line that gives a disk's size. The number is the layout's version.
-pub const SIGNATURE: &str = "shoal-store 1 ";
+/// Of the layout. Version 1 had no roster.
+pub const VERSION: u32 = 2;
 /// A write this long is sent on to the disk at once, so that the next flush finds little left to do.
 pub const EAGER_BYTES: usize = 256 << 10;
 
 /// The count of flushes and its complement, twice. A disk that lost its count would be refused as old.
 pub const COUNT_BYTES: usize = 32;
+
+/// The line that gives a disk's size.
+pub fn encode_line(version: u32, size: u64) -> Vec<u8> {
+    format!("shoal-store {version} {size}\n").into()
+}
+
+/// The version and the size in the line at the front of `bytes`.
+pub fn decode_line(bytes: &[u8]) -> Option<(u32, u64)> {
+    let text = String::from_utf8_lossy(bytes);
+    let (version, size) = text.strip_prefix("shoal-store ")?.lines().next()?.split_once(' ')?;
+    Some((version.parse().ok().filter(|it| (1..=VERSION).contains(it))?, size.trim_end().parse().ok()?))
+}
 
 pub fn encode_count(count: u64) -> Vec<u8> {
     [count, !count, count, !count].map(u64::to_le_bytes).concat()

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! |---|---|
-//! | `disk` | One line: `shoal-store 1 SIZE`. Written last when the directory is made. |
+//! | `disk` | One line: `shoal-store 2 SIZE`. Written last when the directory is made. |
 //! | `state` | What [`Medium::save_state`] was last given, a roll, and the size again (`state_file.rs`). Replaced by renaming. |
 //! | `chunk-NNNN` | One TiB of the disk, after a header. Made when it is first written to. |
 //!
@@ -24,10 +24,10 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
 use super::common::{
-    COUNT_BYTES, EAGER_BYTES, SIGNATURE, about, decode_count, encode_count, read_twins, write_twins,
+    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line, read_twins, write_twins,
 };
 use super::roll::{Roll, chunk_name};
-use super::state_file::StateFile;
+use super::state_file::{Layout, StateFile};
 use super::{Medium, cache, parts, sys};
 
 /// Each chunk that a flush touches costs it an `fdatasync`, so they are large. ext4 allows 16 TiB.
@@ -45,9 +45,8 @@ pub struct Files {
     creating: Mutex<()>,
     /// The counts that are durable. Never held across I/O.
     roll: Mutex<Roll>,
-    /// Holds until the first save, which is that of a start. Any further one is a client's doing. So a store that is
-    /// upgraded before its clients, who can't talk to it, can be put back.
-    is_of_format_7: AtomicBool,
+    /// Of the file `state`: see [`Medium::raise_version`].
+    layout: Mutex<Layout>,
     /// tmpfs never waits for a disk, but refuses to promise that.
     in_memory: bool,
 }
@@ -115,7 +114,7 @@ impl Files {
                     return Err(io::Error::new(ErrorKind::AlreadyExists, "it holds a disk already"));
                 }
             }
-            replace(&dir, "disk", format!("{SIGNATURE}{}\n", size - size % SECTOR).as_bytes())?;
+            replace(&dir, "disk", &encode_line(VERSION, size - size % SECTOR))?;
             // Any of them may be new. One that we may not read is not, nor is one on another file system.
             let (above, device) = (path.canonicalize()?, dir.metadata()?.dev());
             let above = above.ancestors().filter_map(|dir| File::open(dir).ok());
@@ -138,8 +137,8 @@ impl Files {
     }
 
     fn load(dir: File, writable: bool) -> io::Result<Self> {
-        let (line, state) = (read_size(&dir)?, StateFile::read(&dir)?);
-        let size = state.as_ref().and_then(|state| state.size).or(line).ok_or_else(bad_size)?;
+        let (line, state) = (read_line(&dir)?, StateFile::read(&dir)?);
+        let size = state.as_ref().and_then(|state| state.size).or(line.map(|(_, size)| size)).ok_or_else(bad_size)?;
         let mut repairs = Vec::new();
         let (mut chunks, mut roll, mut witnesses) = (Vec::new(), Roll::default(), Vec::new());
         let count = size.div_ceil(CHUNK_BYTES) as usize;
@@ -168,7 +167,11 @@ impl Files {
                 }
             });
         }
-        let is_of_format_7 = state.as_ref().is_some_and(|file| file.is_of_format_7).into();
+        let found = state.as_ref().map(|file| file.layout);
+        let layout = match line {
+            Some((VERSION, _)) => Layout::Present,
+            _ => found.unwrap_or(Layout::Format8),
+        };
         if let Some(file) = state {
             roll.saves = file.saves;
             witnesses.push(("state".into(), file.roll));
@@ -181,13 +184,14 @@ impl Files {
                 write_twins(file, header, COUNT_OFFSETS)?;
                 file.sync_data()?;
             }
-            if line != Some(size) {
-                replace(&dir, "disk", format!("{SIGNATURE}{size}\n").as_bytes())?;
+            let version = if layout == Layout::Present { VERSION } else { 1 };
+            if line != Some((version, size)) {
+                replace(&dir, "disk", &encode_line(version, size))?;
             }
             dir.sync_all()?;
         }
         let (in_memory, creating) = (sys::is_on_tmpfs(&dir), Mutex::default());
-        Ok(Self { dir, size, chunks, creating, roll: roll.into(), is_of_format_7, in_memory })
+        Ok(Self { dir, size, chunks, creating, roll: roll.into(), layout: layout.into(), in_memory })
     }
 
     fn chunk(&self, index: u64) -> Option<&Chunk> {
@@ -302,10 +306,17 @@ impl Medium for Files {
     fn save_state(&self, state: &[u8]) -> io::Result<()> {
         let roll = self.roll.lock().clone();
         let saves = roll.saves + 1;
-        let is_of_format_7 = self.is_of_format_7.swap(false, SeqCst);
-        let file = StateFile { size: Some(self.size), saves, roll, state: state.into(), is_of_format_7 };
+        let layout = *self.layout.lock();
+        let file = StateFile { size: Some(self.size), saves, roll, state: state.into(), layout };
         replace(&self.dir, "state", &file.encode())?;
         self.roll.lock().saves = saves;
+        Ok(())
+    }
+
+    fn raise_version(&self) -> io::Result<()> {
+        if std::mem::take(&mut *self.layout.lock()) != Layout::Present {
+            replace(&self.dir, "disk", &encode_line(VERSION, self.size))?;
+        }
         Ok(())
     }
 }
@@ -318,15 +329,14 @@ fn is_among_devices(path: &Path) -> bool {
 }
 
 /// From the file `disk`. `None` if that is damaged. It has no checksum, so only `state` can tell of a newer layout.
-fn read_size(dir: &File) -> io::Result<Option<u64>> {
+fn read_line(dir: &File) -> io::Result<Option<(u32, u64)>> {
     let mut bytes = Vec::new();
     let read = sys::open_in(dir, "disk", OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut bytes));
     let line = match read.map(|_| bytes) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => return Ok(None),
-        line => String::from_utf8_lossy(&line?).into_owned(),
+        line => line?,
     };
-    let size = line.strip_prefix(SIGNATURE).and_then(|size| size.trim_end().parse().ok());
-    Ok(size.filter(|size| *size <= DiskAddr::MAX_DISK_SIZE))
+    Ok(decode_line(&line).filter(|(_, size)| *size <= DiskAddr::MAX_DISK_SIZE))
 }
 
 fn bad_size() -> io::Error {

@@ -112,6 +112,10 @@ impl<M: Medium> Medium for Forgetful<M> {
         })
     }
 
+    fn raise_version(&self) -> io::Result<()> {
+        self.medium.raise_version()
+    }
+
     fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
         self.medium.load_state()
     }

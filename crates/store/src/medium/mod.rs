@@ -49,6 +49,12 @@ pub trait Medium: Send + Sync {
 
     /// Atomic and durable. One runs at a time.
     fn save_state(&self, state: &[u8]) -> io::Result<()>;
+
+    /// Makes earlier releases refuse the medium, since they would drop its roster. Until then it keeps the layout that it
+    /// was found in, so that a store that was upgraded by mistake can be put back. Call it before a save.
+    fn raise_version(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Cuts a range of bytes where it crosses from one unit to the next. Gives each part's unit, its

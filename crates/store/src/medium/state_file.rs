@@ -1,7 +1,7 @@
 //! The file `state` of a store's directory. It is two equal halves of whole sectors, and either will do:
 //!
 //! ```text
-//! 0  `shoal-state 2\n`    14  checksum (u64, XXH3, of the rest)    22  a `StateFile` in `postcard`, and zeros
+//! 0  `shoal-state 3\n`    14  checksum (u64, XXH3, of the rest)    22  a `StateFile` in `postcard`, and zeros
 //! ```
 
 use std::fs::File;
@@ -18,8 +18,23 @@ use super::common::{COUNT_BYTES, decode_count, encode_count};
 use super::roll::Roll;
 use super::sys;
 
-const SIGNATURE: &[u8] = b"shoal-state 2\n";
-const HEADER: usize = SIGNATURE.len() + 8;
+const SIGNATURE_BYTES: usize = 14;
+const HEADER: usize = SIGNATURE_BYTES + 8;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Layout {
+    Format7,
+    /// Formats 8 and 9 differ from the present one only in the signature.
+    Format8,
+    #[default]
+    Present,
+}
+
+impl Layout {
+    fn signature(self) -> &'static [u8; SIGNATURE_BYTES] {
+        if self == Self::Present { b"shoal-state 3\n" } else { b"shoal-state 2\n" }
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct StateFile {
@@ -31,19 +46,19 @@ pub struct StateFile {
     pub state: Vec<u8>,
     /// It was read in that layout, or is to be written in it.
     #[serde(skip)]
-    pub is_of_format_7: bool,
+    pub layout: Layout,
 }
 
 impl StateFile {
     pub fn encode(&self) -> Vec<u8> {
-        if self.is_of_format_7 {
+        if self.layout == Layout::Format7 {
             let [len, saves] = [self.state.len() as u64, self.saves].map(encode_count);
             return [&self.state[..], &self.roll.encode(), &len, &saves].concat();
         }
-        let mut half = codec::encode_onto(self, [SIGNATURE, &[0; 8]].concat());
+        let mut half = codec::encode_onto(self, [&self.layout.signature()[..], &[0; 8]].concat());
         half.resize(half.len().next_multiple_of(SECTOR as usize), 0);
         let checksum = xxh3_64(&half[HEADER..]);
-        half[SIGNATURE.len()..HEADER].copy_from_slice(&checksum.to_le_bytes());
+        half[SIGNATURE_BYTES..HEADER].copy_from_slice(&checksum.to_le_bytes());
         half.repeat(2)
     }
 
@@ -64,9 +79,10 @@ impl StateFile {
     }
 
     fn decode_half(half: &[u8]) -> Option<Self> {
-        let (checksum, rest) = half.strip_prefix(SIGNATURE)?.split_first_chunk()?;
+        let layout = [Layout::Present, Layout::Format8].into_iter().find(|it| half.starts_with(it.signature()))?;
+        let (checksum, rest) = half[SIGNATURE_BYTES..].split_first_chunk()?;
         (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
-        Some(codec::decode_front(rest, "store's state file").ok()?.0)
+        Some(Self { layout, ..codec::decode_front(rest, "store's state file").ok()?.0 })
     }
 
     /// In format 7 the state was followed by a roll, and as two counts by its length and the number of the save.
@@ -81,10 +97,10 @@ impl StateFile {
                 saves: decode_count(saves),
                 roll: Roll::decode(roll),
                 state: state.into(),
-                is_of_format_7: true,
+                layout: Layout::Format7,
             })
         };
-        let all_state = || Self { state: bytes.into(), ..Self::default() };
+        let all_state = || Self { state: bytes.into(), layout: Layout::Format8, ..Self::default() };
         with_counts().filter(|file| file.saves > 0).unwrap_or_else(all_state)
     }
 }

@@ -1,0 +1,208 @@
+//! A witness at work: it keeps its notes, vouches and signs. [`shoal_format::witness`] has the rules.
+//!
+//! Several processes may share a notebook, and any may be paused at any point, so none ever waits for another. Each writes
+//! a note of its own between two looks at all of them. Of two that go on with different disks, one at least then sees the other.
+
+mod attend;
+mod claim;
+mod first;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_env::Env;
+use shoal_format::VolumeId;
+use shoal_format::witness::{FormerNotes, Line, Member, Note, Notes, Phase, RollCall, Stance, WitnessId};
+
+pub use self::claim::claim;
+pub use self::first::Labelled;
+use crate::{Disk, Error, Result};
+
+/// How often notes are made durable.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How often a disk that is closed is asked again.
+const PAUSE: Duration = Duration::from_millis(100);
+/// A leader resigns if a note takes so many pauses. They are counted, so that a process that was stopped doesn't blame its disk.
+const MOST_PAUSES: u32 = 50;
+
+/// Where a witness keeps its notes. Every call may block.
+pub trait Notebook: Send + Sync {
+    /// Drawn, durably, when it is first asked for.
+    fn id(&self) -> io::Result<WitnessId>;
+
+    /// Those of every process that has used the notebook. Some that were replaced may be among them.
+    fn read(&self, line: Line) -> io::Result<Vec<Note>>;
+
+    /// Replaces this process's note. That outlasts the process, but not yet its machine.
+    fn write(&self, line: Line, note: &Note) -> io::Result<()>;
+
+    /// Makes all that this process has written durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Whether another running process has written a note of this line.
+    fn is_in_use(&self, _: Line) -> bool {
+        false
+    }
+
+    /// About the first disk with this id.
+    fn former_notes(&self, _: VolumeId, _disk: u64) -> FormerNotes {
+        FormerNotes::default()
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Witness(Arc<Inner>);
+
+struct Inner {
+    env: Env,
+    notebook: Arc<dyn Notebook>,
+    member: Member,
+    /// The process's `--copy`.
+    copy: Option<String>,
+    /// Held from the first look to the second, so that our note never goes back.
+    writing: Mutex<()>,
+    is_dirty: AtomicBool,
+    /// The last in which the disk was open.
+    open_call: Mutex<Option<Arc<RollCall>>>,
+}
+
+impl Inner {
+    /// Writes `note`, unless `objection` finds one in the notes. It looks again afterwards.
+    fn write(&self, line: Line, note: Note, objection: impl Fn(&[Note]) -> Option<Stance>) -> io::Result<Option<Stance>> {
+        let _alone = self.writing.lock();
+        let notes = self.notebook.read(line)?;
+        if let Some(objection) = objection(&notes) {
+            return Ok(Some(objection));
+        }
+        self.notebook.write(line, &Notes::from_iter(notes).extend(note))?;
+        self.is_dirty.store(true, SeqCst);
+        Ok(objection(&self.notebook.read(line)?))
+    }
+
+    fn refusal(&self, stance: &Stance) -> Error {
+        Error::Volume(stance.objection(&self.member.name).unwrap_or_default())
+    }
+
+    fn unable(&self, why: impl std::fmt::Display) -> Error {
+        Error::Notes(why.to_string())
+    }
+}
+
+impl Witness {
+    pub fn new(env: &Env, notebook: Arc<dyn Notebook>, member: Member, copy: Option<String>) -> Self {
+        let (writing, is_dirty, open_call) = Default::default();
+        Self(Arc::new(Inner { env: env.clone(), notebook, member, copy, writing, is_dirty, open_call }))
+    }
+
+    async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&Inner) -> T + Send + 'static) -> T {
+        let inner = self.0.clone();
+        self.0.env.blocking(move || work(&inner)).await
+    }
+
+    /// Fails if it objects to `first`. If not, it gives its notes. It writes nothing.
+    async fn judge(&self, first: &dyn Disk) -> Result<Option<(RollCall, Notes)>> {
+        let Some(mut call) = first.attend(None).await? else { return Ok(None) };
+        loop {
+            let line = call.line();
+            let notes = self.blocking(move |inner| inner.notebook.read(line)).await;
+            let notes = Notes::from_iter(notes.map_err(|error| self.0.unable(error))?);
+            let stance = call.stance(&notes);
+            if !stance.objects() {
+                return Ok(Some((call, notes)));
+            }
+            // Another process may have noted a later round than we knew of.
+            match first.attend(None).await? {
+                Some(later) if later.round != call.round => call = later,
+                _ => return Err(self.0.refusal(&stance)),
+            }
+        }
+    }
+
+    /// Fails if it objects to `first`. If not, the disk is told how far its journal must reach.
+    pub async fn refuse_old_disk(&self, first: &dyn Disk) -> Result<()> {
+        match self.judge(first).await?.and_then(|(call, notes)| notes.written(call.roster.timeline)) {
+            Some(written) => first.tell(written).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Writes down the furthest that this process has known `first` to be. A leader acknowledges nothing before that.
+    pub async fn note(&self, first: &dyn Disk) -> Result<()> {
+        let mut doubt = None;
+        loop {
+            // In this order, so that a disk with that progress has the journal so far.
+            let (written, progress) = (first.written(), first.progress());
+            let known = self.0.open_call.lock().clone().filter(|call| call.past.now.boot_id == progress.boot_id);
+            if let Some(call) = known {
+                if let Some((_, stance)) = doubt.take_if(|(round, _)| *round == call.round) {
+                    return Err(self.0.refusal(&stance));
+                }
+                let (round, note) = (call.round, Note { timeline: call.roster.timeline, progress, written });
+                let writing = self.blocking(move |inner| inner.write(call.line(), note, |it| call.objection(it)));
+                let Some(stance) = self.unless_stuck(writing).await? else { return Ok(()) };
+                doubt = Some((round, stance));
+            }
+            let Some(call) = first.attend(None).await? else { return Ok(()) };
+            let is_open = call.phase == Phase::Open;
+            *self.0.open_call.lock() = is_open.then(|| Arc::new(call));
+            if !is_open {
+                self.0.env.sleep(PAUSE).await;
+            }
+        }
+    }
+
+    async fn unless_stuck<T>(&self, work: impl Future<Output = io::Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        for _ in 0..MOST_PAUSES {
+            if let Ok(done) = self.0.env.timeout(PAUSE, &mut work).await {
+                return done.map_err(|error| self.0.unable(error));
+            }
+        }
+        Err(self.0.unable("the state directory doesn't answer"))
+    }
+
+    /// Makes the notes durable, if any is new.
+    async fn sync(&self) -> Result<()> {
+        if self.0.is_dirty.swap(false, SeqCst) {
+            self.blocking(|inner| inner.notebook.sync()).await.map_err(|error| self.0.unable(error))?;
+        }
+        Ok(())
+    }
+
+    /// For a node that has joined. It may never flush `first` itself, so it asks for the progress when the journal has grown.
+    pub async fn follow(&self, first: &dyn Disk) -> Error {
+        let mut noted = None;
+        loop {
+            let written = Some(first.written());
+            if std::mem::replace(&mut noted, written) != written {
+                let noting = async {
+                    first.lead().await?;
+                    self.note(first).await?;
+                    self.sync().await
+                };
+                if let Err(error) = noting.await {
+                    return error;
+                }
+            }
+            self.0.env.sleep(INTERVAL).await;
+        }
+    }
+
+    /// For a process that is stopping: a last note, if that is quickly done.
+    pub async fn finish(&self, first: &dyn Disk) {
+        let noting = async {
+            let asking = self.0.env.timeout(PAUSE, first.attend(None));
+            if let Ok(Ok(Some(call))) = asking.await
+                && self.0.open_call.lock().as_ref().is_some_and(|known| known.round == call.round)
+            {
+                let _ = self.blocking(move |inner| inner.write(call.line(), call.note(), |it| call.objection(it))).await;
+            }
+            self.sync().await
+        };
+        let _ = self.0.env.timeout(INTERVAL, noting).await;
+    }
+}
