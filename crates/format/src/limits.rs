@@ -4,6 +4,9 @@
 pub const FORMAT_VERSION: u32 = 10;
 /// The oldest that can still be read. Its first leader relabels it, since no older program could then follow.
 pub const OLDEST_FORMAT: u32 = 7;
+/// A volume is upgraded only once no process of an earlier release has been heard for so long. Those that wait for a store
+/// or a leader try several times a second.
+pub const QUIET_BEFORE_UPGRADE: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The version of the messages between node and server. Both ends must have the same.
 pub const PROTOCOL_VERSION: u32 = 14;

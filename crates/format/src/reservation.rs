@@ -143,6 +143,10 @@ pub enum Unwelcome {
     RolledBack,
     #[error("this process has met an older copy of the store's disk; start the process again")]
     MetOlderCopy,
+    #[error(
+        "a server or mount of an earlier release is still running, so the volume wasn't upgraded; put that release back on the store, and stop them all first"
+    )]
+    EarlierReleaseRuns,
 }
 
 /// In [`crate::nbd::command::CONTROL`]. Each can be repeated, if its answer was lost.

@@ -209,6 +209,14 @@ pub fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Result<T, Unreadable> {
     codec::decode(contents, "header").map_err(|_| Unreadable::Damaged)
 }
 
+/// The format in which a sector was sealed, if it is whole.
+pub fn version_of(sector: &[u8]) -> Option<u32> {
+    let is_whole = sector.len() == SECTOR as usize
+        && sector.starts_with(MAGIC)
+        && sector[16..HEADER] == checksum(sector).to_le_bytes();
+    is_whole.then(|| u32::from_le_bytes(sector[8..12].try_into().expect("four bytes")))
+}
+
 fn checksum(sector: &[u8]) -> u64 {
     xxh3_64_with_seed(&sector[HEADER..], xxh3_64_with_seed(&sector[..16], 0))
 }

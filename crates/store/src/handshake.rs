@@ -61,7 +61,10 @@ pub async fn negotiate(
 
             option::HELLO => {
                 let hello: Hello = codec::decode(&data, "hello").map_err(io::Error::other)?;
-                let opened = gate.open(&hello).await;
+                let opened = match shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await {
+                    Ok(()) => gate.open(&hello).await,
+                    Err(why) => Err(why),
+                };
                 let welcome = Welcome { size, progress: gate.answer(false).progress };
                 let verdict = say(reply::ACK, &codec::encode(&opened.as_ref().map(|_| welcome)));
                 (session, dialect) = (Some(opened), Dialect::Shoal);
@@ -101,7 +104,10 @@ pub async fn negotiate(
                 }
                 _ => say(reply::INVALID, &[]),
             },
-            _ => say(reply::UNSUPPORTED, &[]),
+            _ => {
+                shared.earlier_release.hear(option, shared.env.now());
+                say(reply::UNSUPPORTED, &[])
+            }
         };
         send(&mut stream, &replies).await?;
         if let Some(opened) = session {

@@ -9,6 +9,7 @@
 mod connection;
 mod data;
 mod dialect;
+mod earlier_release;
 mod gate;
 mod handshake;
 mod medium;
@@ -28,6 +29,7 @@ use shoal_format::reservation::accepted_id;
 
 use crate::connection::Connection;
 use crate::data::Data;
+use crate::earlier_release::EarlierRelease;
 use crate::gate::Gate;
 pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
@@ -52,6 +54,7 @@ struct Shared {
     failed: Signal,
     traffic: Mutex<Traffic>,
     flushes: Mutex<Timings>,
+    earlier_release: EarlierRelease,
 }
 
 /// Why a request isn't carried out.
@@ -92,6 +95,7 @@ impl Store {
         let (ids, starting) = ([env.random(), env.random()], medium.clone());
         let state = env.blocking(move || State::boot(&*starting, ids)).await?;
         let shared = Arc::new(Shared {
+            earlier_release: EarlierRelease::new(&*medium),
             env: env.clone(),
             medium,
             failure: OnceLock::new(),
@@ -126,6 +130,7 @@ impl Store {
 
     /// Serves until it is dropped, which ends its connections, or until the medium fails.
     pub async fn serve(&self, mut listener: Box<dyn Listener>) -> io::Error {
+        self.shared.earlier_release.start_listening(self.shared.env.now());
         let serving = shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream));
         tokio::select! {
             biased;
