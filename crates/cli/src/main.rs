@@ -6,6 +6,7 @@
 mod background;
 mod change;
 mod check;
+mod claim;
 mod compact;
 mod daemon;
 mod fstab;
@@ -95,6 +96,8 @@ enum Command {
     Check(check::Check),
     /// Make a cluster's keys, or format its stores as one volume
     Mkfs(mkfs::Mkfs),
+    /// Say which disk is the volume, after a move, a restore or a copy
+    Claim(claim::Claim),
     /// Give a running volume one more disk
     AddDisk(change::AddDisk),
     /// Fence a node that is stuck or lost, and hand on its locks
@@ -145,6 +148,7 @@ impl Command {
             Command::Compact(compact) => compact.run(),
             Command::Check(check) => check.run(),
             Command::Mkfs(mkfs) => mkfs.run(),
+            Command::Claim(claim) => claim.run(),
             Command::AddDisk(add) => add.run(),
             Command::Evict(evict) => evict.run(),
             Command::GiveUp(give_up) => give_up.run(),

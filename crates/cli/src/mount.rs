@@ -15,8 +15,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
-use shoal_cluster::seen;
-use shoal_env::{Lane, Threads};
+use shoal_cluster::state_dir;
+use shoal_env::Threads;
 use shoal_fuse::{Options, Restrictions};
 use shoal_node::Node;
 
@@ -121,13 +121,10 @@ impl Mount {
         let mut daemon = Daemon::start("mount", &self.daemon)?;
         let (env, devices) = config.connect(Threads::NODE)?;
         block_on(async {
-            let state_dir = seen::mounts::state_dir(self.state_dir);
             let join = async || {
-                let joining =
-                    async { Ok(Node::join(&env, devices.clone(), &name, config.settings.clone()).await?) };
-                seen::mounts::recall(&env, state_dir.as_deref(), &devices, joining).await
+                Ok(state_dir::node::join(&env, &devices, &name, &config, self.state_dir.clone()).await?)
             };
-            let Some((node, seen)) =
+            let Some((node, noting)) =
                 daemon.unless_stopped(reach_stores(&env, self.wait, join)).await.transpose()?
             else {
                 return Ok(());
@@ -139,8 +136,6 @@ impl Mount {
                     bail!("can't mount on {at}: {error}");
                 }
             };
-            let _keeping =
-                seen.clone().map(|seen| env.start(Lane::Bulk, seen::mounts::keep_up(seen, node.clone())));
             let metered = node.clone();
             let _metrics = self.daemon.serve_metrics(&env, "node", move |page| metrics::node(page, &metered));
             tracing::info!("{name} is mounted at {at}");
@@ -161,8 +156,8 @@ impl Mount {
             };
             // An abort takes the stores that the kernel hasn't written back.
             daemon.set_saved(!(node.has_unsaved() || node.has_writable_pages(None) && mount.is_aborted()));
-            if let Some(seen) = seen {
-                seen::mounts::finish(seen, &node).await;
+            if let Some(noting) = noting {
+                noting.finish().await;
             }
             if let Err(error) = left {
                 let error = if node.was_evicted().await { shoal_node::Error::Evicted } else { error };

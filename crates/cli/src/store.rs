@@ -8,8 +8,9 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::executor::block_on;
-use shoal_cluster::seen::{self, default_state_dir};
-use shoal_env::{Env, Lane, RealHost, Threads};
+use shoal_cluster::state_dir;
+use shoal_env::{Env, Lane, Threads};
+use shoal_format::witness::Role;
 use shoal_store::{BlockDevice, Files, Forgetful, Medium};
 
 use crate::daemon::{self, Daemon, listen};
@@ -35,10 +36,10 @@ pub struct Store {
     /// For tests: being killed loses what wasn't flushed
     #[arg(long)]
     power_loss: bool,
-    /// Don't serve, but declare that the disk was put back to an earlier state on purpose. It may be rbd:POOL/IMAGE
+    /// What messages and `shoal claim --without` call this store [default: store-HOST]
     #[arg(long)]
-    accept_rollback: bool,
-    /// Where it notes how far the disk has come, to tell servers if it is rolled back. Keep it apart from the disk
+    name: Option<String>,
+    /// Where it notes how far a volume's first disk has come, to vouch for that when it starts. Keep it apart from the disk
     /// [default: /var/lib/shoal-store, or ~/.local/state/shoal-store for a user]
     #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
     state_dir: Option<PathBuf>,
@@ -57,40 +58,34 @@ impl Store {
             });
             return crate::print(&format!("Made a disk of {size} in {}\n", self.disk.display()));
         }
-        if self.accept_rollback {
-            let env = RealHost::start(Threads::NODE, None)?;
-            if let Some(image) = self.disk.to_str().filter(|disk| shoal_disk::is_rbd(disk)) {
-                return Ok(shoal_disk::accept_rbd_rollback(&env, image)?);
-            }
-            return Ok(shoal_store::Store::accept_rollback(&env, &*self.medium(None, &env)?)?);
-        }
         let config = self.trust.config()?;
         let mut daemon = Daemon::start("store", &self.daemon)?;
         let (env, _) = config.connect(Threads::serving())?;
         block_on(async {
             let listener = listen(&env, &self.listen).await?;
-            let store = shoal_store::Store::new(&env, self.medium(self.size, &env)?).await;
+            let store = shoal_store::Store::with_roster(&env, self.medium(self.size, &env)?).await;
             let store = store.with_context(|| format!("can't serve {}", self.disk.display()))?;
-            let address = listener.address().to_string();
-            let recalling = async {
-                let dir = self.state_dir.clone().or_else(|| default_state_dir("store"));
-                let dir = dir.context("this user has no home directory")?;
-                seen::stores::recall(&env, &dir, &store, &address).await
-            };
-            let seen = recalling.await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "can't keep a note of the disk, so a rollback may go unnoticed; give --state-dir");
-                None
+            let witness = state_dir::witness(
+                &env,
+                Role::Store,
+                self.state_dir.clone(),
+                self.name.clone(),
+                config.copy.clone(),
+            );
+            let _attending = env.start(Lane::Prompt, {
+                let (store, witness) = (store.clone(), witness.clone());
+                async move { store.attend(&witness).await }
             });
-            let _keeping =
-                seen.clone().map(|seen| env.start(Lane::Bulk, seen::stores::keep_up(seen, store.clone())));
             let (metered, dir) = (store.clone(), self.disk.clone());
             let _metrics =
                 self.daemon.serve_metrics(&env, "store", move |page| metrics::store(page, &metered, &dir));
             tracing::info!("serving {} at {}", self.disk.display(), listener.address());
             daemon.set_ready();
             let failure = daemon.unless_stopped(store.serve(listener)).await;
-            if let Some(seen) = seen.filter(|_| failure.is_none()) {
-                seen::stores::finish(seen, &store).await;
+            if failure.is_none()
+                && let Ok(disk) = store.device().open_as_witness().await
+            {
+                witness.finish(&*disk).await;
             }
             failure.map_or(Ok(()), |failure| Err(failure.into()))
         })

@@ -8,8 +8,8 @@
 //! shoal.toml     how to reach the volume      mnt/N          a node's mount
 //! keys/          for TLS                      log/NAME.log   what a process printed
 //! prometheus/    how to watch it              run/NAME.pid   whether it lives, is ready, and leads
-//! lock           one command at a time        seen/          how far the servers have seen the first disk
-//!                                             stores-seen/   how far the stores have seen theirs
+//! lock           one command at a time        seen/          the servers' one witness
+//!                                             stores-seen/   the first store's
 //! ```
 //!
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
@@ -23,11 +23,12 @@ mod identity;
 mod manifest;
 mod memory;
 mod mounts;
+mod opening;
 mod pid_file;
 mod preload;
 mod prometheus;
-pub mod seen;
 mod start;
+pub mod state_dir;
 mod trust;
 mod up;
 

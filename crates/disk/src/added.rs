@@ -37,11 +37,7 @@ impl Named {
     }
 
     /// Waits for the disk: where it was named, since its store may have moved, or else where it was added.
-    pub async fn open(
-        &self,
-        signpost: &Signpost,
-        access: Access,
-    ) -> Result<Arc<dyn Disk>> {
+    pub async fn open(&self, signpost: &Signpost, access: Access) -> Result<Arc<dyn Disk>> {
         let Signpost { address, label } = signpost;
         let device = match self.device_for(label) {
             Some(device) => device.clone(),

@@ -1,7 +1,7 @@
 //! How using a disk, or the volume on it, can fail.
 
-use shoal_format::journal::JournalPos;
 use shoal_env::{Env, Mark};
+use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};

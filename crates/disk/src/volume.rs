@@ -327,7 +327,9 @@ impl Volume {
 }
 
 /// Fails unless these, in order, are all of one volume's founders and any of its added disks. Gives how many founders it has.
-pub(crate) fn check_set<'a>(disks: impl ExactSizeIterator<Item = (&'a dyn Disk, &'a Label)> + Clone) -> Result<usize> {
+pub(crate) fn check_set<'a>(
+    disks: impl ExactSizeIterator<Item = (&'a dyn Disk, &'a Label)> + Clone,
+) -> Result<usize> {
     let (_, first) = disks.clone().next().ok_or_else(|| Error::Volume("no disk was named".into()))?;
     let belongs = |(i, (disk, label)): (usize, (&dyn Disk, &Label))| {
         (label.volume, label.disks) == (first.volume, first.disks)
@@ -336,7 +338,9 @@ pub(crate) fn check_set<'a>(disks: impl ExactSizeIterator<Item = (&'a dyn Disk, 
     };
     let count = first.disks;
     if disks.len() < count || !disks.enumerate().all(belongs) {
-        return Err(Error::Volume(format!("these are not the {count} disks of one volume; name each of them once")));
+        return Err(Error::Volume(format!(
+            "these are not the {count} disks of one volume; name each of them once"
+        )));
     }
     Ok(count)
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{select, select_all, try_join_all};
-use shoal_disk::recover::{HeadStart, Recovered, cut_short, recover_from};
-use shoal_disk::{Access, Result, Volume, Written};
+use shoal_disk::recover::{HeadStart, Recovered, recover_from};
+use shoal_disk::witness::Witness;
+use shoal_disk::{Access, Error, Result, Volume, Written};
 use shoal_env::{Env, Lane, Listener, Mark, Task};
 use shoal_format::record::Record;
 use shoal_format::superblock::Superblock;
@@ -21,7 +22,7 @@ use crate::damaged_data::DamagedData;
 use crate::election::Heartbeat;
 use crate::events::{Events, Troubles};
 use crate::journal::checkpoint::{self, Checkpointer};
-use crate::journal::{self, Journal, Notes, Witness};
+use crate::journal::{self, Journal, Notes};
 use crate::locks::{self, Locks};
 use crate::members::{self, Members};
 use crate::merge::{self, Merger};
@@ -79,7 +80,14 @@ impl Leader {
         try_join_all(volume.disks().map(|disk| disk.flush())).await?;
         space::take_added_disks(&volume, term, address).await?;
         let (reading, access) = (volume.clone(), Access::Leader(term));
-        let recovering = env.start(Lane::Bulk, async move { recover_from(&reading, head_start).await });
+        let recovering = env.start(Lane::Bulk, async move {
+            let recovered = recover_from(&reading, head_start).await;
+            if let Err(Error::CutShort(end)) = recovered {
+                // The disk then closes, and so can be claimed.
+                reading.arbiter().take_journal(Written::new(reading.id(), term, end)).await?;
+            }
+            recovered
+        });
         let (beside, links) =
             (|| volume.open_all_beside(access), Links::open(env, &volume, access, settings));
         let threads = SearchThreads::open(env, &volume, access, settings);
@@ -96,7 +104,7 @@ impl Leader {
             had_head_start,
         } = recovered;
         if !volume.arbiter().take_journal(Written::new(volume.id(), term, journal_end)).await? {
-            return Err(cut_short(journal_end));
+            return Err(Error::CutShort(journal_end));
         }
         for copy in &bad_copies {
             warn!("{copy} is damaged; repairing it from its twin");

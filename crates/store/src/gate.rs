@@ -199,7 +199,9 @@ impl Gate {
             let state = &mut inner.state;
             match control {
                 Control::Lead | Control::LeadAfter(..) => {}
-                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) => unreachable!("it was answered"),
+                Control::Wrote(_) | Control::Attend(_) | Control::Claim(..) => {
+                    unreachable!("it was answered")
+                }
                 Control::HasReached(progress) => {
                     let has_reached = state.past.has_reached(progress);
                     drop(inner);
@@ -344,7 +346,14 @@ impl Inner {
     }
 
     /// On a first disk, only a member of the roster may, and only while that is open.
-    fn take_lead(&mut self, term: Term, address: String, seen: Option<Lead>, token: u64, now: Instant) -> bool {
+    fn take_lead(
+        &mut self,
+        term: Term,
+        address: String,
+        seen: Option<Lead>,
+        token: u64,
+        now: Instant,
+    ) -> bool {
         let call = self.attendance.call(&self.state, now);
         let Some(member) = call.map_or(Some(None), |call| call.may_lead(&address)) else { return false };
         let took_lead = self.state.take_lead(term, address, seen, token);

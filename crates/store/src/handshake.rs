@@ -24,6 +24,7 @@ pub async fn negotiate(
     shared: &Shared,
     gate: &Arc<Gate>,
     mut stream: Stream,
+    is_local: bool,
 ) -> io::Result<(Stream, Session, Dialect)> {
     if shared.failure.get().is_some() {
         return Err(io::Error::other("the store has stopped"));
@@ -62,7 +63,14 @@ pub async fn negotiate(
 
             option::HELLO => {
                 let hello: Hello = codec::decode(&data, "hello").map_err(io::Error::other)?;
-                let opened = gate.open(&hello).await;
+                let is_free = match is_local {
+                    true => Ok(()),
+                    false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,
+                };
+                let opened = match is_free {
+                    Ok(()) => gate.open(&hello).await,
+                    Err(why) => Err(why),
+                };
                 let welcome = {
                     let state = &gate.inner.lock().state;
                     Welcome { size, progress: state.past.now, copy: state.copy.clone() }
@@ -105,7 +113,10 @@ pub async fn negotiate(
                 }
                 _ => say(reply::INVALID, &[]),
             },
-            _ => say(reply::UNSUPPORTED, &[]),
+            _ => {
+                shared.earlier_release.hear(option, shared.env.now());
+                say(reply::UNSUPPORTED, &[])
+            }
         };
         send(&mut stream, &replies).await?;
         if let Some(opened) = session {

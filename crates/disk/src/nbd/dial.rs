@@ -31,7 +31,10 @@ pub struct Dialler {
 impl Dialler {
     pub fn new(store: &Arc<Store>, access: Access) -> Self {
         let (link, is_witness) = (store.env.random(), store.is_witness);
-        Self { store: store.clone(), hello: Hello { access, link, attempt: 0, seen: None, written: None, is_witness } }
+        Self {
+            store: store.clone(),
+            hello: Hello { access, link, attempt: 0, seen: None, written: None, is_witness },
+        }
     }
 
     pub async fn dial_once(&mut self) -> Result<(Stream, Welcome)> {

@@ -333,19 +333,6 @@ impl Disk for RbdDisk {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
     }
 
-    async fn is_outdated(&self) -> Result<bool> {
-        let history = self.history();
-        self.ask(move |record| names::is_replaced(&record.image, history)).await
-    }
-
-    async fn take_name(&self, volume: VolumeId, met: Vec<u64>) -> Result<()> {
-        let (address, history) = (self.name().to_owned(), self.history());
-        self.ask(move |record| {
-            names::take(&record.image, volume, &Address::parse(&address)?.image, history, &met)
-        })
-        .await
-    }
-
     /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
     async fn until_unclogged(&self) {
         let _ = self.ask(Record::ask_at_length).await;

@@ -24,7 +24,7 @@ impl Labelled {
     }
 
     /// In the volume's order.
-    pub(super) async fn open_all(devices: &[Arc<dyn Device>]) -> Result<Vec<Self>> {
+    pub async fn open_all(devices: &[Arc<dyn Device>]) -> Result<Vec<Self>> {
         let mut disks = try_join_all(devices.iter().cloned().map(Self::open)).await?;
         disks.sort_by_key(|disk| disk.label.index);
         crate::volume::check_set(disks.iter().map(|it| (&*it.disk, &it.label)))?;

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, old_disk, why_other_line,
+    Claim, ClaimKind, Fork, Line, Member, Note, Notes, Past, Role, Roster, Stance, WitnessId, old_disk,
+    why_other_line,
 };
 use crate::reservation::{Progress, Written};
 
@@ -71,6 +72,8 @@ pub struct Report {
     pub address: Option<String>,
     /// The process's `--copy`.
     pub copy: Option<String>,
+    /// The operator has started it for a claim, so the disk must not open by itself first.
+    pub awaits_claim: bool,
     pub stance: Stance,
     /// The highest that it has noted, of the disk's line or of the volume's own.
     pub timeline: u64,
@@ -162,6 +165,7 @@ impl RollCall {
     pub fn next_step(&self) -> Option<Step> {
         let all_say = |roster: &Roster, stance| roster.members.keys().all(|id| self.says(*id, &stance));
         match &self.phase {
+            Phase::Vouching if self.awaits_claim() => None,
             Phase::Vouching => {
                 let roster = match self.upgrade {
                     Some(format) => self.first_roster(format)?,
@@ -182,6 +186,15 @@ impl RollCall {
                 .map(|report| Step::Enrol(report.id, report.member.clone())),
             Phase::Disproved => None,
         }
+    }
+
+    fn awaits_claim(&self) -> bool {
+        self.present(self.copy.as_ref()).any(|report| report.awaits_claim)
+    }
+
+    /// Whether the disk stays closed until another witness comes, or a claim.
+    pub fn is_stuck(&self) -> bool {
+        matches!(self.phase, Phase::Vouching | Phase::Disproved) && self.next_step().is_none()
     }
 
     /// A disk of an earlier release needs the word of its store and of one server, where that release kept their notes.
@@ -213,8 +226,8 @@ impl RollCall {
     /// What is to be signed for `claim`, or why it is refused. Those who are present become the roster.
     pub fn allow(&self, Claim { kind, without }: &Claim) -> Result<Signing, String> {
         if self.phase == Phase::Open {
-            return Err("the volume is open, and needs no claim. To put another disk in its place, \
-                        stop its store and start that on the other disk"
+            return Err("the volume is open, and needs no claim. To claim it all the same, stop its servers, restart its \
+                        first store, and start a server with --await-claim"
                 .into());
         }
         let copy = kind.copy(self.copy.as_ref());
@@ -225,7 +238,8 @@ impl RollCall {
             ));
         }
         let present = self.present(copy);
-        let counts = |report: &&Report| !matches!((kind, &report.stance), (ClaimKind::Copy(_), Stance::Busy(_)));
+        let counts =
+            |report: &&Report| !matches!((kind, &report.stance), (ClaimKind::Copy(_), Stance::Busy(_)));
         if let Some(why) = present.clone().filter(counts).find_map(why_unable) {
             return Err(why);
         }
@@ -301,6 +315,7 @@ impl RollCall {
                 Some(report) => {
                     if_latest(&format!("{} has no note of this disk's last use", report.member.name))
                 }
+                None if self.awaits_claim() => closed("a server was started to wait for `shoal claim`"),
                 None => closed("its store is starting"),
             },
         }))

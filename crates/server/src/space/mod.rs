@@ -10,11 +10,11 @@ mod discards;
 mod fragments;
 mod free_tree;
 mod grants;
-pub mod home;
 mod packed;
 mod patrol;
 mod pool;
 mod rebuild;
+mod signposts;
 mod turns;
 mod uptime;
 

@@ -24,7 +24,8 @@ use shoal_format::DiskAddr;
 use shoal_format::limits::SECTOR;
 
 use super::common::{
-    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line, read_twins, write_twins,
+    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line,
+    read_twins, write_twins,
 };
 use super::roll::{Roll, chunk_name};
 use super::state_file::{Layout, StateFile};
@@ -138,7 +139,11 @@ impl Files {
 
     fn load(dir: File, writable: bool) -> io::Result<Self> {
         let (line, state) = (read_line(&dir)?, StateFile::read(&dir)?);
-        let size = state.as_ref().and_then(|state| state.size).or(line.map(|(_, size)| size)).ok_or_else(bad_size)?;
+        let size = state
+            .as_ref()
+            .and_then(|state| state.size)
+            .or(line.map(|(_, size)| size))
+            .ok_or_else(bad_size)?;
         let mut repairs = Vec::new();
         let (mut chunks, mut roll, mut witnesses) = (Vec::new(), Roll::default(), Vec::new());
         let count = size.div_ceil(CHUNK_BYTES) as usize;

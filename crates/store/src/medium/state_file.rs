@@ -79,7 +79,8 @@ impl StateFile {
     }
 
     fn decode_half(half: &[u8]) -> Option<Self> {
-        let layout = [Layout::Present, Layout::Format8].into_iter().find(|it| half.starts_with(it.signature()))?;
+        let layout =
+            [Layout::Present, Layout::Format8].into_iter().find(|it| half.starts_with(it.signature()))?;
         let (checksum, rest) = half[SIGNATURE_BYTES..].split_first_chunk()?;
         (u64::from_le_bytes(*checksum) == xxh3_64(rest)).then_some(())?;
         Some(Self { layout, ..codec::decode_front(rest, "store's state file").ok()?.0 })
