@@ -30,7 +30,6 @@ pub use meter::Meter;
 pub use nbd::device_over;
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
-pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};

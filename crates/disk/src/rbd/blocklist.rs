@@ -6,20 +6,19 @@
 //! placement group, each of which follows the maps at its own pace, and judges clients by the one it has.
 
 use std::io;
+use std::sync::Arc;
 
-use serde::Deserialize;
 use serde_json::json;
 
-use super::image::Image;
+use super::rados::{Client, PoolDetail};
 
 /// By default an entry lasts an hour, and a process that was paused for longer could write again.
 const SECONDS: f64 = 10.0 * 365.0 * 86400.0;
 /// The monitors agree on a new map about once a second, for all who have asked by then.
 const THREADS: usize = 256;
 
-/// When it returns, nothing from these addresses can still change the image or read it. Blocks.
-pub fn shut_out(image: &Image, addresses: &[&str]) -> io::Result<()> {
-    let client = &image.pool().client;
+/// When it returns, nothing from these addresses can still change or read what is in `data_pool`. Blocks.
+pub fn shut_out(client: &Arc<Client>, data_pool: i64, addresses: &[&str]) -> io::Result<()> {
     side_by_side(addresses, |address| {
         let add =
             json!({"prefix": "osd blocklist", "blocklistop": "add", "addr": address, "expire": SECONDS});
@@ -27,21 +26,12 @@ pub fn shut_out(image: &Image, addresses: &[&str]) -> io::Result<()> {
     })?;
 
     // If groups split or merge after this, that is in a later map, which they must have to answer.
-    let pools = client.command(&json!({"prefix": "osd pool ls", "detail": "detail", "format": "json"}))?;
-    let name = client.pool_name(image.data_pool)?;
-    let groups = groups_that_answer(&serde_json::from_str::<Vec<_>>(&pools)?, &name, image.data_pool)
+    let name = client.pool_name(data_pool)?;
+    let groups = groups_that_answer(&client.pools()?, &name, data_pool)
         .ok_or_else(|| io::Error::other(format!("the monitors know no pool called {name}")))?;
     client.catch_up()?;
     let pool = client.pool(&name)?;
     side_by_side(&a_name_in_each_group(groups), |object| pool.touch(object))
-}
-
-#[derive(Deserialize)]
-struct PoolDetail {
-    pool_name: String,
-    pg_num: usize,
-    /// The pool for which this one is a cache.
-    tier_of: i64,
 }
 
 /// A cache tier answers in its pool's place, and may have more placement groups.
@@ -73,7 +63,12 @@ fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync
 
 #[test]
 fn a_fence_asks_as_many_groups_as_a_cache_tier_has() {
-    let pool = |name: &str, pg_num, tier_of| PoolDetail { pool_name: name.into(), pg_num, tier_of };
+    let pool = |name: &str, pg_num, tier_of| PoolDetail {
+        pool_name: name.into(),
+        pg_num,
+        tier_of,
+        ..Default::default()
+    };
     let pools = [pool("data", 8, -1), pool("cache", 32, 1), pool("other", 64, -1)];
     assert_eq!(groups_that_answer(&pools, "data", 1), Some(32));
     assert_eq!(groups_that_answer(&pools, "other", 3), Some(64));

@@ -5,9 +5,13 @@
 //! one more, which can't write the image and is never fenced. It serves observers, and all calls about the lead.
 
 mod blocklist;
+mod claim;
+mod entry;
 mod exit;
 mod image;
-mod names;
+mod line;
+mod marks;
+mod opening;
 mod rados;
 mod record;
 mod stamp;
@@ -25,7 +29,9 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use shoal_env::{Env, Lane, Mark, Signal};
 use shoal_format::limits::SECTOR;
-use shoal_format::{Incarnation, Term, VolumeId};
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, Fork};
+use shoal_format::{Incarnation, Term};
 use tokio::sync::OnceCell;
 
 pub use self::blocklist::a_name_in_each_group;
@@ -66,6 +72,13 @@ impl Address {
         }
         Ok(address)
     }
+
+    /// The address of another image, for the same user of the same cluster.
+    fn beside(&self, pool: &str, image: &str) -> String {
+        let options = [("id", &self.user), ("conf", &self.file)];
+        let options = options.iter().filter_map(|(name, value)| Some(format!(":{name}={}", value.as_ref()?)));
+        format!("{RBD}{pool}/{image}{}", String::from_iter(options))
+    }
 }
 
 /// As Ceph says it.
@@ -90,22 +103,23 @@ impl RbdDevice {
         let connect = || {
             let (env, name) = (self.env.clone(), self.name.clone());
             self.env.blocking(move || {
-                Ok(Arc::new(Record::new(&env, Image::open(&Address::parse(&name)?, false)?)))
+                Ok(Arc::new(Record::new(&env, Arc::new(Image::open(&Address::parse(&name)?, false)?))))
             })
         };
         self.record.get_or_try_init(connect).await.cloned()
     }
 
-    async fn connect(&self, access: Access) -> io::Result<Arc<dyn Disk>> {
+    /// A witness is let in whatever the record says.
+    async fn connect(&self, access: Access, is_witness: bool) -> io::Result<Arc<dyn Disk>> {
         let (env, name, record) = (self.env.clone(), self.name.clone(), self.record().await?);
         let opening = self.env.blocking(move || {
-            stamp::verify(&record)?;
+            if !is_witness {
+                stamp::verify(&record)?;
+            }
+            let copy = Mutex::new(marks::read(&record.image)?.copy);
             let mut image = record.image.clone();
             if access != Access::Observer {
-                image = Arc::new(Image::open(&Address::parse(&name)?, true)?);
-                if image.id != record.image.id {
-                    return Err(io::Error::other("another image has taken its name"));
-                }
+                image = Arc::new(writable(&name, &record)?);
                 record.list(&image.pool().client.address()?, access)?;
             }
             let (end, changes, landed, stamping, verifying) = Default::default();
@@ -114,17 +128,40 @@ impl RbdDevice {
                 size: image.size.saturating_sub(HEADER_BYTES) / SECTOR * SECTOR,
                 access,
             };
-            Ok(Shared { env, bounds, record, image, end, changes, landed, stamping, verifying })
+            io::Result::Ok(Shared {
+                env,
+                bounds,
+                is_witness,
+                record,
+                image,
+                copy,
+                end,
+                changes,
+                landed,
+                stamping,
+                verifying,
+            })
         });
         Ok(Arc::new(RbdDisk(Arc::new(opening.await?))))
     }
 
-    fn error(&self, error: io::Error) -> Error {
-        match error.kind() {
+    async fn open_in_time(&self, access: Access, is_witness: bool) -> Result<Arc<dyn Disk>> {
+        let opened = self.env.timeout(OPEN_TIME, self.connect(access, is_witness)).await;
+        opened.unwrap_or_else(|late| Err(late.into())).map_err(|error| match error.kind() {
             ErrorKind::TimedOut => Error::Unreachable { disk: self.name.clone(), why: error.to_string() },
             _ => convert(&self.env, &self.name, &error),
-        }
+        })
     }
+}
+
+/// The record's image, through a new client. Blocks.
+fn writable(address: &str, record: &Record) -> io::Result<Image> {
+    let image = Image::open(&Address::parse(address)?, true)?;
+    if image.id == record.image.id { Ok(image) } else { Err(renamed()) }
+}
+
+fn renamed() -> io::Error {
+    io::Error::other("another image has taken its name; start this process again")
 }
 
 fn convert(env: &Env, disk: &str, error: &io::Error) -> Error {
@@ -142,8 +179,11 @@ impl Device for RbdDevice {
     }
 
     async fn open(&self, access: Access) -> Result<Arc<dyn Disk>> {
-        let opened = self.env.timeout(OPEN_TIME, self.connect(access)).await;
-        opened.unwrap_or_else(|late| Err(late.into())).map_err(|error| self.error(error))
+        self.open_in_time(access, false).await
+    }
+
+    async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
+        self.open_in_time(Access::Observer, true).await
     }
 
     async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
@@ -160,25 +200,15 @@ impl Device for RbdDevice {
     }
 }
 
-/// Declares that an image was put back to an earlier state, or copied, on purpose. It can then be used
-/// again, as a new disk: no client that knew the old one is let in. Blocks.
-pub fn accept_rollback(env: &Env, address: &str) -> Result<()> {
-    let accept = || {
-        let record = Record::new(env, Image::open(&Address::parse(address)?, false)?);
-        stamp::read(&record.image)?;
-        let writable = Image::open(&Address::parse(address)?, true)?;
-        record.start_anew(|| stamp::branch_off(&writable, env.random() | 1))
-    };
-    accept().map_err(|error| convert(env, address, &error))
-}
-
 struct RbdDisk(Arc<Shared>);
 
 struct Shared {
     env: Env,
     bounds: Bounds,
+    is_witness: bool,
     record: Arc<Record>,
     image: Arc<Image>,
+    copy: Mutex<Option<Fork>>,
     end: OnceLock<Error>,
     changes: Mutex<Changes>,
     landed: Signal,
@@ -226,7 +256,10 @@ impl RbdDisk {
         work: impl FnOnce(&Record) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         self.0.check()?;
-        let record = self.0.record.clone();
+        let record = match self.0.is_witness {
+            true => Arc::new(Record::new(&self.0.env, self.0.record.image.clone())),
+            false => self.0.record.clone(),
+        };
         self.0.env.blocking(move || work(&record)).await.map_err(|error| self.0.fail(&error))
     }
 
@@ -333,17 +366,35 @@ impl Disk for RbdDisk {
         Ok(self.ask(stamp::verify).await? >= progress.flushes)
     }
 
-    async fn is_outdated(&self) -> Result<bool> {
-        let history = self.history();
-        self.ask(move |record| names::is_replaced(&record.image, history)).await
+    fn copy(&self) -> Option<Fork> {
+        self.0.copy.lock().clone()
     }
 
-    async fn take_name(&self, volume: VolumeId, met: Vec<u64>) -> Result<()> {
-        let (address, history) = (self.name().to_owned(), self.history());
-        self.ask(move |record| {
-            names::take(&record.image, volume, &Address::parse(&address)?.image, history, &met)
+    async fn enlist(&self, label: &Label, copy: Option<&Fork>) -> Result<()> {
+        self.0.term()?;
+        let (label, image, mark) = (*label, self.0.image.clone(), copy.cloned());
+        *self.0.copy.lock() = mark.clone();
+        self.ask(move |_| {
+            marks::change(&image, |marks| marks.copy = mark.clone())?;
+            if label.index == 0 { claim::list(&image, label.volume) } else { Ok(()) }
         })
         .await
+    }
+
+    async fn why_closed(&self, label: &Label) -> Result<Option<String>> {
+        opening::why_closed(self, label.volume).await
+    }
+
+    async fn check_claim(&self, label: &Label, claim: &Claim) -> Result<()> {
+        let (volume, kind) = (label.volume, claim.kind.clone());
+        self.ask(move |record| claim::check(record, volume, &kind)).await?.map_err(Error::Volume)
+    }
+
+    async fn claim(&self, label: &Label, claim: &Claim) -> Result<()> {
+        let (label, kind, address) = (*label, claim.kind.clone(), self.name().to_owned());
+        let claiming =
+            self.ask(move |record| claim::carry_out(record, &writable(&address, record)?, &label, &kind));
+        claiming.await?.map_err(Error::Volume)
     }
 
     /// The libraries don't tell a slow OSD from a connection that is stuck. So this asks what is long but costs nothing.
@@ -373,7 +424,7 @@ impl Disk for RbdDisk {
 
     async fn lead(&self) -> Result<Lead> {
         // Whoever waits for a leader must find out if none can come. If this fails, so does the next call.
-        if !self.0.verifying.swap(true, SeqCst) {
+        if !self.0.is_witness && !self.0.verifying.swap(true, SeqCst) {
             let disk = Self(self.0.clone());
             self.0.env.detach(Lane::Prompt, async move {
                 let _ = disk.ask(stamp::verify).await;
@@ -420,8 +471,13 @@ impl Disk for RbdDisk {
     }
 
     async fn admit(&self, nodes: &[Incarnation]) -> Result<()> {
-        let (term, nodes) = (self.0.term()?, nodes.to_vec());
-        self.ask(move |record| record.admit(term, &nodes)).await
+        let (term, nodes, image) = (self.0.term()?, nodes.to_vec(), self.0.image.clone());
+        let last = nodes.iter().map(|node| node.0).max().unwrap_or(0);
+        self.ask(move |record| {
+            marks::change(&image, |marks| marks.last_node = marks.last_node.max(last))?;
+            record.admit(term, &nodes)
+        })
+        .await
     }
 
     async fn fence(&self, nodes: &[Incarnation]) -> Result<()> {

@@ -8,6 +8,9 @@ use std::io;
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
 use super::exit;
 use super::sys::{self, Handle, checked, doing, text};
 
@@ -34,6 +37,26 @@ unsafe impl Sync for Pool {}
 pub struct Change {
     pub provided: Vec<(String, Vec<u8>)>,
     pub set: Vec<(String, Vec<u8>)>,
+}
+
+/// A pool, as the monitors list it.
+#[derive(Default, Deserialize)]
+pub struct PoolDetail {
+    pub pool_name: String,
+    pub pg_num: usize,
+    /// The pool for which this one is a cache, or -1.
+    pub tier_of: i64,
+    pub erasure_code_profile: String,
+    pub application_metadata: BTreeMap<String, IgnoredAny>,
+}
+
+impl PoolDetail {
+    /// An erasure-coded pool holds only their bytes.
+    pub fn holds_images(&self) -> bool {
+        self.application_metadata.contains_key("rbd")
+            && self.erasure_code_profile.is_empty()
+            && self.tier_of < 0
+    }
 }
 
 impl Client {
@@ -100,6 +123,11 @@ impl Client {
         checked(unsafe { sys::rados_wait_for_latest_osdmap(self.0) })
     }
 
+    pub fn pools(&self) -> io::Result<Vec<PoolDetail>> {
+        let list = serde_json::json!({"prefix": "osd pool ls", "detail": "detail", "format": "json"});
+        Ok(serde_json::from_str(&self.command(&list)?)?)
+    }
+
     pub fn pool_name(&self, id: i64) -> io::Result<String> {
         // SAFETY: `name` has that much room.
         sys::name_from(|name, room| unsafe { sys::rados_pool_reverse_lookup(self.0, id, name, room) })
@@ -122,6 +150,11 @@ impl Drop for Client {
 }
 
 impl Pool {
+    pub fn id(&self) -> i64 {
+        // SAFETY: the pool is open.
+        unsafe { sys::rados_ioctx_get_id(self.handle) }
+    }
+
     /// Waits for an answer about an object, which need not exist.
     pub fn touch(&self, object: &str) -> io::Result<()> {
         // SAFETY: all three pointers outlive the call.

@@ -3,9 +3,10 @@
 //! | Key | Holds |
 //! |---|---|
 //! | `lead/term`, `lead/beat`, `lead/address` | The [`Lead`]. The beat is random, and changes whenever the others do. |
-//! | `lead/history` | Drawn with the first term, and again when a rollback is accepted. |
+//! | `lead/history` | Drawn with the first term, and again by each claim. |
 //! | `lead/stamp`, `lead/branch` | A count that the image has reached, and on which branch: see `stamp`. |
 //! | `lead/written` | How far the journal reaches. Damage to the image could wipe out every other trace of its last batch. |
+//! | `lead/closed` | That nobody may lead until a claim ends, and the branch that the image is then to get. |
 //! | `knock` | That a node can't reach the leader. |
 //! | `node/N` | That the incarnation is admitted, and not fenced. |
 //! | `fenced` | The incarnations that ever were, as ranges. |
@@ -16,7 +17,6 @@
 //! first I/O, by an operation that compares its access. So whoever has taken that access away finds all who
 //! had it. They stay listed until they are shut out, so a fence that is cut short is finished by the next.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -24,28 +24,27 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use shoal_env::Env;
 use shoal_format::{Incarnation, Term, codec};
 
+use super::entry::{Entry, Furthest, Pair, pair, value};
+use super::fenced;
 use super::image::Image;
-use super::rados::Change;
-use super::stamp::{HEADER_BYTES, Stamp};
-use super::{blocklist, fenced};
+use super::stamp::HEADER_BYTES;
 use crate::{Access, Lead, Written};
 
-const TERM: &str = "lead/term";
-const BEAT: &str = "lead/beat";
-const ADDRESS: &str = "lead/address";
-const HISTORY: &str = "lead/history";
-const STAMP: &str = "lead/stamp";
-const BRANCH: &str = "lead/branch";
-const WRITTEN: &str = "lead/written";
+pub const TERM: &str = "lead/term";
+pub const BEAT: &str = "lead/beat";
+pub const ADDRESS: &str = "lead/address";
+pub const HISTORY: &str = "lead/history";
+pub const STAMP: &str = "lead/stamp";
+pub const BRANCH: &str = "lead/branch";
+pub const WRITTEN: &str = "lead/written";
+pub const CLOSED: &str = "lead/closed";
 const KNOCK: &str = "knock";
-const FENCED: &str = "fenced";
-const NODE: &str = "node/";
-const CLIENT: &str = "client/";
+pub const FENCED: &str = "fenced";
+pub const NODE: &str = "node/";
+pub const CLIENT: &str = "client/";
 
 /// A stamp that no image reaches.
 const ROLLED_BACK: u64 = u64::MAX;
@@ -55,10 +54,9 @@ const BEAT_TIME: Duration = Duration::from_millis(50);
 const LONG_BYTES: usize = 64 << 10;
 
 pub struct Record {
-    env: Env,
+    pub entry: Entry,
     /// Read-only, and so never fenced.
     pub image: Arc<Image>,
-    object: String,
     pub history: OnceLock<u64>,
     /// The highest stamp that this process has found in the image.
     pub furthest: AtomicU64,
@@ -69,31 +67,15 @@ pub struct Record {
     pub noting: Mutex<()>,
 }
 
-type Keys = BTreeMap<String, Vec<u8>>;
-
-fn pair<T: Serialize + Default + PartialEq>(key: impl Into<String>, value: T) -> (String, Vec<u8>) {
-    (key.into(), if value == T::default() { Vec::new() } else { codec::encode(&value) })
-}
-
-fn value<T: DeserializeOwned + Default>(keys: &Keys, key: &str) -> io::Result<T> {
-    keys.get(key).map_or(Ok(T::default()), |bytes| decode(bytes))
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    codec::decode(bytes, "record of who is fenced").map_err(io::Error::other)
-}
-
-fn admission(node: Incarnation, admitted: bool) -> (String, Vec<u8>) {
+fn admission(node: Incarnation, admitted: bool) -> Pair {
     pair(format!("{NODE}{}", node.0), admitted)
 }
 
 impl Record {
-    pub fn new(env: &Env, image: Image) -> Self {
-        let object = format!("shoal.{}", image.id);
+    pub fn new(env: &Env, image: Arc<Image>) -> Self {
         Self {
-            env: env.clone(),
-            image: Arc::new(image),
-            object,
+            entry: Entry::new(env, image.pool().clone(), &image.id, image.data_pool),
+            image,
             history: OnceLock::new(),
             furthest: 0.into(),
             branch: 0.into(),
@@ -102,22 +84,9 @@ impl Record {
         }
     }
 
-    fn keys(&self, prefix: &str) -> io::Result<Keys> {
-        self.image.pool().keys(&self.object, prefix)
-    }
-
-    fn change(&self, provided: Vec<(String, Vec<u8>)>, set: Vec<(String, Vec<u8>)>) -> io::Result<bool> {
-        self.image.pool().change(&self.object, &Change { provided, set })
-    }
-
-    fn change_as_leader(&self, term: Term, set: Vec<(String, Vec<u8>)>) -> io::Result<()> {
-        if self.change(vec![pair(TERM, term)], set)? { Ok(()) } else { Err(fenced()) }
-    }
-
-    /// The lead, and the stamp.
-    pub fn read(&self) -> io::Result<(Lead, Stamp)> {
+    pub fn read(&self) -> io::Result<(Lead, Furthest)> {
         let known = self.history.get();
-        let keys = self.keys("lead/")?;
+        let keys = self.entry.keys("lead/")?;
         match value(&keys, HISTORY)? {
             history if known.is_some_and(|known| *known != history) => {
                 return Err(io::Error::other("it was rolled back, or replaced, since this process began"));
@@ -127,17 +96,17 @@ impl Record {
         }
         let lead =
             Lead { term: value(&keys, TERM)?, beat: value(&keys, BEAT)?, address: value(&keys, ADDRESS)? };
-        let stamp = Stamp { count: value(&keys, STAMP)?, branch: value(&keys, BRANCH)? };
-        self.branch.store(stamp.branch, SeqCst);
-        if let Some(written) = value::<Option<Written>>(&keys, WRITTEN)? {
+        let furthest = Furthest::of(&keys)?;
+        self.branch.store(furthest.stamp.branch, SeqCst);
+        if let Some(written) = furthest.written {
             written.add_to(&mut self.written.lock());
         }
-        Ok((lead, stamp))
+        Ok((lead, furthest))
     }
 
     /// Learns nothing, but returns only if long packets get through, both ways.
     pub fn ask_at_length(&self) -> io::Result<()> {
-        self.keys(&"?".repeat(LONG_BYTES))?;
+        self.entry.keys(&"?".repeat(LONG_BYTES))?;
         self.image.read(HEADER_BYTES, LONG_BYTES).map(drop)
     }
 
@@ -148,14 +117,18 @@ impl Record {
             Access::Leader(term) => pair(TERM, term),
             Access::Node(node) => admission(node, true),
         };
-        let listed =
-            self.change(vec![provided], vec![(format!("{CLIENT}{address}"), codec::encode(&access))])?;
+        let listed = self
+            .entry
+            .change(vec![provided], vec![(format!("{CLIENT}{address}"), codec::encode(&access))])?;
         if listed { Ok(()) } else { Err(fenced()) }
     }
 
     pub fn take_lead(&self, term: Term, address: &str, seen: Option<&Lead>) -> io::Result<bool> {
         loop {
-            let (lead, _) = self.read()?;
+            let (lead, furthest) = self.read()?;
+            if furthest.is_closed() {
+                return Ok(false);
+            }
             if lead.term == term && seen.is_none() {
                 break;
             }
@@ -164,9 +137,9 @@ impl Record {
             }
             let mut provided = vec![pair(TERM, lead.term)];
             provided.extend(seen.map(|seen| pair(BEAT, seen.beat)));
-            let mut set = vec![pair(TERM, term), self.beat(), pair(ADDRESS, Some(address))];
-            set.extend((lead.term == Term(0)).then(|| pair(HISTORY, self.env.random() | 1)));
-            if self.change(provided, set)? {
+            let mut set = vec![pair(TERM, term), self.entry.beat(), pair(ADDRESS, Some(address))];
+            set.extend((lead.term == Term(0)).then(|| pair(HISTORY, self.entry.env.random() | 1)));
+            if self.entry.change(provided, set)? {
                 break;
             }
         }
@@ -180,43 +153,40 @@ impl Record {
                 {}
             });
             let _fencing = fencing;
-            self.shut_out(|access| matches!(access, Access::Leader(earlier) if earlier < term))
+            self.entry.shut_out(|access| matches!(access, Access::Leader(earlier) if earlier < term))
         })?;
         Ok(true)
     }
 
-    fn beat(&self) -> (String, Vec<u8>) {
-        pair(BEAT, self.env.random())
-    }
-
     pub fn confirm_lead(&self, term: Term) -> io::Result<()> {
-        self.change_as_leader(term, vec![self.beat()])
+        self.entry.change_as_leader(term, vec![self.entry.beat()])
     }
 
     pub fn resign(&self, term: Term) -> io::Result<()> {
-        self.change_as_leader(term, vec![self.beat(), pair(ADDRESS, None::<&str>)])
+        self.entry.change_as_leader(term, vec![self.entry.beat(), pair(ADDRESS, None::<&str>)])
     }
 
     pub fn knock(&self) -> io::Result<()> {
-        self.change(Vec::new(), vec![pair(KNOCK, true)]).map(drop)
+        self.entry.change(Vec::new(), vec![pair(KNOCK, true)]).map(drop)
     }
 
     pub fn take_knocks(&self) -> io::Result<bool> {
-        Ok(value(&self.keys(KNOCK)?, KNOCK)? && self.change(Vec::new(), vec![pair(KNOCK, false)])?)
+        Ok(value(&self.entry.keys(KNOCK)?, KNOCK)?
+            && self.entry.change(Vec::new(), vec![pair(KNOCK, false)])?)
     }
 
     pub fn note_stamp(&self, term: Term, stamp: u64) -> io::Result<()> {
-        self.change_as_leader(term, vec![pair(STAMP, stamp)])
+        self.entry.change_as_leader(term, vec![pair(STAMP, stamp)])
     }
 
     pub fn note_written(&self, term: Term, written: Written) -> io::Result<()> {
-        self.change_as_leader(term, vec![pair(WRITTEN, Some(written))])
+        self.entry.change_as_leader(term, vec![pair(WRITTEN, Some(written))])
     }
 
-    /// Unless one has been accepted meanwhile.
+    /// Unless a claim has come meanwhile.
     pub fn note_rollback(&self) -> io::Result<()> {
         let history = pair(HISTORY, self.history.get().copied().unwrap_or(0));
-        self.change(vec![history], vec![pair(STAMP, ROLLED_BACK)]).map(drop)
+        self.entry.change(vec![history], vec![pair(STAMP, ROLLED_BACK)]).map(drop)
     }
 
     pub fn admit(&self, term: Term, nodes: &[Incarnation]) -> io::Result<()> {
@@ -230,51 +200,23 @@ impl Record {
             fenced.extend(nodes.iter().map(|node| node.0..=node.0));
             nodes.iter().map(|node| admission(*node, false)).chain([pair(FENCED, fenced)]).collect()
         })?;
-        self.shut_out(|access| matches!(access, Access::Node(node) if nodes.contains(&node)))
+        self.entry.shut_out(|access| matches!(access, Access::Node(node) if nodes.contains(&node)))
     }
 
     /// Starts again if another fence comes between the look and the change, or an admission could undo it.
     fn change_members(
         &self,
         term: Term,
-        set: impl Fn(RangeInclusiveSet<u64>) -> Vec<(String, Vec<u8>)>,
+        set: impl Fn(RangeInclusiveSet<u64>) -> Vec<Pair>,
     ) -> io::Result<()> {
         loop {
-            let before: RangeInclusiveSet<u64> = value(&self.keys(FENCED)?, FENCED)?;
-            if self.change(vec![pair(TERM, term), pair(FENCED, before.clone())], set(before))? {
+            let before: RangeInclusiveSet<u64> = value(&self.entry.keys(FENCED)?, FENCED)?;
+            if self.entry.change(vec![pair(TERM, term), pair(FENCED, before.clone())], set(before))? {
                 return Ok(());
             }
             if self.read()?.0.term != term {
                 return Err(fenced());
             }
         }
-    }
-
-    fn shut_out(&self, is_victim: impl Fn(Access) -> bool) -> io::Result<()> {
-        let mut victims = Vec::new();
-        for (key, access) in self.keys(CLIENT)? {
-            victims.extend(is_victim(decode(&access)?).then_some(key));
-        }
-        if !victims.is_empty() {
-            blocklist::shut_out(
-                &self.image,
-                &Vec::from_iter(victims.iter().map(|key| &key[CLIENT.len()..])),
-            )?;
-            self.change(Vec::new(), victims.into_iter().map(|key| (key, Vec::new())).collect())?;
-        }
-        Ok(())
-    }
-
-    /// Shuts everybody out, and forgets the journal's end, and the incarnations, whose numbers the volume will give out again.
-    pub fn start_anew(&self, stamp: impl FnOnce() -> io::Result<Stamp>) -> io::Result<()> {
-        // Until the last step the image counts as rolled back, so that nobody comes in meanwhile.
-        let term = self.read()?.0.term.next();
-        let lead = [pair(TERM, term), self.beat(), pair(ADDRESS, None::<&str>), pair(STAMP, ROLLED_BACK)];
-        self.change(Vec::new(), lead.into())?;
-        let nodes = self.keys(NODE)?.into_keys().chain([FENCED, WRITTEN].map(String::from));
-        self.change_as_leader(term, nodes.map(|key| (key, Vec::new())).collect())?;
-        self.shut_out(|_| true)?;
-        let (history, Stamp { count, branch }) = (self.env.random() | 1, stamp()?);
-        self.change_as_leader(term, vec![pair(HISTORY, history), pair(STAMP, count), pair(BRANCH, branch)])
     }
 }

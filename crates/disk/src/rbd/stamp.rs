@@ -3,16 +3,18 @@
 //! Ceph never serves an old replica, but `rbd snap rollback` turns the whole image back, and tells nobody.
 //! It leaves the record alone, though. So the image starts with a count, `shoal-rbd 1 COUNT` and a newline,
 //! which the leader raises before it acknowledges anything, and only then notes in the record. An image that has less
-//! than its record was once further on. Nobody raises such a count, so it is refused for good.
+//! than its record was once further on. Nobody raises such a count, so it is refused until it is claimed.
 //!
-//! After a rollback that was accepted, the snapshots that it left behind have higher counts. So accepting draws a
+//! After a restore, the snapshots that it left behind have higher counts. So each claim draws a
 //! *branch*, which follows the count on that line and is in the record too. An image of another branch is refused.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_format::Term;
+use shoal_format::witness::old_disk;
 
+use super::claim::Verdict;
 use super::image::Image;
 use super::record::Record;
 
@@ -20,10 +22,10 @@ use super::record::Record;
 pub const HEADER_BYTES: u64 = 4 << 20;
 const SIGNATURE: &str = "shoal-rbd 1 ";
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Stamp {
     pub count: u64,
-    /// Zero until a rollback is accepted.
+    /// Zero until the first claim.
     pub branch: u64,
 }
 
@@ -61,24 +63,30 @@ pub fn branch_off(image: &Image, branch: u64) -> io::Result<Stamp> {
     }
 }
 
+pub fn rolled_back() -> String {
+    old_disk("the image was rolled back, and lacks writes that were acknowledged")
+}
+
+pub fn unclaimed(reason: &str) -> String {
+    format!(
+        "the volume is closed: {reason}. If this is the latest image: shoal claim latest. \
+         For a backup: shoal claim restore, or shoal claim copy NAME"
+    )
+}
+
 /// The image's count, if it is the image that the record speaks of.
-pub fn verify(record: &Record) -> io::Result<u64> {
-    let refuse = |why| {
-        let remedy = "if that was meant, say so with `shoal store --accept-rollback --disk rbd:POOL/IMAGE`";
-        Err(io::Error::other(format!("{why}; {remedy}")))
-    };
-    let (seen, (lead, Stamp { count: noted, branch })) = (record.furthest.load(SeqCst), record.read()?);
+pub fn judge(record: &Record) -> Verdict<u64> {
+    let (seen, (lead, noted)) = (record.furthest.load(SeqCst), record.read()?);
     let found = read(&record.image)?;
-    match found.count {
-        _ if found.branch != branch && lead.term > Term(0) => {
-            refuse("the image was rolled back to a snapshot that an earlier rollback had left behind")
-        }
-        count if count < noted.max(seen) => {
+    Ok(match found.count {
+        _ if noted.is_closed() => Err(unclaimed("a claim has replaced this image, or hasn't ended")),
+        _ if found.branch != noted.stamp.branch && lead.term > Term(0) => Err(rolled_back()),
+        count if count < noted.stamp.count.max(seen) => {
             // The record may have gone back too, and then only we know.
-            if count >= noted {
+            if count >= noted.stamp.count {
                 record.note_rollback()?;
             }
-            refuse("the image was rolled back, and has lost writes that it had flushed")
+            Err(rolled_back())
         }
         count if lead.term > Term(0) => {
             record.furthest.fetch_max(count, SeqCst);
@@ -87,10 +95,14 @@ pub fn verify(record: &Record) -> io::Result<u64> {
         // File systems and partition tables all put something there.
         0 if record.image.read(0, HEADER_BYTES as usize)?.iter().all(|&byte| byte == 0) => Ok(0),
         // Unless the first leader has come since we looked.
-        _ if record.read()?.0.term > Term(0) => verify(record),
-        0 => Err(foreign()),
-        _ => refuse("the image is a copy, or its record of who is fenced is gone"),
-    }
+        _ if record.read()?.0.term > Term(0) => return judge(record),
+        0 => return Err(foreign()),
+        _ => Err(unclaimed("the image is a copy, or its record of who is fenced is gone")),
+    })
+}
+
+pub fn verify(record: &Record) -> io::Result<u64> {
+    judge(record)?.map_err(io::Error::other)
 }
 
 pub fn raise(record: &Record, image: &Image, term: Term) -> io::Result<()> {

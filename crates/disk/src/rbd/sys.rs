@@ -97,6 +97,7 @@ libraries! {
 
     pub fn rados_pool_reverse_lookup(client: Handle, id: i64, name: *mut c_char, room: usize) -> c_int;
     pub fn rados_ioctx_create(client: Handle, name: Text, pool: *mut Handle) -> c_int;
+    pub fn rados_ioctx_get_id(pool: Handle) -> i64;
     pub fn rados_ioctx_destroy(pool: Handle);
     pub fn rados_stat(pool: Handle, object: Text, size: *mut u64, time: *mut libc::time_t) -> c_int;
 

@@ -1,0 +1,55 @@
+//! Whether a volume's first image may be led, and how one from an earlier release comes to be listed.
+//!
+//! Those releases kept no line. An image of theirs is listed at once if it is the volume's only sound first image. If there
+//! are two, either may be a restore or a rehearsal, so both wait for a claim.
+
+use shoal_format::VolumeId;
+
+use super::{Address, RbdDisk, claim, device, line, marks, renamed, stamp};
+use crate::{Access, Disk, Error, Result, read_label};
+
+pub(super) async fn why_closed(disk: &RbdDisk, volume: VolumeId) -> Result<Option<String>> {
+    let mut why = disk.ask(move |record| claim::why_closed(record, volume)).await?;
+    if why.is_some() {
+        // Whoever waits would never notice that the latest image was put back.
+        let address = disk.name().to_owned();
+        disk.ask(move |record| {
+            line::is_called(&record.image, &Address::parse(&address)?.image)?
+                .then_some(())
+                .ok_or_else(renamed)
+        })
+        .await?;
+        if disk.ask(move |record| claim::is_unlisted(record, volume)).await? {
+            if let Some(rival) = rival(disk, volume).await? {
+                return Ok(Some(stamp::unclaimed(&format!(
+                    "an earlier release has also served it as {rival}"
+                ))));
+            }
+            disk.ask(move |record| claim::list(&record.image, volume)).await?;
+            why = disk.ask(move |record| claim::why_closed(record, volume)).await?;
+        }
+    }
+    *disk.0.copy.lock() = disk.ask(|record| marks::read(&record.image)).await?.copy;
+    Ok(why)
+}
+
+/// The address of another sound first image of the same line.
+async fn rival(disk: &RbdDisk, volume: VolumeId) -> Result<Option<String>> {
+    let ours = disk.name().to_owned();
+    let others = disk.ask(move |record| {
+        let (ours, others) = (Address::parse(&ours)?, line::images_beside(&record.entry.env, &record.image)?);
+        Ok(Vec::from_iter(others.iter().map(|(pool, image)| ours.beside(pool, image))))
+    });
+    for address in others.await? {
+        let other = match device(&disk.0.env, &address).open(Access::Observer).await {
+            Err(Error::Failed { .. }) => continue,
+            opened => opened?,
+        };
+        let is_first =
+            read_label(&*other).await?.is_ok_and(|label| (label.volume, label.index) == (volume, 0));
+        if is_first && other.copy() == disk.copy() {
+            return Ok(Some(address));
+        }
+    }
+    Ok(None)
+}
