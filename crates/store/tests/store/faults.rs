@@ -11,8 +11,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_disk::{Access, Error};
 use shoal_env::{Env, Mark};
-use shoal_format::{Incarnation, Term};
-use shoal_store::{Medium, Memory, Store};
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, ClaimKind};
+use shoal_format::{Incarnation, Term, VolumeId};
+use shoal_store::{Medium, Memory};
 
 use crate::rig::*;
 
@@ -335,11 +337,12 @@ fn a_store_that_was_rolled_back_is_refused_and_then_refuses_everyone() {
             assert!(is_failure(disk.read(0, 1).await, "rolled back"), "{lost:?}");
             assert!(is_failure(newcomer.read(0, 1).await, "rolled back"), "{lost:?}");
 
-            let memory = site.memory.lose_power(0);
-            let refusal = Store::new(env, Arc::new(memory.clone())).await.err().unwrap();
-            assert!(refusal.to_string().contains("rolled back"));
-            Store::accept_rollback(env, &memory).unwrap();
-            site.restart_on(memory).await;
+            site.restart_on(site.memory.lose_power(0)).await;
+            let afresh = site.served.store.device();
+            assert!(is_failure(afresh.open(Access::Observer).await, "rolled back"));
+            let label = Label { volume: VolumeId(1), index: 1, disks: 2, size: 0, journal_bytes: 0, serial: 0 };
+            let restore = Claim { kind: ClaimKind::Restore, without: Vec::new() };
+            afresh.open_as_witness().await.unwrap().claim(&label, &restore).await.unwrap();
             assert!(is_failure(device.open(Access::Observer).await, "another disk"));
             assert_eq!(fill_at(&*lead(&*site.served.store.device(), 2).await, 0).await, 2);
         });
