@@ -18,7 +18,7 @@ use crate::start::{OUTAGE_PATIENCE, PATIENCE};
 use crate::{Cluster, wait_until};
 
 /// What the roster calls the first store, and the servers, who share one witness.
-pub const WITNESSES: [&str; 2] = ["store-0", "servers"];
+pub const WITNESSES: [&str; 2] = ["store-0", "server"];
 
 /// How long a member that `up` didn't start is waited for. It dials several times a second.
 const GRACE: Duration = Duration::from_secs(2);
@@ -137,6 +137,8 @@ fn claim_of_upgrade(call: &RollCall) -> Option<Claim> {
 /// The advice, for somebody who uses `up`.
 fn for_up(why: &dyn std::fmt::Display) -> anyhow::Error {
     let why = why.to_string();
-    let hint = if why.contains("shoal claim") { " (or the same after `shoal up`, with --claim)" } else { "" };
-    anyhow!("{why}{hint}")
+    let Some((_, claim)) = why.rsplit_once(": shoal claim ") else { return anyhow!(why) };
+    let is_ours = |flag: &&str| WITNESSES.contains(flag);
+    let claim = Vec::from_iter(claim.split(" --without ").filter(|part| !is_ours(part))).join(" --without ");
+    anyhow!("{why} (here: shoal up --claim {claim})")
 }
