@@ -9,6 +9,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 use rand::RngExt;
+use shoal_disk::witness::{Labelled, Witness};
 use shoal_disk::{Device, Error};
 use shoal_env::{Env, Mark};
 use shoal_format::Settings;
@@ -20,6 +21,7 @@ use shoal_store::{Memory, Store};
 
 use crate::client::{Client, Judge};
 use crate::model::NodeId;
+use crate::witness::{self, StateDir};
 use crate::world::{Blow, Machine, Outcome, Physics, Process, World};
 
 /// How long anything may take once nothing is wrong. It is many leases, and longer than a
@@ -40,6 +42,8 @@ pub struct Shape {
     pub disks: usize,
     pub disk_bytes: u64,
     pub servers: usize,
+    /// Without them the first disk has no roster, and is always open.
+    pub has_witnesses: bool,
 }
 
 pub struct Cluster {
@@ -56,6 +60,7 @@ struct State {
     processes: BTreeMap<Machine, Arc<Process>>,
     media: Vec<Arc<Memory>>,
     named: Vec<Machine>,
+    dirs: BTreeMap<Machine, Arc<StateDir>>,
     servers: BTreeMap<Machine, Server>,
     stops: BTreeMap<Machine, oneshot::Sender<()>>,
     held: Vec<Work>,
@@ -181,11 +186,14 @@ impl Cluster {
         if let (Machine::Store(disk), Some(Blow::PowerLoss)) = (machine, death) {
             self.swap_medium(disk, self.medium(disk).lose_power(self.world.random().random()));
         }
+        if death == Some(Blow::PowerLoss) {
+            self.state.lock().dirs.get(&machine).inspect(|dir| dir.lose_power());
+        }
         tracing::info!("{machine} starts");
         let (cluster, process) = (self.clone(), self.boot(machine, None));
         drop(process.clone().run(async move {
             let why = match machine {
-                Machine::Store(disk) => cluster.store(&process.env(), disk).await.to_string(),
+                Machine::Store(disk) => cluster.store(&process.env(), disk).await,
                 _ => cluster.serve(&process.env(), machine).await.to_string(),
             };
             match &mut cluster.state.lock().exits {
@@ -196,23 +204,39 @@ impl Cluster {
         }));
     }
 
-    async fn store(&self, env: &Env, disk: usize) -> std::io::Error {
+    fn witness(&self, env: &Env, machine: Machine) -> Option<Witness> {
+        let new = || StateDir::new(self.world.random().random());
+        let dir = || self.state.lock().dirs.entry(machine).or_insert_with(new).clone();
+        self.shape.has_witnesses.then(|| dir().witness(env, machine, None))
+    }
+
+    async fn store(&self, env: &Env, disk: usize) -> String {
         let listener = env.listen(&Machine::Store(disk).to_string()).await.expect("any address will do");
+        if let Some(witness) = self.witness(env, Machine::Store(disk)) {
+            return witness::store(env, self.medium(disk), listener, &witness).await;
+        }
         match Store::new(env, self.medium(disk)).await {
-            Ok(store) => store.serve(listener).await,
-            Err(error) => error,
+            Ok(store) => store.serve(listener).await.to_string(),
+            Err(error) => error.to_string(),
         }
     }
 
     async fn serve(&self, env: &Env, machine: Machine) -> Error {
-        let server = Server::new(env, self.devices(env), self.settings_for(machine));
+        let (devices, witness) = (self.devices(env), self.witness(env, machine));
+        let server = Server::new(env, devices.clone(), self.settings_for(machine));
+        let server = witness.iter().cloned().fold(server, Server::witnessed_by);
         self.state.lock().held.iter().for_each(|work| server.hold(*work, true));
         self.state.lock().servers.insert(machine, server.clone());
         loop {
             let listener = env.listen(&machine.to_string()).await.expect("any address will do");
             let (stop, stopped) = oneshot::channel();
             self.state.lock().stops.insert(machine, stop);
-            match server.run(listener, machine.to_string(), stopped.map(drop)).await {
+            let run = server.run(listener, machine.to_string(), stopped.map(drop));
+            let running = async {
+                let Some(witness) = &witness else { return run.await };
+                witness::once_open(witness, Labelled::first(&devices).await?, machine, run).await
+            };
+            match running.await {
                 Ok(()) | Err(Error::Unreachable { .. }) => env.sleep(4 * LOOK).await,
                 Err(error) => return error,
             }

@@ -3,12 +3,13 @@
 //! The real stores, servers and nodes (`cluster`) run in a simulated `world`. A seed draws a `plan`:
 //! settings, a `workload` and `faults`. Every call goes through a `client`, whose answers the `model`
 //! judges at once, and a `run` ends with an `audit`. A `batch` is many runs. The tests add scenarios,
-//! each of which aims at one case.
+//! each of which aims at one case. An `estate` is for histories in which an operator moves, copies and restores the disk.
 
 mod audit;
 mod batch;
 mod client;
 mod cluster;
+pub mod estate;
 mod faults;
 pub mod model;
 mod old_store;
@@ -16,6 +17,7 @@ mod plan;
 mod program;
 mod queries;
 mod run;
+mod witness;
 mod workload;
 mod world;
 
@@ -26,5 +28,5 @@ pub use plan::{
     HELPER_SEEDS, MIDDLE_SEEDS, OLD_STORE_SEEDS, QUERY_SEEDS, RING_SEEDS, SPREAD_SEEDS, WALK_SEEDS,
 };
 pub use program::Program;
-pub use run::{run, run_with};
+pub use run::{run, run_with, run_witnessed};
 pub use world::{Blow, Machine, Outcome, Physics, Process, World, show_logs};

@@ -80,6 +80,7 @@ impl Plan {
         let mut shape = Shape {
             settings: settings(random),
             other_settings: Vec::new(),
+            has_witnesses: false,
             physics: Physics {
                 network_delay: micros(random, &[50, 500, 500, 5000]),
                 disk_delay: micros(random, &[50, 2000, 2000, 20_000]),

@@ -23,7 +23,18 @@ pub fn run(seed: u64) -> Outcome {
 
 /// With an `operator` at work beside the faults, who is told when those will stop.
 pub fn run_with(seed: u64, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) -> Outcome {
-    let plan = Arc::new(Plan::draw(seed));
+    run_plan(seed, Plan::draw(seed), operator)
+}
+
+/// The first disk has a roster, so it must be vouched for after each of its store's crashes.
+pub fn run_witnessed(seed: u64) -> Outcome {
+    let mut plan = Plan::draw(seed);
+    plan.shape.has_witnesses = true;
+    run_plan(seed, plan, async |_, _| ())
+}
+
+fn run_plan(seed: u64, plan: Plan, operator: impl AsyncFnOnce(&Arc<Cluster>, Duration)) -> Outcome {
+    let plan = Arc::new(plan);
     Cluster::run(seed, plan.shape.clone(), async |cluster| {
         tracing::info!("{plan:?}");
         cluster.judge.model.lock().may_be_full = plan.fills;

@@ -41,6 +41,7 @@ mod stores;
 mod streams;
 mod takeovers;
 mod walks;
+mod witnesses;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -84,6 +85,7 @@ fn small() -> Shape {
         disks: 1,
         disk_bytes: 64 << 20,
         servers: 2,
+        has_witnesses: false,
     }
 }
 
