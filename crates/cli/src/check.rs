@@ -8,7 +8,8 @@ use bytesize::ByteSize;
 use clap::Args;
 use shoal_check::Report;
 use shoal_cluster::Bar;
-use shoal_cluster::seen::default_state_dir;
+use shoal_cluster::state_dir::default_state_dir;
+use shoal_format::witness::Role;
 
 use crate::reach::Reach;
 use crate::{Exit, print, print_json};
@@ -32,7 +33,8 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        let state_dir = self.state_dir.clone().or_else(|| default_state_dir("server")).unwrap_or_default();
+        let state_dir =
+            self.state_dir.clone().or_else(|| default_state_dir(Role::Server)).unwrap_or_default();
         let report = Bar::checking(|progress| match &self.dir {
             Some(dir) => shoal_cluster::check_with_added(dir, &self.reach.stores, progress),
             None => self.reach.config().and_then(|config| config.check(&state_dir, progress)),

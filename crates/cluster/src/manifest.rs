@@ -80,6 +80,12 @@ pub struct Manifest {
     /// Added disks that `up` was last told of. They are forgotten when the site changes, since this may then be a copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<String>,
+    /// The named copy that the disks are, if they aren't the volume itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<String>,
+    /// The directory was copied or moved, and hasn't been up since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_moved: bool,
     pub servers: usize,
     pub nodes: usize,
     /// For the processes that are started from now on.
@@ -250,6 +256,7 @@ impl Manifest {
                 .collect(),
             keys: tls.then(|| KEYS.into()),
             tls: Some(*tls),
+            copy: self.copy.clone(),
             settings: pairs.map(|(name, value)| (name.to_owned(), value.into())).collect(),
             ..Written::default()
         }

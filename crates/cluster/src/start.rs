@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::manifest::{Name, Role};
+use crate::opening::WITNESSES;
 use crate::pid_file::{self, Life};
 use crate::{Bar, Cluster, mounts, open_lock, wait_until};
 
@@ -41,7 +42,7 @@ impl Cluster {
         current.ensure_own_addresses()?;
         let found = current.manifest.names().find(|known| known.to_string() == name);
         let name = found.with_context(|| format!("no process is called {name:?}; `shoal ps` lists them"))?;
-        let started = current.start(name, None);
+        let started = current.start(name, &[]);
         self.reap();
         self.children.lock().append(&mut current.children.lock());
         drop(lock);
@@ -59,8 +60,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether the process had to be started. With a `size`, a store makes a new disk.
-    pub(crate) fn start(&self, name: Name, size: Option<u64>) -> Result<bool> {
+    /// Whether the process had to be started. `flags` are for this start only.
+    pub(crate) fn start(&self, name: Name, flags: &[String]) -> Result<bool> {
         // One starter at a time. This kind of lock is independent of the one that the process takes.
         let turn = pid_file::open(&self.pid_file(name))?;
         turn.lock()?;
@@ -68,7 +69,7 @@ impl Cluster {
             return Ok(false);
         }
         self.await_death(name)?;
-        let spawned = self.command(name, size)?.spawn();
+        let spawned = self.command(name)?.args(flags).spawn();
         let mut child = spawned.with_context(|| format!("can't run {}", self.manifest.program.display()))?;
         if name.role != Role::Node {
             // Where sessions are scheduled as groups, a process's own niceness counts only within its group.
@@ -138,16 +139,18 @@ impl Cluster {
         Ok(seen.record.ready)
     }
 
-    fn command(&self, name: Name, size: Option<u64>) -> Result<Command> {
+    fn command(&self, name: Name) -> Result<Command> {
         let mut command = Command::new(&self.manifest.program);
         match name.role {
             Role::Store => {
                 command.args(["store", "--disk"]).arg(self.disk(name.index));
                 command.arg("--state-dir").arg(self.dir.join("stores-seen"));
-                command.args(size.map(|size| format!("--size={size}")));
+                command.args(["--name", WITNESSES[0]]);
                 command.args(self.manifest.options.power_loss.then_some("--power-loss"))
             }
-            Role::Server => command.args(["server", "--wait", "--state-dir"]).arg(self.dir.join("seen")),
+            Role::Server => command
+                .args(["server", "--wait", "--name", WITNESSES[1], "--state-dir"])
+                .arg(self.dir.join("seen")),
             Role::Node => {
                 let at = self.mount(name.index);
                 // A recursive one would look at what is there.

@@ -21,7 +21,9 @@ pub async fn read_label_with_format(disk: &dyn Disk) -> Result<Result<(Label, u3
         let label = match disk.read(offset, SECTOR as usize).await {
             // Not foreign, or `mkfs` would take the disk for blank.
             Err(Error::BadSector { .. }) => Err(Unreadable::Damaged),
-            sector => sector.map(|it| Ok((superblock::unseal::<Label>(&it)?, superblock::format_of(&it))))?,
+            sector => sector.map(|it| {
+                Ok((superblock::unseal::<Label>(&it)?, superblock::version_of(&it).unwrap_or(0)))
+            })?,
         };
         match label {
             Ok(found) if found.0.is_sane() => return Ok(Ok(found)),

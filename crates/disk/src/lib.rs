@@ -148,8 +148,7 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
-    /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given only those that
-    /// [overrule](shoal_format::witness::ClaimKind::overrules), and before the first is.
+    /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given it before the first is.
     async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
         Err(Error::Failed { disk: self.name().into(), why: "it takes no claims".into() })
     }

@@ -128,6 +128,10 @@ pub enum Unwelcome {
     RolledBack,
     #[error("this process has met an older copy of the store's disk; start the process again")]
     MetOlderCopy,
+    #[error(
+        "a server or mount of an earlier release is still running, so the volume wasn't upgraded; put that release back on the store, and stop them all first"
+    )]
+    EarlierReleaseRuns,
     /// This one passes.
     #[error("the disk is closed until its witnesses have signed; `shoal status` says more")]
     Closed,

@@ -48,18 +48,17 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use shoal_disk::recover::refuse_old_disks;
+use shoal_disk::witness::Witness;
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::{Env, Listener, Mark, Signal};
 use shoal_format::status::Status;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
-pub use crate::journal::Witness;
 use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
 use crate::pace::Holds;
 pub use crate::pace::Work;
-pub use crate::space::home::{has_moved, recorded as recorded_home};
 use crate::status::Reporter;
 
 /// A small cluster stays on one thread, and a large one is spread evenly over all.
@@ -83,10 +82,10 @@ impl Server {
         Self { env: env.clone(), devices, settings, held, leading, reporter, witness: None }
     }
 
-    /// Has `witness` hear of each batch of the journal before any node does.
+    /// Has `witness` note each batch of the journal before any node hears of it. It must have [joined](Witness::join).
     #[must_use]
-    pub fn witnessed_by(self, witness: Option<Witness>) -> Self {
-        Self { witness, ..self }
+    pub fn witnessed_by(self, witness: Witness) -> Self {
+        Self { witness: Some(witness), ..self }
     }
 
     /// If it believes that it leads. It waits for no disk, and so has no traffic to tell of, and only earlier probes.
@@ -205,6 +204,11 @@ impl Server {
                 Err(error @ Error::Unreachable { .. }) => {
                     warn!(%error, "can't lead; standing by");
                     self.settings.heartbeat
+                }
+                // The store gives us the lead again only once our witness is back at work.
+                Err(error @ Error::Notes(_)) => {
+                    warn!(%error, "can't note what is acknowledged; standing by");
+                    self.settings.leader_timeout
                 }
                 // What looks like damage may then be a loose cable. A server that has only just been started says
                 // so to whoever started it, but one that has seen the volume work must be there when it does again.

@@ -104,7 +104,9 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
         }
         let label =
             Label { volume, index, disks: devices.len(), size: disk.size(), journal_bytes, serial: 0 };
-        disks.push((device.open(Access::Leader(term)).await?, label));
+        let disk = device.open(Access::Leader(term)).await?;
+        disk.enlist(&label, None).await?;
+        disks.push((disk, label));
     }
     Ok(Volume::new(disks, 0))
 }

@@ -47,7 +47,8 @@ impl Attendance {
 
     /// `None` for a disk without a roster.
     pub fn call(&self, state: &State, now: Instant) -> Option<RollCall> {
-        let fresh = self.reports.iter().filter(|(_, when, link)| now - *when < PRESENCE && link.strong_count() > 0);
+        let fresh =
+            self.reports.iter().filter(|(_, when, link)| now - *when < PRESENCE && link.strong_count() > 0);
         Some(RollCall {
             round: self.round,
             phase: self.phase.clone(),

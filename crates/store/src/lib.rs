@@ -11,6 +11,7 @@ mod attendance;
 mod connection;
 mod data;
 mod dialect;
+mod earlier_release;
 mod gate;
 mod handshake;
 mod medium;
@@ -31,6 +32,7 @@ use shoal_format::witness::Roster;
 
 use crate::connection::Connection;
 use crate::data::Data;
+use crate::earlier_release::EarlierRelease;
 use crate::gate::Gate;
 pub use crate::medium::{BlockDevice, Files, Forgetful, Medium, Memory};
 pub use crate::offline::read_only;
@@ -55,6 +57,7 @@ struct Shared {
     failed: Signal,
     traffic: Mutex<Traffic>,
     flushes: Mutex<Timings>,
+    earlier_release: EarlierRelease,
 }
 
 /// Why a request isn't carried out.
@@ -106,6 +109,7 @@ impl Store {
         let (disk, starting) = (env.random(), medium.clone());
         let state = env.blocking(move || State::find(&*starting, disk)).await?;
         let shared = Arc::new(Shared {
+            earlier_release: EarlierRelease::new(&*medium),
             env: env.clone(),
             medium,
             failure: OnceLock::new(),
@@ -157,7 +161,9 @@ impl Store {
 
     /// Serves until it is dropped, which ends its connections, or until the medium fails.
     pub async fn serve(&self, mut listener: Box<dyn Listener>) -> io::Error {
-        let serving = shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream));
+        self.shared.earlier_release.start_listening(self.shared.env.now());
+        let serving =
+            shoal_env::serve(&self.shared.env, &mut *listener, |stream| self.clone().greet(stream, false));
         tokio::select! {
             biased;
             failure = self.failure() => failure,
@@ -179,7 +185,7 @@ impl Store {
         let store = self.clone();
         shoal_disk::device_over(&self.shared.env, "local", move || {
             let (near, far) = tokio::io::duplex(PIPE_BYTES);
-            let greeting = store.clone().greet(Box::new(far));
+            let greeting = store.clone().greet(Box::new(far), true);
             store.shared.env.detach(Lane::Prompt, async {
                 if let Ok(connection) = greeting.await {
                     connection.await;
@@ -190,8 +196,9 @@ impl Store {
     }
 
     /// Does the handshake, and returns the rest of the connection's life.
-    async fn greet(self, stream: Stream) -> io::Result<impl Future<Output = ()>> {
-        let (stream, session, dialect) = handshake::negotiate(&self.shared, &self.gate, stream).await?;
+    async fn greet(self, stream: Stream, is_local: bool) -> io::Result<impl Future<Output = ()>> {
+        let (stream, session, dialect) =
+            handshake::negotiate(&self.shared, &self.gate, stream, is_local).await?;
         Ok(Connection::new(self, stream, session, dialect).run())
     }
 }

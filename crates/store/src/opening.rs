@@ -22,7 +22,11 @@ impl Gate {
         inner.attendance.call(&inner.state, self.shared.env.now())
     }
 
-    pub async fn attend(self: &Arc<Self>, session: &Session, report: Option<Report>) -> Result<Answer, Refusal> {
+    pub async fn attend(
+        self: &Arc<Self>,
+        session: &Session,
+        report: Option<Report>,
+    ) -> Result<Answer, Refusal> {
         if let Some(report) = report {
             let (round, id) = (report.round, report.id);
             let standing = || {
@@ -75,7 +79,9 @@ impl Gate {
                     let call = inner.attendance.call(&inner.state, now);
                     let Some(id) = call.and_then(|call| inner.attendance.gone(&call, now)) else { break };
                     let gone = inner.state.roster.as_mut().and_then(|roster| roster.members.remove(&id));
-                    gone.inspect(|member| tracing::info!("{} ({id}) is gone, and leaves the roster", member.name));
+                    gone.inspect(|member| {
+                        tracing::info!("{} ({id}) is gone, and leaves the roster", member.name)
+                    });
                     // If this save is lost, the disk only waits for one more witness.
                     drop(self.save());
                 }

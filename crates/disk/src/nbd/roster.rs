@@ -40,7 +40,10 @@ impl NbdDisk {
             }
             match call.reports.iter().find(|report| report.member.role == Role::Store).map(|it| &it.stance) {
                 Some(Stance::Unable(why)) => Ok(Err(format!("the store at {}: {why}", self.store.name))),
-                _ => Err(format!("the store at {} has made no note of the volume; see its log", self.store.name)),
+                _ => Err(format!(
+                    "the store at {} has made no note of the volume; see its log",
+                    self.store.name
+                )),
             }
         })
         .await

@@ -3,10 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::channel::oneshot;
+use futures::StreamExt;
+use futures::channel::mpsc;
 use shoal_env::{Lane, Task};
 use shoal_format::VolumeId;
-use shoal_format::witness::{Line, Note, Notes, Phase, Report, Role, RollCall, Stance, WitnessId, why_other_line};
+use shoal_format::witness::{
+    Line, Note, Notes, Phase, Report, Role, RollCall, Stance, WitnessId, why_other_line,
+};
 
 use super::{INTERVAL, Inner, Labelled, PAUSE, Witness};
 use crate::{Disk, Error, Result, is_rbd};
@@ -18,6 +21,8 @@ struct Post {
     address: Option<String>,
     /// A server's. Another volume's store may come to stand at the address.
     volume: Option<VolumeId>,
+    /// Until the disk has opened.
+    awaits_claim: bool,
     noted: Option<(Line, Note)>,
     /// The timeline and the boot's id of the last note that was made durable.
     signed: Option<(Line, u64, u64)>,
@@ -26,12 +31,14 @@ struct Post {
 impl Inner {
     /// Whatever goes wrong is part of the report.
     fn report(&self, call: &RollCall, post: &mut Post) -> Report {
+        post.awaits_claim &= call.phase != Phase::Open;
         let mut report = Report {
             round: call.round,
             id: WitnessId(0),
             member: self.member.clone(),
             address: post.address.clone(),
             copy: self.copy.clone(),
+            awaits_claim: post.awaits_claim,
             stance: Stance::Unknown,
             timeline: 0,
             written: None,
@@ -63,7 +70,10 @@ impl Inner {
             Phase::Vouching | Phase::Disproved => call.stance(&notes),
         };
         // Two stores of one line: one of them has a copy, and its word must not close the other.
-        if report.stance == Stance::Vouches && self.member.role == Role::Store && self.notebook.is_in_use(line) {
+        if report.stance == Stance::Vouches
+            && self.member.role == Role::Store
+            && self.notebook.is_in_use(line)
+        {
             let why = "another store with the same state directory is serving this volume. Stop that, \
                        or if this disk is a copy: shoal claim copy NAME";
             report.stance = Stance::Busy(why.into());
@@ -97,9 +107,9 @@ impl Witness {
     pub async fn attend_own(&self, disk: &dyn Disk) -> Error {
         let mut said = None;
         let tell = |call: &RollCall, _: &Report| {
-            let why = call.why_closed().filter(|_| call.phase != Phase::Open && call.next_step().is_none());
-            if why != said && !matches!(call.phase, Phase::Signing(_)) {
-                why.inspect(|why| tracing::warn!("{why}")).clone_into(&mut said);
+            let why = call.why_closed().filter(|_| call.is_stuck());
+            if why.is_some() && why != said {
+                said = why.inspect(|why| tracing::warn!("{why}"));
             }
             Ok(())
         };
@@ -112,44 +122,56 @@ impl Witness {
         &self,
         first: &Labelled,
         address: &str,
-        mut on_closed: impl FnMut(&str) + Send + 'static,
+        awaits_claim: bool,
+        mut on_closed: impl FnMut(&str),
     ) -> Result<Task<Error>> {
         let env = &self.0.env;
         if first.disk.attend(None).await?.is_none() {
             if !is_rbd(first.disk.name()) {
-                return Err(Error::Volume(format!("the store at {} must be started again", first.disk.name())));
+                return Err(Error::Volume(format!(
+                    "the store at {} must be started again",
+                    first.disk.name()
+                )));
             }
             first.until_open(env, None, on_closed).await?;
             return Ok(env.start(Lane::Prompt, std::future::pending()));
         }
-        let (joined, has_joined) = oneshot::channel();
-        let (mut joined, mut said, witness) = (Some(joined), None, self.clone());
+        // Why the disk is closed, or nothing once we have joined.
+        let ((tell, mut news), witness) = (mpsc::unbounded(), self.clone());
         let judge = move |call: &RollCall, ours: &Report| {
             if let Stance::Unable(why) = &ours.stance
-                && joined.is_some()
+                && !tell.is_closed()
             {
                 return Err(witness.0.unable(why));
             }
             if call.phase != Phase::Open {
-                let why = why_other_line(ours.copy.as_deref(), call.next_copy()).or_else(|| call.why_closed());
-                if joined.is_some() && why != said {
-                    why.inspect(|why| on_closed(why)).clone_into(&mut said);
-                }
+                let why =
+                    why_other_line(ours.copy.as_deref(), call.next_copy()).or_else(|| call.why_closed());
+                let _ = call.is_stuck().then(|| tell.unbounded_send(why));
             } else if let Some(why) = why_other_line(ours.copy.as_deref(), call.copy.as_ref()) {
                 return Err(Error::Volume(why));
             } else if ours.stance.objects() {
                 return Err(witness.0.refusal(&ours.stance));
             } else if call.roster.members.contains_key(&ours.id) {
-                joined.take().map(|joined| joined.send(()));
+                let _ = tell.unbounded_send(None);
             }
             Ok(())
         };
-        let post = Post { address: Some(address.into()), volume: Some(first.label.volume), ..Post::default() };
+        let (address, volume) = (Some(address.into()), Some(first.label.volume));
+        let post = Post { address, volume, awaits_claim, ..Post::default() };
         let (witness, disk) = (self.clone(), first.disk.clone());
         let attending = env.start(Lane::Prompt, async move { witness.attend(&*disk, post, judge).await });
-        match has_joined.await {
-            Ok(()) => Ok(attending),
-            Err(_has_ended) => Err(attending.await),
+        let mut said = String::new();
+        loop {
+            match news.next().await {
+                Some(Some(why)) if why != said => {
+                    on_closed(&why);
+                    said = why;
+                }
+                Some(Some(_)) => {}
+                Some(None) => return Ok(attending),
+                None => return Err(attending.await),
+            }
         }
     }
 
@@ -164,7 +186,8 @@ impl Witness {
             let mut report: Option<Report> = None;
             loop {
                 let call = disk.attend(report.clone()).await?;
-                let Some(call) = call.filter(|it| post.volume.is_none_or(|ours| ours == it.roster.volume)) else {
+                let Some(call) = call.filter(|it| post.volume.is_none_or(|ours| ours == it.roster.volume))
+                else {
                     report = None;
                     self.0.env.sleep(PAUSE).await;
                     continue;

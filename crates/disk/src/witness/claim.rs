@@ -30,7 +30,8 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim) -> Res
         if !rolled_back.is_empty() && first.why_closed().await?.is_none() {
             return give(&rolled_back, claim).await;
         }
-        further.extend(rolled_back.into_iter().filter(|it| unnamed.iter().any(|other| other.label == it.label)));
+        further
+            .extend(rolled_back.into_iter().filter(|it| unnamed.iter().any(|other| other.label == it.label)));
     } else {
         further.extend(unnamed);
     }
@@ -39,9 +40,7 @@ pub async fn claim(env: &Env, devices: &[Arc<dyn Device>], claim: &Claim) -> Res
     if let ClaimKind::Copy(_) = claim.kind {
         refuse_disks_in_use(env, &further).await?;
     }
-    if claim.kind.overrules() {
-        give(&further, claim).await?;
-    }
+    give(&further, claim).await?;
     first.disk.claim(&first.label, claim).await
 }
 

@@ -72,7 +72,12 @@ struct Inner {
 
 impl Inner {
     /// Writes `note`, unless `objection` finds one in the notes. It looks again afterwards.
-    fn write(&self, line: Line, note: Note, objection: impl Fn(&[Note]) -> Option<Stance>) -> io::Result<Option<Stance>> {
+    fn write(
+        &self,
+        line: Line,
+        note: Note,
+        objection: impl Fn(&[Note]) -> Option<Stance>,
+    ) -> io::Result<Option<Stance>> {
         let _alone = self.writing.lock();
         let notes = self.notebook.read(line)?;
         if let Some(objection) = objection(&notes) {
@@ -136,13 +141,15 @@ impl Witness {
         loop {
             // In this order, so that a disk with that progress has the journal so far.
             let (written, progress) = (first.written(), first.progress());
-            let known = self.0.open_call.lock().clone().filter(|call| call.past.now.boot_id == progress.boot_id);
+            let known =
+                self.0.open_call.lock().clone().filter(|call| call.past.now.boot_id == progress.boot_id);
             if let Some(call) = known {
                 if let Some((_, stance)) = doubt.take_if(|(round, _)| *round == call.round) {
                     return Err(self.0.refusal(&stance));
                 }
                 let (round, note) = (call.round, Note { timeline: call.roster.timeline, progress, written });
-                let writing = self.blocking(move |inner| inner.write(call.line(), note, |it| call.objection(it)));
+                let writing =
+                    self.blocking(move |inner| inner.write(call.line(), note, |it| call.objection(it)));
                 let Some(stance) = self.unless_stuck(writing).await? else { return Ok(()) };
                 doubt = Some((round, stance));
             }
@@ -199,7 +206,9 @@ impl Witness {
             if let Ok(Ok(Some(call))) = asking.await
                 && self.0.open_call.lock().as_ref().is_some_and(|known| known.round == call.round)
             {
-                let _ = self.blocking(move |inner| inner.write(call.line(), call.note(), |it| call.objection(it))).await;
+                let _ = self
+                    .blocking(move |inner| inner.write(call.line(), call.note(), |it| call.objection(it)))
+                    .await;
             }
             self.sync().await
         };

@@ -23,7 +23,8 @@ use shoal_format::limits::SECTOR;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::{
-    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line, read_twins, write_twins,
+    COUNT_BYTES, EAGER_BYTES, VERSION, about, decode_count, decode_line, encode_count, encode_line,
+    read_twins, write_twins,
 };
 use super::{Medium, cache, sys};
 
