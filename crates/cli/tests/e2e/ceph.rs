@@ -18,7 +18,7 @@ fn with_image(name: &str) -> (MutexGuard<'static, ()>, Scratch) {
 }
 
 #[test]
-fn a_volume_outlives_its_processes_and_a_rollback_must_be_accepted() {
+fn a_volume_outlives_its_processes_and_a_rollback_must_be_claimed() {
     let (_turn, scratch) = with_image("life");
     scratch.ok("shoal up --dir D --nodes 2 --store rbd:rbd/life");
     scratch.ok("echo data > D/mnt/0/file; setfattr -n user.tag.k -v v D/mnt/0/file; sync D/mnt/0/file");
@@ -34,7 +34,9 @@ fn a_volume_outlives_its_processes_and_a_rollback_must_be_accepted() {
 
     scratch.ok("rbd snap rollback rbd/life@then");
     scratch.refuses("shoal up --dir D", 1, "rolled back");
-    scratch.ok("shoal store --accept-rollback --disk rbd:rbd/life; shoal up --dir D");
+    scratch.refuses("shoal up --dir D --claim latest", 1, "rolled back");
+    scratch.ok("shoal up --dir D --claim restore");
+    scratch.refuses("shoal claim restore --config D/shoal.toml", 1, "needs no claim");
     assert_eq!(scratch.ok("ls D/mnt/0"), "file\n");
     assert_eq!(scratch.down_and_check()["files"], 1);
 }
@@ -59,18 +61,19 @@ fn batches_that_left_no_trace_are_missed_though_every_process_and_note_is_gone()
     ));
 
     scratch.refuses(up, 1, "no trace");
-    scratch.ok(&format!("shoal store --accept-rollback --disk rbd:rbd/wiped; {up}"));
+    scratch.ok(&format!("{up} --claim restore"));
     assert_eq!(scratch.ok("ls D/mnt/0"), "kept\n");
     scratch.down_and_check();
 }
 
-/// Each image's own record is told that its rollback was meant, so only the other image can give it away.
+/// Each image's own record goes back with it, so only the other image can give it away.
 #[test]
 fn one_old_image_of_two_is_refused() {
     let (_turn, scratch) = with_image("unused");
     scratch.ok("for n in 0 1; do rbd create --size 132M --image-feature layering rbd/pair$n; done");
-    let functions = "keep() { rbd snap create --no-progress --skip-quiesce rbd/pair$1@$2; }
-        restore() { rbd snap rollback --no-progress rbd/pair$1@$2; shoal store --accept-rollback --disk rbd:rbd/pair$1; }";
+    let functions = "keep() { rbd snap create --no-progress --skip-quiesce rbd/pair$1@$2; rados -p rbd cp $(record $1) $2; }
+        record() { rbd info rbd/pair$1 | sed -n 's/^.id: /shoal./p'; }
+        restore() { rbd snap rollback --no-progress rbd/pair$1@$2; rados -p rbd cp $2 $(record $1); }";
     let flags = "--store rbd:rbd/pair0 --store rbd:rbd/pair1 --set leader_timeout=3s";
     let fingerprint = "for n in 0 1; do rbd export --no-progress rbd/pair$n - | cksum; done";
     // Only the harder rounds: a snapshot can wait half a minute for processes that have ended.

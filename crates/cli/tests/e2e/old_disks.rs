@@ -1,12 +1,8 @@
 //! Everything stops, and one of two disks comes back old. `sim/stores.rs` aims at the narrow cases.
 
-use std::fs;
-
 use nix::sys::signal::Signal;
-use shoal_disk::{Progress, Written};
-use shoal_format::superblock;
 
-use crate::harness::{Scratch, eventually};
+use crate::harness::Scratch;
 
 const PUT: &str = "for i in $(seq 20); do head -c 20000 /dev/urandom > D/mnt/0/$gen$i; shoal tag set gen=$gen D/mnt/0/$gen$i; done";
 
@@ -78,62 +74,20 @@ fn a_copy_is_led_only_on_its_own_added_disk_and_another_name_is_no_move() {
 
     let [(_first_copy, copy), (_added_copy, added_copy)] =
         ["first-copy", "added-copy"].map(|dir| scratch.store(dir, "64MiB", "--no-tls"));
-    let refused = scratch.run(&format!("shoal server --listen 127.0.0.1:0 {}", flags(&copy)));
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("or is a copy"), "{refused:?}");
+    let drill = |stores: &str| format!("{stores} --copy drill");
+    let mut server = serve(&drill(&copy));
+    scratch.refuses(&format!("shoal status {}", flags(&copy)), 1, "shoal claim");
+    scratch.refuses(&format!("shoal claim copy drill {}", flags(&copy)), 1, &added);
+    scratch.ok(&format!("shoal claim copy drill {}", flags(&format!("{copy},{added_copy}"))));
+    server.stop();
     // Neither the mount nor the next server names the added disk.
     for stores in [format!("{copy},{added_copy}"), copy.clone()] {
-        let mut server = serve(&stores);
-        write_through(&copy);
+        let mut server = serve(&drill(&stores));
+        write_through(&drill(&copy));
         assert!(server.stop());
     }
     assert_eq!(scratch.ok("cksum added/*"), before);
 
     let _server = serve(&first.replace("127.0.0.1", "localhost"));
     write_through(&first);
-}
-
-fn lead_and_stop(scratch: &Scratch, store: &str) {
-    scratch.ok(": > server.log");
-    let _server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 --no-tls --store {store}"));
-    eventually(|| scratch.run("grep -q 'event=\"leading\"' server.log").status.success().then_some(()));
-}
-
-/// Its notes had only the progress, and it marked no copies.
-fn leave_notes_as_format_8_did(scratch: &Scratch) {
-    for name in scratch.ok("rm server-state/*-copy; ls server-state/*:*-0").lines() {
-        let note = fs::read(scratch.path(name)).unwrap();
-        let (progress, _): (Progress, Option<Written>) = superblock::unseal(&note).unwrap();
-        fs::write(scratch.path(name), superblock::seal(&progress)).unwrap();
-    }
-}
-
-#[test]
-fn a_copy_that_format_8_served_still_goes_its_own_way() {
-    let scratch = Scratch::new();
-    let (store, address) = scratch.store("original", "256MiB", "--no-tls");
-    scratch.ok(&format!("shoal mkfs --no-tls --store {address}"));
-    drop(store);
-    scratch.ok("cp -a --sparse=always original copy");
-    let stores = ["original", "copy"].map(|dir| scratch.store(dir, "256MiB", "--no-tls"));
-    stores.iter().for_each(|(_, address)| lead_and_stop(&scratch, address));
-
-    leave_notes_as_format_8_did(&scratch);
-    [0, 1, 0].into_iter().for_each(|index| lead_and_stop(&scratch, &stores[index].1));
-}
-
-#[test]
-fn the_disk_that_a_move_in_format_8_left_behind_is_no_copy() {
-    let scratch = Scratch::new();
-    let (_store, left_behind) = scratch.store("left-behind", "256MiB", "--no-tls");
-    scratch.ok(&format!("shoal mkfs --no-tls --store {left_behind}"));
-    lead_and_stop(&scratch, &left_behind);
-    scratch.ok("cp -a --sparse=always left-behind moved");
-    let (_store, moved) = scratch.store("moved", "256MiB", "--no-tls");
-    lead_and_stop(&scratch, &moved);
-
-    leave_notes_as_format_8_did(&scratch);
-    let refused =
-        scratch.run(&format!("timeout 30 shoal server --listen 127.0.0.1:0 --no-tls --store {left_behind}"));
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("is an old copy"), "{refused:?}");
-    lead_and_stop(&scratch, &moved);
 }

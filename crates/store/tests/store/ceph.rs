@@ -4,9 +4,12 @@ use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::poll;
 use shoal_disk::{Access, Device, Error, Written};
 use shoal_format::journal::JournalPos;
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, ClaimKind, Fork};
 use shoal_format::{Incarnation, Term, VolumeId};
 
 use crate::rig::*;
@@ -24,6 +27,26 @@ pub fn image(pool: &str) -> String {
 
 async fn refusal(device: &dyn Device) -> String {
     device.open(Access::Observer).await.err().expect("it is refused").to_string()
+}
+
+/// Claims read no label themselves.
+const FIRST: Label = Label { volume: VolumeId(7), index: 0, disks: 1, size: IMAGE_SIZE, journal_bytes: 0, serial: 0 };
+
+/// The tests share a pool, so each needs a volume of its own.
+fn first_of_new_volume() -> Label {
+    Label { volume: VolumeId(rand::random()), ..FIRST }
+}
+
+async fn claim_as(label: &Label, device: &dyn Device, kind: ClaimKind) -> shoal_disk::Result<()> {
+    device.open_as_witness().await?.claim(label, &Claim { kind, without: Vec::new() }).await
+}
+
+async fn claim(device: &dyn Device, kind: ClaimKind) -> shoal_disk::Result<()> {
+    claim_as(&first_of_new_volume(), device, kind).await
+}
+
+async fn why_closed(label: &Label, device: &dyn Device) -> Option<String> {
+    device.open_as_witness().await.unwrap().why_closed(label).await.unwrap()
 }
 
 /// Paused for as long as this lives.
@@ -113,7 +136,7 @@ fn a_flush_waits_for_abandoned_writes() {
 }
 
 #[test]
-fn an_image_that_was_rolled_back_is_refused_until_that_is_accepted() {
+fn an_image_that_was_rolled_back_is_refused_until_it_is_restored() {
     let name = image("rbd");
     run(None, async |env| {
         let device = || shoal_disk::device(env, &format!("rbd:{name}"));
@@ -133,7 +156,7 @@ fn an_image_that_was_rolled_back_is_refused_until_that_is_accepted() {
         assert!(leader.failure().unwrap().to_string().contains("rolled back"));
         assert!(refusal(&*device()).await.contains("rolled back"));
 
-        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+        claim(&*device(), ClaimKind::Restore).await.unwrap();
         assert_eq!(node.write(0, sectors(3, 1)).await, Err(Error::Fenced));
         assert!(matches!(standby.lead().await, Err(Error::Failed { .. })));
         let new = device();
@@ -175,7 +198,7 @@ fn an_image_that_cannot_be_shared_is_refused() {
 }
 
 #[test]
-fn a_snapshot_that_an_accepted_rollback_left_behind_is_refused_though_its_count_is_higher() {
+fn a_snapshot_that_a_restore_left_behind_is_refused_though_its_count_is_higher() {
     let name = image("rbd");
     run(None, async |env| {
         let device = || shoal_disk::device(env, &format!("rbd:{name}"));
@@ -188,7 +211,7 @@ fn a_snapshot_that_an_accepted_rollback_left_behind_is_refused_though_its_count_
         }
         shell(&format!("rbd snap rollback {name}@early"));
         assert!(leader.anchor().await.unwrap_err().to_string().contains("rolled back"));
-        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+        claim(&*device(), ClaimKind::Restore).await.unwrap();
 
         let (leader, watcher) = (lead(&*device(), 9).await, device().open(Access::Observer).await.unwrap());
         leader.anchor().await.unwrap();
@@ -200,7 +223,7 @@ fn a_snapshot_that_an_accepted_rollback_left_behind_is_refused_though_its_count_
 }
 
 #[test]
-fn a_journal_that_ends_sooner_than_a_leader_has_told_is_refused_until_that_is_accepted() {
+fn a_journal_that_ends_sooner_than_a_leader_has_told_is_refused_until_it_is_restored() {
     let name = image("rbd");
     run(None, async |env| {
         let device = || shoal_disk::device(env, &format!("rbd:{name}"));
@@ -214,7 +237,86 @@ fn a_journal_that_ends_sooner_than_a_leader_has_told_is_refused_until_that_is_ac
         assert_eq!(second.take_journal(at(2, 4)).await, Ok(false));
         assert_eq!(second.take_journal(at(2, 5)).await, Ok(true));
 
-        shoal_disk::accept_rbd_rollback(env, &format!("rbd:{name}")).unwrap();
+        claim(&*device(), ClaimKind::Restore).await.unwrap();
         assert_eq!(lead(&*device(), 9).await.take_journal(at(9, 4)).await, Ok(true));
+    });
+}
+
+#[test]
+fn a_move_shuts_the_former_image_and_must_lack_nothing() {
+    let (name, label) = (image("rbd"), first_of_new_volume());
+    run(None, async |env| {
+        let device = |ending: &str| shoal_disk::device(env, &format!("rbd:{name}{ending}"));
+        let former = device("");
+        let leader = lead(&*former, 1).await;
+        leader.enlist(&label, None).await.unwrap();
+        let node = join(&*former, &*leader, 1).await;
+        for copy in ["early", "late"] {
+            leader.anchor().await.unwrap();
+            shell(&format!("rbd cp {name} {name}-{copy}"));
+        }
+        let refusal = claim_as(&label, &*device("-early"), ClaimKind::Latest).await.unwrap_err();
+        assert!(refusal.to_string().contains("is old"), "{refusal}");
+        assert_eq!(why_closed(&label, &*former).await, None);
+        assert!(why_closed(&label, &*device("-late")).await.unwrap().contains("claim latest"));
+
+        claim_as(&label, &*device("-late"), ClaimKind::Latest).await.unwrap();
+        assert_eq!(why_closed(&label, &*device("-late")).await, None);
+        assert_eq!(node.write(0, sectors(1, 1)).await, Err(Error::Fenced));
+        assert!(leader.anchor().await.is_err() && former.open(Access::Observer).await.is_err());
+        assert!(why_closed(&label, &*device("")).await.unwrap().contains("is old"));
+
+        // The record outlasts its image, and so does what it has seen.
+        let last = device("-late");
+        lead(&*last, 9).await.anchor().await.unwrap();
+        shell(&format!("rbd trash mv {name}-late"));
+        assert!(claim_as(&label, &*device(""), ClaimKind::Latest).await.is_err());
+    });
+}
+
+#[test]
+fn a_copy_knows_its_originals_nodes_and_leaves_that_open_until_it_is_promoted() {
+    let (name, label) = (image("rbd"), first_of_new_volume());
+    run(None, async |env| {
+        let device = |ending: &str| shoal_disk::device(env, &format!("rbd:{name}{ending}"));
+        let original = device("");
+        let leader = lead(&*original, 1).await;
+        leader.enlist(&label, None).await.unwrap();
+        let node = join(&*original, &*leader, 5).await;
+        leader.anchor().await.unwrap();
+        shell(&format!("rbd cp {name} {name}-copy"));
+
+        let fork = |last| Fork { name: "drill".into(), id: 3, last_node: Incarnation(last) };
+        claim_as(&label, &*device("-copy"), ClaimKind::Copy(fork(0))).await.unwrap();
+        assert_eq!(device("-copy").open(Access::Observer).await.unwrap().copy(), Some(fork(5)));
+        assert_eq!(why_closed(&label, &*device("-copy")).await, None);
+        node.write(0, sectors(1, 1)).await.unwrap();
+        leader.anchor().await.unwrap();
+
+        claim_as(&label, &*device("-copy"), ClaimKind::Restore).await.unwrap();
+        assert_eq!(device("-copy").open(Access::Observer).await.unwrap().copy(), None);
+        assert_eq!(node.write(0, sectors(2, 1)).await, Err(Error::Fenced));
+    });
+}
+
+#[test]
+fn of_rival_claims_at_most_one_leaves_its_image_open_and_any_can_be_given_again() {
+    let (name, label) = (image("rbd"), first_of_new_volume());
+    run(None, async |env| {
+        let leader = lead(&*shoal_disk::device(env, &format!("rbd:{name}")), 1).await;
+        leader.enlist(&label, None).await.unwrap();
+        leader.resign().await.unwrap();
+        shell(&format!("for n in 0 1 2; do rbd cp {name} {name}-$n; done"));
+        let device = |n: usize| shoal_disk::device(env, &format!("rbd:{name}-{n}"));
+        let open = async || {
+            let opened = join_all((0..3).map(async |n| device(n).open(Access::Observer).await.is_ok())).await;
+            Vec::from_iter((0..3).filter(|n| opened[*n]))
+        };
+        for last in 0..3 {
+            join_all((0..3).map(async |n| claim_as(&label, &*device(n), ClaimKind::Restore).await)).await;
+            assert!(open().await.len() <= 1);
+            claim_as(&label, &*device(last), ClaimKind::Restore).await.unwrap();
+            assert_eq!(open().await, [last]);
+        }
     });
 }
