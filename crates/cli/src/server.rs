@@ -137,7 +137,8 @@ impl Server {
                         tracing::warn!("{why}");
                         set_ready();
                     };
-                    let attending = witness.join(&first, &address, self.await_claim, on_closed).await?;
+                    let attending = witness.join(&first, &address, self.await_claim, on_closed);
+                    let attending = if_slow(&env, set_ready, attending).await?;
                     // Only now, since a restore shuts out whoever has opened the disks before it.
                     let volume = Volume::open(&devices, Access::Observer, 0).await?;
                     if_slow(&env, set_ready, check_all_disks(&env, &volume)).await?;

@@ -10,7 +10,7 @@ use shoal_check::{Damage, Limits, Problem, Progress, Report};
 use shoal_disk::witness::Labelled;
 use shoal_disk::{Access, Device, Disk, Error, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
-use shoal_format::witness;
+use shoal_format::witness::{self, Stance};
 
 use crate::{Bar, Cluster, Config, Role, state_dir};
 
@@ -92,6 +92,14 @@ async fn objection(env: &Env, role: witness::Role, dir: &Path, first: &dyn Disk)
     }
 }
 
+/// It is closed, and not even its own store's witness vouches for it.
+async fn may_be_a_copy(first: &Labelled) -> Result<bool> {
+    let reports = first.disk.attend(None).await?.map(|call| call.reports).unwrap_or_default();
+    let vouches =
+        |it: &witness::Report| it.member.role == witness::Role::Store && it.stance == Stance::Vouches;
+    Ok(first.why_closed().await?.is_some() && !reports.iter().any(vouches))
+}
+
 /// Why the first disk's own store, or its pool, takes it for old.
 async fn objection_on_the_spot(first: &Labelled) -> Option<String> {
     match first.disk.attend(None).await.ok()? {
@@ -126,6 +134,9 @@ impl Config {
             ensure!(shoal_check::in_use(&env, &devices, &self.settings).await != Ok(true), IN_USE);
             let mut by_notes = None;
             if let Ok(first) = Labelled::first(&devices).await {
+                if may_be_a_copy(&first).await? {
+                    ensure_own_disks(&devices).await?;
+                }
                 let disk = first.device.open(Access::Observer).await?;
                 by_notes = objection(&env, witness::Role::Server, state_dir, &*disk).await;
                 by_notes = by_notes.or(objection_on_the_spot(&first).await);

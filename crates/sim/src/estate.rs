@@ -65,7 +65,8 @@ impl Estate {
     /// The history begins with a new volume on disk 0, which the first store and the first server have served. Nothing runs.
     pub fn run(seed: u64, history: impl AsyncFnOnce(&Self)) -> Outcome {
         World::run(seed, Physics::default(), async |world| {
-            let disks = vec![Disk { medium: Arc::new(Memory::new(64 << 20)), given_up: 0, store: None }; DISKS];
+            let disks =
+                vec![Disk { medium: Arc::new(Memory::new(64 << 20)), given_up: 0, store: None }; DISKS];
             let state = RefCell::new(State { disks, ..State::default() });
             let estate = Self { world: world.clone(), outside: world.boot(Machine::Outside, drop), state };
             STORES.iter().chain(&SERVERS).for_each(|machine| estate.replace(*machine));
@@ -180,7 +181,12 @@ impl Estate {
     }
 
     /// It names every machine in `without`. `None` if there is no answer, and so it may have been carried out.
-    pub async fn claim(&self, store: Machine, kind: ClaimKind, copy: Option<&str>) -> Option<Result<(), String>> {
+    pub async fn claim(
+        &self,
+        store: Machine,
+        kind: ClaimKind,
+        copy: Option<&str>,
+    ) -> Option<Result<(), String>> {
         tracing::info!("{store} is claimed: {kind:?}");
         let disk = self.state.borrow().disks.iter().position(|disk| disk.store == Some(store))?;
         let (before, is_giving_up) = {
@@ -194,7 +200,8 @@ impl Estate {
         }
         let without = STORES.iter().chain(&SERVERS).map(Machine::to_string).collect();
         let (env, order) = (self.outside.env(), Claim { kind, without });
-        match env.timeout(PATIENCE, claim(&env, &devices(&env, store, copy.map(String::from)), &order)).await {
+        match env.timeout(PATIENCE, claim(&env, &devices(&env, store, copy.map(String::from)), &order)).await
+        {
             Ok(Ok(())) => Some(Ok(())),
             Ok(Err(Error::Volume(why))) if why.contains("is old") || why.contains("is open") => {
                 self.state.borrow_mut().disks[disk].given_up = before;
@@ -226,7 +233,9 @@ impl Estate {
             let (node, missing, line) = joining.await??;
             self.judge(store, line, &missing);
             let syncing = process.run(async move {
-                node.create(Ino::ROOT, number.to_string().as_bytes(), New::of(FileType::Regular, 0o644)).await.ok()?;
+                node.create(Ino::ROOT, number.to_string().as_bytes(), New::of(FileType::Regular, 0o644))
+                    .await
+                    .ok()?;
                 node.sync().await.ok().map(|()| node)
             });
             let node = syncing.await??;
@@ -246,7 +255,8 @@ impl Estate {
     fn judge(&self, store: Machine, line: Option<u64>, missing: &[usize]) {
         let state = self.state.borrow();
         let Some(disk) = state.disks.iter().position(|disk| disk.store == Some(store)) else { return };
-        let is_due = |file: &&usize| **file >= state.disks[disk].given_up && state.synced[**file] == Some(line);
+        let is_due =
+            |file: &&usize| **file >= state.disks[disk].given_up && state.synced[**file] == Some(line);
         if let Some(file) = missing.iter().find(is_due) {
             self.world.fail(format!("{store} serves disk {disk} without file {file}, which was synced"));
         }
@@ -258,7 +268,8 @@ impl Estate {
 
     pub async fn must_serve(&self, store: Machine, copy: Option<&str>) {
         if !self.serves(store, copy).await {
-            self.world.fail(format!("{store} doesn't serve the true disk: {:?}", self.why_closed(store).await));
+            self.world
+                .fail(format!("{store} doesn't serve the true disk: {:?}", self.why_closed(store).await));
         }
     }
 

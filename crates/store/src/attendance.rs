@@ -5,14 +5,14 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use shoal_env::Instant;
-use shoal_format::witness::{Phase, Report, RollCall, WitnessId};
+use shoal_format::witness::{Phase, Report, RollCall, Stance, WitnessId};
 
 use crate::gate::Link;
 use crate::state::State;
 
 /// A report counts for this long, if its connection lasts. Witnesses send several a second.
 const PRESENCE: Duration = Duration::from_secs(3);
-/// A server that has been silent for this long is taken off the roster.
+/// A server that has been silent for this long, or unable to keep its notes, is taken off the roster.
 const ABSENCE: Duration = Duration::from_secs(10);
 
 pub struct Attendance {
@@ -22,7 +22,7 @@ pub struct Attendance {
     pub upgrade: Option<u32>,
     began: Instant,
     reports: Vec<(Report, Instant, Weak<Link>)>,
-    /// In this round.
+    /// When each last said, in this round, that its note is up to date.
     last_heard: BTreeMap<WitnessId, Instant>,
 }
 
@@ -41,7 +41,9 @@ impl Attendance {
         self.reports.retain(|(old, when, _)| {
             now - *when < PRESENCE && (old.id, &old.address) != (report.id, &report.address)
         });
-        self.last_heard.insert(report.id, now);
+        if report.stance == Stance::Signed {
+            self.last_heard.insert(report.id, now);
+        }
         self.reports.push((report, now, link));
     }
 

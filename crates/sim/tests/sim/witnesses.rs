@@ -33,7 +33,13 @@ fn story(story: impl AsyncFn(&Estate)) {
 }
 
 /// Starts only these, and says whether they serve the disk. A claim must be needed.
-async fn try_disk(it: &Estate, store: Machine, disk: usize, servers: &[Machine], kind: Option<ClaimKind>) -> bool {
+async fn try_disk(
+    it: &Estate,
+    store: Machine,
+    disk: usize,
+    servers: &[Machine],
+    kind: Option<ClaimKind>,
+) -> bool {
     let copy = matches!(kind, Some(ClaimKind::Copy(_))).then_some(DRILL);
     it.strike_all(Blow::Kill);
     it.start_store(store, disk);
@@ -214,7 +220,10 @@ async fn wander(it: &Estate, tally: &[Cell<u64>; 3]) {
                 start_all(copy);
             }
             (4 | 5, _) => it.copy(random.random_range(0..DISKS), disk),
-            (6, _) => it.strike(machine, *[Blow::Kill, Blow::PowerLoss, Blow::Pause(12 * moment)].choose(&mut random).unwrap()),
+            (6, _) => it.strike(
+                machine,
+                *[Blow::Kill, Blow::PowerLoss, Blow::Pause(12 * moment)].choose(&mut random).unwrap(),
+            ),
             (7, _) if loses_notes => it.replace(machine),
             (8 | 9, Some(machine)) => match backup.take() {
                 Some(backup) => it.put_back(machine, backup),

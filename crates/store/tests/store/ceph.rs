@@ -30,7 +30,8 @@ async fn refusal(device: &dyn Device) -> String {
 }
 
 /// Claims read no label themselves.
-const FIRST: Label = Label { volume: VolumeId(7), index: 0, disks: 1, size: IMAGE_SIZE, journal_bytes: 0, serial: 0 };
+const FIRST: Label =
+    Label { volume: VolumeId(7), index: 0, disks: 1, size: IMAGE_SIZE, journal_bytes: 0, serial: 0 };
 
 /// The tests share a pool, so each needs a volume of its own.
 fn first_of_new_volume() -> Label {

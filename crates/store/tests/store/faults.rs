@@ -340,7 +340,8 @@ fn a_store_that_was_rolled_back_is_refused_and_then_refuses_everyone() {
             site.restart_on(site.memory.lose_power(0)).await;
             let afresh = site.served.store.device();
             assert!(is_failure(afresh.open(Access::Observer).await, "rolled back"));
-            let label = Label { volume: VolumeId(1), index: 1, disks: 2, size: 0, journal_bytes: 0, serial: 0 };
+            let label =
+                Label { volume: VolumeId(1), index: 1, disks: 2, size: 0, journal_bytes: 0, serial: 0 };
             let restore = Claim { kind: ClaimKind::Restore, without: Vec::new() };
             afresh.open_as_witness().await.unwrap().claim(&label, &restore).await.unwrap();
             assert!(is_failure(device.open(Access::Observer).await, "another disk"));

@@ -37,7 +37,14 @@ async fn ask(stream: &mut Stream, option: u32, data: &[u8]) -> Option<u32> {
 }
 
 fn hello(access: Access) -> Vec<u8> {
-    codec::encode(&Hello { access, link: rand::random(), attempt: 1, seen: None, written: None })
+    codec::encode(&Hello {
+        access,
+        link: rand::random(),
+        attempt: 1,
+        seen: None,
+        written: None,
+        is_witness: false,
+    })
 }
 
 #[test]
