@@ -193,3 +193,21 @@ def test_a_sync_fails_if_the_mount_died_with_the_changes(own):
     eventually(lambda: cli("restart", "--dir", "D", "node-0") is None or pid("node-0") != node)
     pytest.raises(OSError, volume.close)
     pytest.raises(OSError, volume.close)
+
+
+def test_a_node_refuses_a_volume_that_its_machine_has_seen_further_on():
+    def shell(commands):
+        subprocess.run(["bash", "-ec", commands], check=True)
+
+    up, down = "shoal up --dir E --nodes 0 --servers 1 --size 64MiB", "shoal down --dir E"
+    try:
+        shell(f"{up}; {down}; mkdir backup; cp -a E/{{store,seen,stores-seen}} backup; {up}")
+        with shoal.Node("E/shoal.toml") as node:
+            node.ingest([("precious", b"", {})])
+        # The other witnesses go back too.
+        shell(f"{down}; rm -r E/{{store,seen,stores-seen}}; cp -a backup/* E; {up}")
+        pytest.raises(OSError, shoal.Node, "E/shoal.toml").match("this disk is old")
+        shell(f"{down}; {up} --claim restore")
+        shoal.Node("E/shoal.toml").close()
+    finally:
+        shell(down)
