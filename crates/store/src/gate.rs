@@ -296,8 +296,10 @@ impl Gate {
                 let mut inner = gate.inner.lock();
                 (inner.state.clone(), inner.step.take(), inner.has_been_led)
             };
+            let boot = state.past.now.boot;
             step.iter().for_each(|(change, _)| change(&mut state));
-            state.past.now.saves += 1;
+            // An old copy that has merely been started must not seem to have anything that the true disk lacks.
+            state.past.now.saves += u64::from(state.past.now.boot == boot);
             if has_been_led {
                 gate.shared.must(|medium| medium.raise_version())?;
             }
