@@ -105,11 +105,15 @@ fn giving_up_takes_a_yes_and_frees_the_runs_that_were_kept() {
 #[test]
 fn giving_up_lists_exactly_the_files_that_are_left_with_no_path() {
     let cluster = Scratch::up("--nodes 1 --servers 1 --size 256MiB");
+    // One merge must take it all. A second would put the directory in a middle level too, whose page covers the root.
+    cluster.signal(&["server-0"], SIGUSR1);
+    eventually(|| (cluster.status()["backlog"]["limits"][0]["held"] == true).then_some(()));
     // The directory's leaf is far from the root's, and from those of the files beneath it, which are older and newer.
     cluster.ok(r#"cd D/mnt/0; fill() { mkdir $1; for i in $(seq 500); do echo $RANDOM$RANDOM$RANDOM$i > $1/$i; done; }
         fill older; fill first; mkdir lost; setfattr -n user.mark -v QZXJKVWPFHGYBM lost; fill second
         fill lost/newer; mv older lost/newer; ln lost/newer/250 spared; ln first/1 lost/newer/spared
         find . -type f -printf '%i %P\n' > ../../../files; sync ."#);
+    cluster.signal(&["server-0"], SIGUSR1);
     eventually(|| (cluster.status()["backlog"]["runs"] == 0).then_some(()));
     let flip = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/trials/programs/flip.py");
     cluster.ok(&format!(
