@@ -15,6 +15,8 @@ use crate::site::Site;
 
 /// Short enough to catch the backlog near its peaks.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// For the status at the end. A crowded leader can be too slow for one.
+const LAST_TRIES: usize = 10;
 
 pub struct Monitor {
     statuses: Receiver<Status>,
@@ -99,6 +101,10 @@ impl Monitor {
 
     pub fn finish(mut self, site: &Site) -> Watched {
         self.catch_up();
+        // The last status is older than whatever let the work end, such as a fence.
+        if let Some(last) = site.watch().and_then(|watch| (0..LAST_TRIES).find_map(|_| watch.status().ok())) {
+            self.leaders.get_or_insert_default().observe(&last);
+        }
         let cpu_s = self.cpu_s();
         // The stores of a cluster that isn't our own are known only through the leader.
         let ends = match site.cluster() {
