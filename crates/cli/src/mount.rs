@@ -76,14 +76,22 @@ pub fn volume_name(stores: &[String]) -> String {
     stores.join(",")
 }
 
-/// Meanwhile the pid file says what killing the node would lose.
+/// Meanwhile the pid file says what killing the node would lose. It waits for as long as that is anything. With all
+/// saved, it goes unheard once a leader would have fenced it anyway, since its cluster may be gone for good.
 async fn leave(node: &Node, daemon: &mut Daemon) -> shoal_node::Result<()> {
-    let mut leaving = pin!(node.leave());
+    let (mut leaving, mut last_unsaved) = (pin!(node.leave()), node.env().now());
     loop {
-        match node.env().timeout(SAVING, &mut leaving).await {
-            Ok(left) => return left,
-            // Only once it takes no more changes can that last.
-            Err(_) => daemon.set_saved(node.check_running().is_err() && !node.has_unsaved()),
+        if let Ok(left) = node.env().timeout(SAVING, &mut leaving).await {
+            return left;
+        }
+        // Only once it takes no more changes can that last.
+        let is_saved = node.check_running().is_err() && !node.has_unsaved();
+        daemon.set_saved(is_saved);
+        if !is_saved {
+            last_unsaved = node.env().now();
+        } else if node.env().now() - last_unsaved > node.settings().absence_timeout {
+            tracing::warn!("all is saved, but no leader has let us leave; stopping without that");
+            return Ok(());
         }
     }
 }

@@ -100,7 +100,8 @@ def mount_that_sees_nobody():
     parent = subprocess.Popen(f"{apart} shoal mount {mount} --config D/shoal.toml --log-file own/log".split())
     try:
         eventually(lambda: os.path.ismount(mount))
-        yield mount, (node := int(subprocess.check_output(["pgrep", "-P", str(parent.pid)])))
+        # `pgrep` would read every process's memory, and wait for any that is held up by a mount.
+        yield mount, (node := int(read(f"/proc/{parent.pid}/task/{parent.pid}/children")))
         os.kill(node, signal.SIGTERM), parent.wait()
     finally:
         parent.kill()
