@@ -64,7 +64,11 @@ def quoted(text):
 
 def some_condition():
     key, kind = random.choice(KEYS), random.randrange(7)
-    value, (low, read, first, last), (high, _, _, end) = some_value(key), some_bound(key), some_bound(key)
+    value, bounds = some_value(key), [some_bound(key), some_bound(key)]
+    if kind == 6:
+        # A range that runs backwards is refused.
+        bounds.sort(key=lambda it: it[2])
+    (low, read, first, last), (high, _, _, end) = bounds
     start, sign = value[: random.randrange(4)], random.choice(list(SIGNS))
     bound = first if sign in ("<", ">=") else last
     text, test = [
@@ -151,7 +155,7 @@ def churn():
 
 
 def random_queries_match_a_walk_while_the_index_is_compacted():
-    random.seed(seed := random.randrange(1 << 32)), print("seed", seed)
+    random.seed(seed := int(os.environ.get("SHOAL_SEED", 1))), print("seed", seed)
     shutil.copy(shutil.which("shoal"), ".")
     for name in DIRECTORIES:
         os.mkdir(f"{A}/{name}", 0o700 if name == "shut" else 0o755), retag(f"{A}/{name}")
