@@ -10,3 +10,5 @@ Where it found bytes 0.4 times a second with the rest, it found them 5 to 20 tim
 **Checked.** An independent reader found it as strict as the original. With the guard on a file's last page taken out, 82% of the sends that found bytes had zeros without the rest, and 33% with it.
 
 **Tried first.** Slowing the truncations after 120 s. An independent reader held that to be less strict, since the remaining sends met fewer truncations. It has been taken back.
+
+**Later.** The first minute, with its rests, was the less strict part, and used a quarter of the limit. So the reader now never rests. The writers, the 500 sends and the demand on each are as they always were.

@@ -107,12 +107,10 @@ def what_was_truncated_is_never_sent_as_zeros():
         time.sleep(random.random() / 200)
         os.ftruncate(log, 0)
 
-    began = time.monotonic()
     writers = [Child(repeat, lambda log: os.write(log, b"x" * random.randrange(1, 3000))), Child(repeat, rotate)]
     for _ in range(500):
-        # Truncations can fall in step with appends, so that the file is nearly always empty. If that lasts, we ask more often.
-        rest = 0.02 if time.monotonic() < began + 60 else 0
-        same(eventually(lambda: by_sendfile(fd, 0), rest).count(0), 0)
+        # The file is nearly always empty, so a reader that rested would seldom find any bytes.
+        same(eventually(lambda: by_sendfile(fd, 0), rest=0).count(0), 0)
     for writer in writers:
         writer.kill()
 
