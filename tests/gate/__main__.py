@@ -95,7 +95,7 @@ def gather(options: argparse.Namespace) -> list[Job]:
         if not (options.list or options.save_times):
             preparations.start(need for need in needs if not ("RELEASES" in os.environ and need.startswith("release ")))
 
-    start({"packages", "true release"} if options.soak and not given else {"packages"})
+    start({"true release"} if options.soak and not given else set())
     start({need for job in chosen() for need in job.needs} | (set() if names else {"python", "suites"}))
     targets = cargo_targets(names, trials)
     only_trials = targets and all(job.name.startswith("trial/") for name in names for job in matching(name, jobs))

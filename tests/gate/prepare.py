@@ -10,7 +10,6 @@ from .job import RESULTS, ROOT, Job, Refusal
 
 STEPS = {
     "packages": "tests/install-packages",
-    # It waits for apt's lists, which the step above may be fetching.
     "older glibc": "tests/older-glibc target/older-glibc",
     # The tests look for these here, since `sudo` resets the path.
     "suites": "cargo install --locked --quiet --root target/suites pjdfstest@0.2.2 fsx@0.3.2",
@@ -29,6 +28,7 @@ class Preparations:
     def __init__(self) -> None:
         self.pool = ThreadPoolExecutor(32)
         self.started: dict[str, Future[None]] = {}
+        self.start(["packages"])
 
     def start(self, names: Iterable[str]) -> None:
         for name in sorted(set(names) - self.started.keys()):
@@ -45,6 +45,7 @@ class Preparations:
 
     def run(self, name: str, script: str) -> None:
         if name == "older glibc":
+            # Both would want apt's lock.
             self.started["packages"].result()
         step, began = Job(f"prepare/{name.replace(' ', '-')}", []), time.monotonic()
         (RESULTS / "prepare").mkdir(parents=True, exist_ok=True)
