@@ -25,3 +25,24 @@ By reading, the name stays lost if an unseen caller gets no processor for three 
 
 **Cost.** The first lookup of a moved directory's old name by another thread is followed by a lookup of the mount's own, in the background, which keeps the mount busy for a moment.
 Paths through a directory wait while one of its subdirectories is renamed on that node.
+
+## Is it the platform's?
+
+**On a minimal daemon,** which caches nothing and sends no notice, with the new name looked up after each rename:
+
+| Renames in which `getcwd` gave `ENOENT` | A program polls the old name | None does |
+|---|---|---|
+| One mount, which makes the rename itself | 423 of 1,276 | 0 of 1,313 |
+| The rename is made on a second mount | 1,050 of 1,235 | 0 of 1,269 |
+
+So the kernel does it on a single mount, with no cluster and only true answers.
+
+**The claim, to be refuted.** Once a caller holds the kernel's entry for the old name, and the directory has moved, no answer to its lookup is harmless.
+1. "No such name", another inode, or nearly any error makes `fuse_dentry_revalidate` give 0. The caller then unhashes that entry, wherever it has moved since, and `getcwd` gives `ENOENT` until the next lookup of the new name.
+2. `EINTR` and `ENOMEM` keep the entry, but fail a `stat` that must not fail.
+3. "Still there" keeps it, but leads the caller into a directory by a name that another node, or this one, has already seen go. It could then make files there.
+
+So a fix must keep every caller on every node from holding that entry while the rename is made. A caller takes it before it sends any request about it, and can then be starved for any time. One outside the PID namespace can't even be told from the others.
+Closing each node's gates before the rename would narrow it for the rest. That costs each rename of a directory another round trip to all who hold its name, and would still give up after a second.
+
+What is left is an error where none is due, and never a wrong path.

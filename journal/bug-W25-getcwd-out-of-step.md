@@ -14,3 +14,18 @@ The case that first showed could be narrowed, by making every request that would
 That wasn't tried: it risks hangs, and the same wrong answer would remain.
 
 **Tests.** The trials `working-directory-out-of-step` and `working-directories-disagree` are expected to fail.
+
+## Is it the platform's?
+
+**On a minimal daemon.** Three mounts of one directory were served by a daemon of 200 lines that caches nothing and sends no notice. After each rename on the first, the other two kernels were made to follow by a lookup each, side by side.
+Two programs that only called `getcwd` disagreed in 7,943 of 8,754 renames.
+
+**The claim, to be refuted.** No FUSE daemon can both let a directory be renamed while programs on two machines are in it, and keep their `getcwd` in step.
+1. `getcwd` reads the kernel's names under RCU. It sends no request, and waits for no lock that a daemon can hold.
+2. A daemon changes its answer in two ways only: a lookup of the new name moves it, and an invalidation makes it `ENOENT`.
+3. Two kernels can't do either at one instant. So one gives the new path while the other gives the old, unless both first give `ENOENT`, which says that the directory was removed, and unmounts what is beneath it.
+
+**An error instead?** POSIX lets `rename` fail with `EBUSY` for a directory that is in use. But the kernel doesn't say which directories are working directories, only which it still holds. So one idle shell, or one open file, on any machine
+would forbid renaming every directory above it, which works on a local file system and works here. Stopping the programs meanwhile would be a new way of watching callers, and can't reach those outside the PID namespace.
+
+**What this doesn't cover.** The [cases in which `getcwd` lags after the change has returned](../docs/posix.md#files-that-are-replaced-removed-or-moved). Those come from not waiting without limit for a kernel that can't follow.
