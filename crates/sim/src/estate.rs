@@ -27,6 +27,7 @@ pub const SERVERS: [Machine; 3] = [Machine::Server(0), Machine::Server(1), Machi
 pub const DISKS: usize = 3;
 /// For a disk to open and a node to join, when nothing is in the way. It covers the lease of a node that has died.
 const PATIENCE: Duration = Duration::from_secs(40);
+const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 struct Disk {
@@ -120,7 +121,7 @@ impl Estate {
             };
             loop {
                 match serving().await {
-                    Ok(()) | Err(Error::Unreachable { .. }) => env.sleep(Duration::from_millis(200)).await,
+                    Ok(()) | Err(Error::Unreachable { .. }) => env.sleep(RETRY).await,
                     Err(error) => break tracing::info!("{server} has ended: {error}"),
                 }
             }
@@ -218,7 +219,12 @@ impl Estate {
         self.state.borrow_mut().synced.push(None);
         let joining = process.run(async move {
             let devices = devices(&env, store, copy);
-            let node = Node::join(&env, devices.clone(), "node", settings()).await.ok()?;
+            let node = loop {
+                match Node::join(&env, devices.clone(), "node", settings()).await {
+                    Err(shoal_node::Error::Disk(Error::Unreachable { .. })) => env.sleep(RETRY).await,
+                    joined => break joined.ok()?,
+                }
+            };
             let mut missing = Vec::new();
             for file in 0..number {
                 match node.lookup(Ino::ROOT, file.to_string().as_bytes()).await {
