@@ -4,5 +4,3 @@
 r() { timeout 90 rbd "$@" 2>/dev/null || exit 2; }
 image() { for name; do declare -g "$name=rbd:rbd/$name"; done; }
 format() { image "$1"; r create --size 128M --image-feature layering "$1"; "$S" mkfs --no-tls --store "${!1}" >/dev/null || exit 2; }
-# An image that is still open can't be renamed or copied at once.
-leave() { timeout 20 umount "$top/m" 2>/dev/null; end "${pids[@]}"; stop; }
