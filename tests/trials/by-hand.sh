@@ -2,6 +2,7 @@
 . "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 pids=() mounts=()
 stop() {
+    local at
     for at in "${mounts[@]}"; do timeout 20 umount -f -l "$at"; done 2>/dev/null; sleep 1
     kill -9 "${pids[@]}" 2>/dev/null
     for at in "${pids[@]}"; do while [[ $(ls "/proc/$at/task" 2>/dev/null | wc -l) -gt 1 ]]; do sleep 0.05; done; done
