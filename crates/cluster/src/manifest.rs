@@ -146,6 +146,10 @@ impl Site {
                 .is_none_or(|lock| identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock)))
     }
 
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.lock.is_none()
+    }
+
     /// Keeps `old` if it can, since nodes that we didn't start may be waiting there. But what an earlier build
     /// recorded is as true of a snapshot, and an upgrade may well be rehearsed on one.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
@@ -163,7 +167,7 @@ impl Site {
             ports.all(|port| TcpListener::bind((site.host, port)).is_ok())
         };
         let old = match old {
-            Some(old) if old.lock.is_some() && old.is_of(dir)? => Some(old),
+            Some(old) if !old.is_of_earlier_release() && old.is_of(dir)? => Some(old),
             _ => None,
         };
         let found = old.into_iter().chain(std::iter::repeat_with(draw).take(100)).find(is_free);

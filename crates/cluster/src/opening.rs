@@ -70,7 +70,7 @@ impl<'a> Opening<'a> {
         })?;
         ensure!(
             manifest.outside.is_empty() && has_added_disk.is_none(),
-            "the cluster in {} was copied or moved there, and has disks outside it. If it has moved, give \
+            "the cluster in {} may have been copied or moved there, and has disks outside it. If it is the original, give \
              --claim latest. If it is a copy, give --claim copy NAME, and name its copies of those disks with --store",
             dir.display()
         );

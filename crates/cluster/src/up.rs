@@ -189,7 +189,9 @@ impl Cluster {
         );
         let running = old.is_running();
         ensure!(!running || kind.is_none(), "the cluster is running; a claim needs `shoal down` first");
-        let has_moved = old.manifest.has_moved || !running && !site.is_of(dir)?;
+        // What an earlier release recorded is as true of a snapshot. Naming the added disks, as it asked, still settles that.
+        let may_be_a_snapshot = site.is_of_earlier_release() && stores > 0 && plan.outside.is_empty();
+        let has_moved = old.manifest.has_moved || !running && (may_be_a_snapshot || !site.is_of(dir)?);
         ensure!(
             stores > 0 || !(has_moved && names_its_own && matches!(kind, Some(ClaimKind::Copy(_)))),
             "the disks that {} lists are its original's; name their copies with --store",
