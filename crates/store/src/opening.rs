@@ -123,7 +123,14 @@ impl Gate {
             let _alone = gate.stepping.lock().await;
             match (gate.roll_call(), round) {
                 (Some(call), Some(round)) if call.round == round => {
-                    let Ok(signing) = call.allow(&claim) else { return Ok(false) };
+                    let Ok(mut signing) = call.allow(&claim) else { return Ok(false) };
+                    if claim.kind == ClaimKind::Restore {
+                        // Mounts may know of claims that no witness here does, and a restore is to overrule those too.
+                        // A wrong clock only leaves such mounts refusing the disk.
+                        let seconds = gate.shared.env.wall_time().0 / 1_000_000_000;
+                        let seconds = u32::try_from(seconds).unwrap_or(0).into();
+                        signing.roster.timeline = signing.roster.timeline.max(seconds);
+                    }
                     tracing::warn!(claim = ?claim.kind, "an operator has claimed the disk");
                     gate.start(round, signing).await.map(|()| true)
                 }

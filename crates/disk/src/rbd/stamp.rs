@@ -79,7 +79,9 @@ pub fn judge(record: &Record) -> Verdict<u64> {
     let (seen, (lead, noted)) = (record.furthest.load(SeqCst), record.read()?);
     let found = read(&record.image)?;
     Ok(match found.count {
-        _ if noted.is_closed() => Err(unclaimed("a claim has replaced this image, or hasn't ended")),
+        _ if noted.is_closed() => {
+            Err(old_disk("a claim has closed the image (one that was interrupted must be given again)"))
+        }
         _ if found.branch != noted.stamp.branch && lead.term > Term(0) => Err(rolled_back()),
         count if count < noted.stamp.count.max(seen) => {
             // The record may have gone back too, and then only we know.
