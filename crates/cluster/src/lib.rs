@@ -43,8 +43,10 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use serde::Serialize;
-use shoal_env::Threads;
+use shoal_disk::witness::Witness;
+use shoal_env::{Env, Threads};
 use shoal_format::status::Status;
+use shoal_format::witness;
 
 pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
@@ -157,6 +159,12 @@ impl Cluster {
 
     pub fn access(&self) -> &Config {
         &self.access
+    }
+
+    /// That of its servers. Nobody can take the lead without one.
+    pub fn witness(&self, env: &Env) -> Witness {
+        let (dir, name) = (self.dir.join("seen"), opening::WITNESSES[1].into());
+        state_dir::witness(env, witness::Role::Server, Some(dir), Some(name), self.access.copy.clone())
     }
 
     /// The file from which [`Config::load`] gives [`Cluster::access`].

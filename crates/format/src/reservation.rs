@@ -28,7 +28,7 @@ pub struct Lead {
     pub term: Term,
     /// Changes whenever the leader confirms. Standbys watch it.
     pub beat: u64,
-    /// Where the leader serves, or `None` once it has resigned.
+    /// Where the leader serves, or `None` once it has resigned, and while the disk is closed.
     pub address: Option<String>,
 }
 

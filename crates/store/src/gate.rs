@@ -173,8 +173,10 @@ impl Gate {
 
     pub fn answer(&self, yes: bool) -> Answer {
         let traffic = *self.shared.traffic.lock();
-        let state = &self.inner.lock().state;
-        let (progress, lead, written) = (state.past.now, state.lead.clone(), state.written);
+        let Inner { state, attendance, .. } = &*self.inner.lock();
+        let (progress, mut lead, written) = (state.past.now, state.lead.clone(), state.written);
+        // A closed disk may be a snapshot, with its original's boot, and that one's leader would take us for its own store.
+        lead.address.take_if(|_| attendance.phase != Phase::Open);
         Answer { progress, lead, yes, traffic, written, call: None }
     }
 

@@ -14,6 +14,7 @@ use futures::executor::block_on;
 use rustix::process::Signal;
 use shoal_cluster::{Process, Role};
 use shoal_disk::recover::recover;
+use shoal_disk::witness::{Labelled, Witness};
 use shoal_disk::{Access, Caching, Device, Volume};
 use shoal_env::Threads;
 use shoal_format::limits::SECTOR;
@@ -73,7 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     rig.step("free the rest", || until(is_gone).map(|()| part))?;
 
-    let (_env, devices) = rig.cluster.access().connect(Threads::NODE)?;
+    let (env, devices) = rig.cluster.access().connect(Threads::NODE)?;
     let volume = block_on(Volume::open(&devices, Access::Observer, 0))?;
     let count = || {
         let fragments = count_fragments(&volume)?;
@@ -86,7 +87,7 @@ pub fn run(args: &Args) -> Result<()> {
     let servers = Vec::from_iter(rig.cluster.ps().into_iter().filter(|process| process.role == Role::Server));
     servers.iter().try_for_each(|server| signal(server.pid, Signal::KILL))?;
     until(|| Ok(rig.find(|process| process.role == Role::Server && process.alive).is_err()))?;
-    block_on(damage_free_tree(&volume, &devices))?;
+    block_on(damage_free_tree(&rig.cluster.witness(&env), &volume, &devices))?;
     servers.iter().try_for_each(|server| rig.cluster.restart(&server.name))?;
     rig.step("rebuild, and count", || {
         until(|| Ok(rig.cluster.status()?.marks.get("free_tree_rebuilt").is_some_and(|count| *count > 0)))?;
@@ -160,7 +161,8 @@ fn count_fragments(volume: &Volume) -> Result<u64> {
 }
 
 /// Takes the lead, and zeroes the root.
-async fn damage_free_tree(volume: &Volume, devices: &[Arc<dyn Device>]) -> Result<()> {
+async fn damage_free_tree(witness: &Witness, volume: &Volume, devices: &[Arc<dyn Device>]) -> Result<()> {
+    let _attending = witness.join(&Labelled::first(devices).await?, "nobody", false, |_| ()).await?;
     let term = volume.arbiter().lead().await?.term.next();
     ensure!(volume.arbiter().take_lead(term, "nobody", None).await?, "a server still runs");
     let volume = Volume::open(devices, Access::Leader(term), 0).await?;

@@ -37,7 +37,7 @@ check_package() {
     on a 'systemd-analyze verify shoal-store.service shoal-server.service shoal-mount@mnt-archive.service 2>&1 | (! grep shoal)
           systemd-analyze verify /lib/systemd/system/shoal-{store,server}.service
           for page in $(dpkg -L shoal | grep "/man/.*gz"); do LC_ALL=C.UTF-8 man --warnings -l $page 2>&1 > /dev/null | (! grep .); done'
-    says a 'man shoal add-disk' 'remembers the address'
+    says a 'man shoal add-disk | tr -s " "' 'remembers the address'
     says a 'man mount.shoal' nosuid
     says a 'shoal run -- cat /proc/self/maps' /usr/lib/shoal/libshoal_preload.so
     says a 'man shoal.toml' 'lease = 3500ms'

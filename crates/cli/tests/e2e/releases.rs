@@ -109,6 +109,7 @@ fn read_and_change(archive: &Path) {
     let before = scratch.json(&format!("shoal check --json {flags}"));
 
     let mut server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
+    scratch.claim_latest(&flags);
     let mut node = scratch.daemon("node", &format!("mount mnt {flags}"));
     scratch.ok(&format!("{VOLUMES}/describe mnt | diff description -"));
     scratch.ok("rm -r mnt/busy; cp -a mnt/casts/150 mnt/copy; sync mnt/copy");

@@ -3,6 +3,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_disk::witness::{Labelled, Witness};
 use shoal_disk::{Access, Device, Disk, Error};
@@ -11,6 +12,9 @@ use shoal_format::witness::{Member, Role};
 use shoal_node::Node;
 
 use crate::Config;
+
+/// A local disk that hangs holds up a node's start for no longer.
+const FIRST_NOTE_TIME: Duration = Duration::from_secs(1);
 
 /// Keeps a node's note up to date until it is dropped.
 pub struct Noting {
@@ -63,6 +67,8 @@ pub async fn join(
     };
     bear(witness.refuse_old_disk(&*first).await)?;
     let node = Node::join(env, devices.into(), name, config.settings.clone()).await?;
+    // At once, since a node may leave again before its first chance otherwise. What goes wrong, `follow` meets too.
+    let _ = env.timeout(FIRST_NOTE_TIME, witness.note(&*first)).await;
     let following = env.start(Lane::Bulk, {
         let (witness, first) = (witness.clone(), first.clone());
         async move {
