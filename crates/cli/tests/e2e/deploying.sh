@@ -84,7 +84,7 @@ reach_new_disk() {
 }
 
 keep_things_beside_the_notes() {
-    on a 'cd /var/lib; ls shoal-store/store-* shoal-server/volume-*
+    on a 'cd /var/lib; ls shoal-store/witness-store/*/0 shoal-server/witness-server/*/0; touch shoal-store/store-0123456789abcdef
           mkdir shoal-store/disk shoal-server/keys; touch shoal-store/{disk/state,store-of-the-archive.img} shoal-server/keys/key'
 }
 check_only_notes_went() {
