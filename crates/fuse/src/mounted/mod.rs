@@ -70,6 +70,7 @@ pub struct Mounted {
     /// Each with its handle.
     open_dirs: Mutex<BTreeSet<(Ino, u64)>>,
     listings: Budgets,
+    offsets: crate::listing::Recent,
     shares: Shares,
     known: Known,
     moves: Moves,
@@ -118,6 +119,7 @@ impl Mounted {
             dirs,
             open_dirs: Mutex::default(),
             listings: Budgets::new(),
+            offsets: Default::default(),
             shares: Shares::default(),
             known,
             moves,

@@ -276,7 +276,8 @@ impl Mounted {
         let handle =
             self.shares.may_open(uid).then(|| FileHandle(self.next_handle())).ok_or(Error::TooManyOpen)?;
         self.shares.add(uid, None, handle.0);
-        let (listing, conversation) = (Listing::new(self.listings.of(uid)), Conversation::default());
+        let (listing, conversation) =
+            (Listing::new(self.listings.of(uid), self.offsets.clone()), Conversation::default());
         self.open_dirs.lock().insert((ino, handle.0));
         self.dirs.lock().insert(handle.0, Arc::new(OpenDir { listing, conversation }.into()));
         Ok(handle)

@@ -167,23 +167,14 @@ def a_seek_to_the_start_of_a_directory_shows_new_names_and_spoils_no_place():
         same([next_name(places[name]) for name in names[::100]], names[::100])
 
 
-def a_seek_far_back_in_a_directory_is_exact_or_refused():
+def a_seek_far_back_in_a_directory_is_exact():
     names = [f"{i:05}" for i in range(85000)]
     [os.mknod(f"{A}/{name}") for name in names]
     next_name, places = places_in(A)
     same([next_name(places[names[3]]), *iter(next_name, None)], names[3:])
-    # So far back, only every eighth name is remembered.
     os.unlink(f"{A}/{names[1000]}")
-
-    def found_at(name):
-        try:
-            return next_name(places[name])
-        except OSError as error:
-            return errno.errorcode[error.errno]
-
-    found = {name: found_at(name) for name in names[1001:1020] + names[::5001]}
-    same({there for name, there in found.items() if there != name}, {"EINVAL"})
-    same([name for name in found if found[name] != name and not names[1000] < name < names[1008]], [])
+    sought = names[1001:1020] + names[::5001]
+    same([next_name(places[name]) for name in sought], sought)
 
 
 def what_is_removed_while_open_can_still_be_looked_at():

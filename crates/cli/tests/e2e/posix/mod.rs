@@ -51,8 +51,15 @@ scenarios! {
         a_listing_neither_skips_nor_repeats: "--nodes 3",
         a_seek_in_a_directory_finds_its_name_whatever_has_come_or_gone: "--nodes 2 --servers 1",
         a_seek_to_the_start_of_a_directory_shows_new_names_and_spoils_no_place: "--nodes 2 --servers 1",
-        a_seek_far_back_in_a_directory_is_exact_or_refused: "--nodes 2 --servers 1",
+        a_seek_far_back_in_a_directory_is_exact: "--nodes 2 --servers 1",
         what_is_removed_while_open_can_still_be_looked_at: "--nodes 2",
+    }
+    directories {
+        a_listing_goes_on_from_its_offset_on_any_node_and_after_a_restart: "--nodes 3 --servers 1",
+        an_offset_whose_name_has_gone_is_exact_or_refused: "--nodes 3 --servers 1",
+        a_busy_directorys_times_change_when_it_does_and_only_then: "--nodes 5 --servers 1 --set busy_time=1h",
+        a_path_through_a_busy_directory_waits_for_none_of_its_writers: "--nodes 5 --servers 1 --set busy_time=1h --set lease=1h --set lock_idle_time=1h",
+        a_search_gives_each_path_once_and_each_file_a_path_whatever_is_renamed: "--nodes 2 --servers 1",
     }
     caches {
         a_name_that_is_being_replaced_always_opens: "--nodes 3",
