@@ -54,6 +54,7 @@ mod own_lookup;
 mod owners;
 mod page_copies;
 mod page_readers;
+mod passers;
 mod peeker;
 mod pinned;
 mod port;

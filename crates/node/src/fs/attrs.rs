@@ -32,6 +32,13 @@ pub struct Attr {
     pub ctime: Timestamp,
 }
 
+impl Attr {
+    /// Whether it is a busy directory's, whose times and link count weren't read. [`Node::stat`] gives those.
+    pub fn is_partial(&self) -> bool {
+        self.file_type == FileType::Directory && self.nlink == 1
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SetTime {
     Now,
@@ -170,7 +177,7 @@ impl Node {
         self.core.transact(Effect::Reads, |txn| Ok(File::load(txn, ino, Intent::Read)?.attr(txn))).await
     }
 
-    /// The same, except that a busy directory is left to its writers: see [`Attr`].
+    /// The same, except that a busy directory is left to its writers: see [`Attr::is_partial`].
     pub async fn glance(&self, ino: Ino) -> Result<Attr> {
         let glancing = self.core.transact(Effect::Reads, |txn| {
             txn.join_turn(ino);
