@@ -52,11 +52,11 @@ pub struct Batches<T> {
     pub retries: u64,
 }
 
-impl<T: Clone + Send + 'static> Batches<T> {
-    /// `ask` is told the last item so far, and how many there have been.
+impl<T: Send + 'static> Batches<T> {
+    /// `ask` is called for each attempt.
     pub fn start(
         timeout: Option<f64>,
-        ask: impl Fn(Option<&T>, u64) -> io::Result<Stream<T>> + Send + 'static,
+        ask: impl Fn() -> io::Result<Stream<T>> + Send + 'static,
     ) -> io::Result<Self> {
         let ((sender, receiver), (take, taken)) = (channel(), channel());
         std::thread::Builder::new().name("search".into()).spawn(move || {
@@ -95,21 +95,21 @@ impl<T: Clone + Send + 'static> Batches<T> {
     }
 }
 
-fn fetch<T: Clone>(
-    ask: impl Fn(Option<&T>, u64) -> io::Result<Stream<T>>,
+fn fetch<T>(
+    ask: impl Fn() -> io::Result<Stream<T>>,
     sender: &Sender<Message<T>>,
     taken: &Receiver<()>,
 ) -> io::Result<()> {
     let send = |message| sender.send(message).map_err(|_| io::Error::from(ErrorKind::BrokenPipe));
     let await_taking = || taken.recv().map_err(|_| io::Error::from(ErrorKind::BrokenPipe));
-    let (mut last, mut given, mut pause) = (None, 0, FIRST_PAUSE);
+    let mut pause = FIRST_PAUSE;
     loop {
         // Says whether the answer is complete. If not, it broke off with a batch untaken.
-        let attempt = ask(last.as_ref(), given).and_then(|batches| {
+        let attempt = ask().and_then(|batches| {
             for batch in batches {
                 let batch = batch?;
-                if let Some(item) = batch.last() {
-                    (last, given, pause) = (Some(item.clone()), given + batch.len() as u64, FIRST_PAUSE);
+                if !batch.is_empty() {
+                    pause = FIRST_PAUSE;
                 }
                 send(Message::Some(batch))?;
                 if !is_taken_before_a_refusal(taken)? {

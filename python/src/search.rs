@@ -1,6 +1,6 @@
 //! A search as an iterator that retries by itself.
 //!
-//! Hits come in inode order, and a retry asks for those after the last. A hit leaves our queue only
+//! A retry goes on where the last attempt stopped ([`Once`]). A hit leaves our queue only
 //! when it is handed over. So neither a retry nor an exception repeats or skips a file.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use futures::executor::block_on;
 use pyo3::prelude::*;
@@ -17,7 +17,7 @@ use pyo3::types::{PyBytes, PyDict, PyString};
 use shoal_format::filter::BadArgument;
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::{Filter, Ino, Tag};
-use shoal_node::{Caller, Count, Hit, Node, Query};
+use shoal_node::{Caller, Count, Hit, Node, Once, Pass, Query};
 
 use crate::batches::{Batches, Stream};
 use crate::callback::{self, Held};
@@ -42,7 +42,7 @@ fn path_to(dir: &File) -> PathBuf {
 impl Way {
     fn hits(&self, query: Query, after: Ino) -> io::Result<Stream<Hit>> {
         Ok(match self {
-            Way::Mount(root) => Box::new(shoal_fuse::query_after(&path_to(root), query, after)?),
+            Way::Mount(root) => shoal_fuse::query_after(&path_to(root), query, after)?,
             Way::Node(node) => {
                 let mut search = node.search_after(query, after);
                 Box::new(std::iter::from_fn(move || block_on(search.next()).map_err(io_error).transpose()))
@@ -63,10 +63,13 @@ impl Way {
 
 impl Index {
     fn hits(&self, query: Query, timeout: Option<f64>) -> io::Result<Batches<Hit>> {
-        let way = self.0.clone();
-        Batches::start(timeout, move |last: Option<&Hit>, given| {
-            let (after, limit) = (last.map_or(Ino(0), |hit| hit.ino), query.limit.map(|most| most - given));
-            way.hits(Query { limit, ..query.clone() }, after)
+        let (way, once) = (self.0.clone(), Arc::new(Mutex::new(Once::new(query))));
+        Batches::start(timeout, move || {
+            let (way, once, mut pass) = (way.clone(), once.clone(), Pass::default());
+            let next = move || {
+                once.lock().unwrap().next(&mut pass, |query, after| way.hits(query, after)).transpose()
+            };
+            Ok(Box::new(std::iter::from_fn(next)))
         })
     }
 }
@@ -114,7 +117,7 @@ impl Index {
     ) -> PyResult<Bound<'py, PyDict>> {
         let (way, key) = (self.0.clone(), key.map(encode).transpose()?.map(Vec::from));
         // A retry starts from the top, and its counts replace those before.
-        let mut batches = Batches::start(timeout, move |_, _| way.counts(key.as_deref()))?;
+        let mut batches = Batches::start(timeout, move || way.counts(key.as_deref()))?;
         let (mut counts, all) = (BTreeMap::new(), PyDict::new(py));
         while let Some(some) = batches.next(py)? {
             counts.extend(some.into_iter().map(|count| (count.name, count.files)));

@@ -3,6 +3,7 @@
 import os
 import pickle
 import random
+import subprocess
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timezone
@@ -328,3 +329,15 @@ def test_a_mount_makes_no_directory_where_a_link_leads_off_it(own, tmp_path):
     with shoal.Mount(MOUNT) as volume:
         pytest.raises(OSError, volume.write, f"{own}/new/file", b"", {}).match("not on this Shoal mount")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_search_gives_each_path_once_though_two_files_change_places(volume, own):
+    names = [f"{own}/{name}" for name in ["early", *range(8000), "late"]]
+    with shoal.Node(CONFIG) as writer:
+        writer.ingest((name, b"", {own: 1}) for name in names)
+    search = volume.search(f"{own}=1")
+    found = [next(search)]
+    for old, new in ("early", "aside"), ("late", "early"), ("aside", "late"):
+        (OTHER / own / old).rename(OTHER / own / new)
+    subprocess.run(["sync", OTHER], check=True)
+    assert sorted(relative(volume, path) for path in [*found, *search]) == sorted(names)

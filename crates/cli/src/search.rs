@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::json;
 use shoal_cluster::{Bar, say};
 use shoal_format::Ino;
-use shoal_node::Hit;
+use shoal_node::{Hit, Once, Query};
 
 use crate::Exit;
 use crate::query::{Reading, Wanted};
@@ -65,7 +65,9 @@ impl Search {
         let paths = !self.inodes && !self.count;
         let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
         let (mut count, counting) = (0, self.count.then(|| Bar::of_files("Counting", None)));
-        for batch in shoal_fuse::query(&self.mount, filter, under, paths, self.limit).map_err(failed)? {
+        let query = Query { under, paths, limit: self.limit, ..Query::new(filter) };
+        let once = if self.json { Once::in_pairs(query) } else { Once::new(query) };
+        for batch in shoal_fuse::query(&self.mount, once).map_err(failed)? {
             let hits = batch.map_err(failed)?;
             count += hits.len();
             counting.iter().for_each(|bar| bar.reach(count));

@@ -64,6 +64,10 @@ pub enum Error {
     Interrupted,
     #[error("the search was refused or cut short; try again")]
     Retry,
+    #[error("a file has been renamed to a path that the search had given already; search again")]
+    Overtaken,
+    #[error("{0}")]
+    NoScratch(String),
     #[error(
         "another node has moved the file's end, and the kernel doesn't say what this call meant; make it again"
     )]
@@ -137,7 +141,9 @@ impl Error {
             Error::TooManyOpen => libc::ENFILE,
             Error::TooMuchMemory => libc::ENOMEM,
             Error::Interrupted => libc::EINTR,
-            Error::Locked | Error::Retry | Error::EndMoved | Error::NoLeader(_) => libc::EAGAIN,
+            Error::Locked | Error::Retry | Error::Overtaken | Error::EndMoved | Error::NoLeader(_) => {
+                libc::EAGAIN
+            }
             Error::Evicted
             | Error::Lost
             | Error::LocksLost
@@ -145,6 +151,7 @@ impl Error {
             | Error::StoreLost(_)
             | Error::ReadUnfinished
             | Error::Left
+            | Error::NoScratch(_)
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,
         }

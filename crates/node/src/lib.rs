@@ -53,7 +53,9 @@ pub use crate::locks::{Cached, OuterCache, Revocation, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
-pub use crate::search::{Astray, Count, Counts, Cover, Covered, Found, Hit, Query, Search, Witness};
+pub use crate::search::{
+    Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
+};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};

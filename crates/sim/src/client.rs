@@ -106,7 +106,13 @@ impl Client {
     pub fn begin_search(&self, query: Query) -> Searching<'_> {
         tracing::trace!("searching {query:?}");
         let began = self.judge.model.lock().now();
-        Searching { client: self, search: self.node.search(query.clone()), query, began, hits: Vec::new() }
+        Searching {
+            client: self,
+            search: self.node.search_after(query.clone(), Ino(0)),
+            query,
+            began,
+            hits: Vec::new(),
+        }
     }
 
     /// Has the node make promises to a kernel, which is slow to drop some things and never drops others.

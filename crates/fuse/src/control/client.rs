@@ -9,8 +9,8 @@ use bytes::{Buf, Bytes};
 use rustix::fs::{Mode, OFlags};
 use shoal_format::limits::MAX_QUERY_TAGS;
 use shoal_format::status::Status;
-use shoal_format::{Filter, Ino, Tag, codec};
-use shoal_node::{Count, Hit, Query, Retag};
+use shoal_format::{Ino, Tag, codec};
+use shoal_node::{Batches, Count, Hit, Once, Pass, Query, Retag};
 
 use super::{Ask, MAX_ASK, MAX_PATHS, PACKET, RECEIVE, SEND, Told, contents, wrap};
 
@@ -88,32 +88,36 @@ pub fn search(
     paths: bool,
     limit: Option<u64>,
 ) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
-    query(mount, Filter::tags(tags.iter().cloned()), None, paths, limit)
+    query(mount, Once::new(Query { paths, limit, ..Query::tags(tags.iter().cloned()) }))
 }
 
-/// The same for any filter, perhaps only below a directory. A slow search gives an empty batch now and then.
-pub fn query(
-    mount: &Path,
-    filter: Filter,
-    under: Option<Ino>,
-    paths: bool,
-    limit: Option<u64>,
-) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
-    query_after(mount, Query { under, paths, limit, ..Query::new(filter) }, Ino(0))
+/// The same for any query. A slow search gives an empty batch now and then.
+pub fn query(mount: &Path, once: Once) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+    // It is opened once, since its path may come to lead elsewhere.
+    let (dir, mut once, mut pass) = (File::open(mount)?, Some(once), Pass::default());
+    Ok(std::iter::from_fn(move || {
+        let batch = once.as_mut()?.next(&mut pass, |query, after| pass_at(dir.try_clone()?, query, after));
+        once.take_if(|_| batch.is_err());
+        batch.transpose()
+    }))
 }
 
-/// The rest of one that was cut short, whose last hit was `after`. The kernel says who the caller is,
-/// and the top is the directory `mount`.
-pub fn query_after(
-    mount: &Path,
+/// A pass through the matches beyond `after`, for [`Once`]. The kernel says who the caller is, and the top is the directory `mount`.
+pub fn query_after(mount: &Path, query: Query, after: Ino) -> io::Result<Batches> {
+    pass_at(File::open(mount)?, query, after)
+}
+
+fn pass_at(
+    dir: File,
     Query { filter, under, paths, limit, top: _, caller: _ }: Query,
     after: Ino,
-) -> io::Result<impl Iterator<Item = io::Result<Vec<Hit>>> + use<>> {
+) -> io::Result<Batches> {
     if !(1..=MAX_QUERY_TAGS).contains(&filter.conditions().len()) {
         let why = format!("a search needs a tag, and has too many tags with more than {MAX_QUERY_TAGS}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
-    Ok(Client::ask(mount, &Ask::Search { filter, under, paths, limit, after })?.into_answers().map(|told| {
+    let client = Client::ask_at(dir, &Ask::Search { filter, under, paths, limit, after })?;
+    Ok(Box::new(client.into_answers().map(|told| {
         let Told::Hits { inodes, paths } = told? else { return Ok(Vec::new()) };
         let (mut ino, mut paths) = (0u64, paths.split(|&byte| byte == 0));
         let absolute = |gap| {
@@ -121,7 +125,7 @@ pub fn query_after(
             Hit { ino: Ino(ino), path: paths.next().map_or(Vec::new(), <[u8]>::to_vec) }
         };
         Ok(inodes.into_iter().map(absolute).collect())
-    }))
+    })))
 }
 
 /// The values of `key`, or else all keys, each with how many files have it. In batches, some of them empty.

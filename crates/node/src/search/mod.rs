@@ -3,7 +3,7 @@
 //! A search asks the server where its tags' entries are, and reads them from the disk. If a block has
 //! been freed and reused meanwhile, its checksum says so; the search then takes a new snapshot and
 //! goes on after the last inode that it has dealt with. Results come in inode order, so that neither
-//! repeats nor skips one.
+//! repeats nor skips one. That no path is repeated takes more (`once`).
 //!
 //! For exact tags the leader finds the first batch, and says which leaves hold the inodes. Most searches end there.
 //!
@@ -14,7 +14,9 @@ mod counts;
 mod covered;
 mod found;
 mod gaps;
+mod given;
 mod metered;
+mod once;
 mod own;
 mod paths;
 mod plan;
@@ -35,7 +37,9 @@ pub use self::connections::{Connections, stay_connected};
 pub use self::counts::{Count, Counts};
 pub use self::covered::{Astray, Cover, Covered, Witness};
 pub use self::found::Found;
+use self::given::Given;
 use self::metered::Metered;
+pub use self::once::{Batches, Once, Pass};
 use self::own::Overlay;
 use self::plan::Plan;
 use self::sifter::{HeadStart, Sifter};
@@ -105,15 +109,20 @@ pub struct Search {
     left: u64,
     /// Until it has been timed.
     began: Option<Instant>,
+    /// Unless it is only a pass. An error there is final.
+    given: Result<Option<Given>>,
 }
 
 impl Node {
     /// Finds every file whose tags were synced anywhere, or set here, before this call.
+    ///
+    /// It gives each file and each path once, and fails with [`Error::Overtaken`] if a rename makes that impossible.
+    /// A caller that needs only the paths can be spared that by [`Once`].
     pub fn search(&self, query: Query) -> Search {
-        self.search_after(query, Ino(0))
+        Search { given: Ok(query.paths.then(Given::default)), ..self.search_after(query, Ino(0)) }
     }
 
-    /// The rest of a search that was cut short, whose last hit was `after`.
+    /// A pass through the matches beyond `after`, for [`Once`]. After a rename it may give two files one path.
     pub fn search_after(&self, query: Query, after: Ino) -> Search {
         Search::new(Metered::new(&self.core), query, after)
     }
@@ -135,6 +144,7 @@ impl Search {
             batch: query.limit.map_or(FIRST_BATCH, |limit| limit.min(SHORT_ANSWER) as usize),
             left: query.limit.unwrap_or(u64::MAX),
             began: Some(core.env.now()),
+            given: Ok(None),
             core,
             query,
         }
@@ -165,7 +175,7 @@ impl Search {
 
     /// Whether [`Search::next`] is known to have no more.
     pub fn is_complete(&self) -> bool {
-        self.left == 0 && self.unspelled.is_empty()
+        self.left == 0 && self.unspelled.is_empty() && self.given.is_ok()
     }
 
     /// The first hits are what somebody is waiting for, and as a rule take a few round trips and little else.
@@ -185,6 +195,7 @@ impl Search {
             1..=MAX_QUERY_TAGS => {}
             _ => return Err(Error::Invalid("a search has too many tags")),
         }
+        self.given.as_ref().map_err(Error::clone)?;
         if self.unspelled.is_empty() && self.left > 0 {
             self.find_more().await?;
         }
@@ -195,6 +206,15 @@ impl Search {
             if self.unspelled.pop_front_if(|found| found.hits.is_empty()).is_none() {
                 break;
             }
+        }
+        if let Ok(Some(given)) = &mut self.given
+            && let Err(error) = hits.iter().try_for_each(|hit| match given.insert(&hit.path, hit.ino) {
+                Ok(former) => former.map_or(Ok(()), |_| Err(Error::Overtaken)),
+                Err(why) => Err(Error::NoScratch(why.to_string())),
+            })
+        {
+            self.given = Err(error.clone());
+            return Err(error);
         }
         Ok(Some(hits).filter(|hits| !hits.is_empty() || !self.is_complete()))
     }
