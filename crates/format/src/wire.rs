@@ -462,6 +462,8 @@ pub enum Call {
     Sizes(Vec<Ino>),
     /// [`Reply::News`], once so many bytes are free, or the space of what was deleted has stopped coming back.
     FreeSpace { bytes: u64 },
+    /// These items have been shortened, and that is committed. [`Reply::Keys`] of the next.
+    LongItems { done: Vec<Key> },
 }
 
 impl Call {
@@ -585,6 +587,7 @@ pub enum Reply {
     },
     /// One for each file. It is 0 if that is gone, or can't be read.
     Sizes(Vec<u64>),
+    Keys(Vec<Key>),
 }
 
 impl Reply {
@@ -674,6 +677,10 @@ pub struct News {
     pub written: Option<Written>,
     /// Some fenced node may come back, so deletions may have to wait.
     pub is_any_away: bool,
+    /// The volume lacks the feature [`RESERVE`](crate::features::RESERVE).
+    pub is_read_only: bool,
+    /// The leader wants [`Call::LongItems`].
+    pub has_long_items: bool,
 }
 
 /// How much a node's uncommitted changes may cost, for the leader to be sure of space to merge them.

@@ -50,6 +50,8 @@ pub enum Error {
     BadTag(#[from] BadTag),
     #[error("no space is left; delete something")]
     NoSpace,
+    #[error("the volume is read-only until a disk is added")]
+    ReadOnly,
     #[error("another owner has it locked")]
     Locked,
     #[error("the holder of that lock is waiting for one of the caller's")]
@@ -132,6 +134,7 @@ impl Error {
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
+            Error::ReadOnly => libc::EROFS,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,

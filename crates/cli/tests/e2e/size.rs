@@ -31,7 +31,7 @@ fn hoard(config: &Config) -> shoal_disk::Result<()> {
         let space = Turnover { helper: None, used, freed: accounts.checkpoint_areas[1].clone() };
         let freed = ExtentSet::from_iter([Extent { start: DiskAddr::new(0, 1 << 40), len: 2 << 30 }]);
         let records = [
-            Record::CheckpointGrown { area: 1, space },
+            Record::CheckpointResized { area: 1, space },
             Record::CheckpointResized { area: 1, space: Turnover { freed, ..Turnover::default() } },
         ];
         let (records, at) = (records.map(|record| codec::encode(&record)).concat(), recovered.journal_end);

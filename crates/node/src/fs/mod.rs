@@ -16,6 +16,7 @@ mod descent;
 mod file;
 mod foresight;
 mod listing;
+mod long_items;
 mod names;
 mod new;
 mod overtaken;

@@ -32,6 +32,8 @@ const STRETCH: Duration = Duration::from_secs(1);
 pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
     let env = &compactor.tools.env;
     let mut settings = compactor.tools.settings.clone();
+    // Of a slice's entries, after one has lacked space.
+    let mut most = u64::MAX;
     let (mut has_worked, mut lacked_space) = (false, false);
     loop {
         compactor.compacted.when(|| tier == 0 || !due_jobs(&compactor, tier).is_empty()).await;
@@ -57,6 +59,7 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
             let load = Load { count: segments().count() as u64, size: segments().map(|s| s.entries).sum() };
             compactor.tools.backlog.begin_step(newest.last, load);
         }
+        settings.compact_slice_entries = most.min(slice_entries(&compactor.tools.settings, &budget));
         let outcome = match make_room(&compactor, &jobs, lacked_space).await {
             Ok(false) => compact(&compactor, &jobs, &settings, STRETCH).await,
             // The jobs are out of date.
@@ -72,12 +75,9 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
         }
         drop(working);
         match outcome {
-            Ok(()) => {
-                settings.compact_slice_entries =
-                    compactor.tools.settings.compact_slice_entries.min(2 * settings.compact_slice_entries)
-            }
+            Ok(()) => most = most.saturating_mul(2),
             Err(Error::NoSpace) if settings.compact_slice_entries > 1024 => {
-                settings.compact_slice_entries /= 4
+                most = settings.compact_slice_entries / 4
             }
             Err(why @ (Error::NoSpace | Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_))) => {
                 error!("the tags of commits {} to {} can't be compacted: {why}", oldest.first, newest.last);
@@ -86,6 +86,13 @@ pub async fn run(compactor: Arc<Compactor>, tier: u8) -> Result<()> {
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Each slice becomes a segment, with two positions in the state and a last sector that is part empty. Nothing is kept for that.
+/// So short slices may take only space that files could have had, and never the reserve.
+fn slice_entries(settings: &Settings, budget: &Budget) -> u64 {
+    let least = if budget.is_short() { Settings::default().compact_slice_entries } else { 0 };
+    settings.compact_slice_entries.max(least)
 }
 
 /// Oldest first. Those that are begun are finished before any other begins.
@@ -169,8 +176,7 @@ mod tests {
         };
         let chunks = Vec::from_iter((0..44).map(chunk));
         let sizes = Sizes { volume: 64 << 20, free: 5 << 20, ..Sizes::default() };
-        let budget =
-            Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: 8 << 20, unpayable: 0 };
+        let budget = Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: 8 << 20 };
         let job = Job::of(affordable(chunks.iter(), budget)).unwrap();
         assert!(job.inputs.len() < chunks.len());
         assert!(job.space_needed(&budget) <= budget.spare_for_compacting());

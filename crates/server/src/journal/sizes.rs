@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use shoal_format::catalog::{Body, Catalog, Segment, SortedFile};
+use shoal_format::features::RESERVE;
 use shoal_format::record::{Record, Run};
 use shoal_format::state::State;
 use shoal_format::{CommitNo, codec};
@@ -14,6 +15,7 @@ use shoal_format::{CommitNo, codec};
 const EXTENT_BYTES: u64 = 6;
 const MEMBER_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 96;
+const DISK_BYTES: u64 = 96;
 const AWAY_BYTES: u64 = 32;
 const WARDEN_BYTES: u64 = 32;
 /// What a cut may leave of the part of a segment that has been read: a leaf, and the pages above it.
@@ -46,6 +48,8 @@ pub struct Sizes {
     pub can_compact: bool,
     /// About what the index's removals take.
     pub removal_bytes: u64,
+    /// The volume lacks the feature [`RESERVE`].
+    pub is_read_only: bool,
 }
 
 /// The most by which a compaction of `inputs` holds their entries twice. It frees a segment only once it has read all of it.
@@ -159,7 +163,7 @@ impl Scales {
         }
     }
 
-    pub fn read(&self, State { accounts, catalog, away, wardens, .. }: &State) -> Sizes {
+    pub fn read(&self, State { accounts, catalog, away, wardens, features, disks, .. }: &State) -> Sizes {
         let [one, other] = &accounts.checkpoint_areas;
         // A grant is in the union, with its member, and perhaps among that member's last.
         let extents = accounts.pool.len()
@@ -170,6 +174,7 @@ impl Scales {
         let members = accounts.members.len() as u64;
         let of_accounts = EXTENT_BYTES * extents as u64
             + MEMBER_BYTES * members
+            + DISK_BYTES * disks.len() as u64
             + AWAY_BYTES * away.len() as u64
             + WARDEN_BYTES * wardens.len() as u64;
         let is_frozen = catalog.files.front().is_some_and(|file| file.tier == SortedFile::FROZEN);
@@ -193,6 +198,7 @@ impl Scales {
             can_merge: !catalog.runs.is_empty() || self.has_spared_leaves,
             can_compact: self.can_compact,
             removal_bytes: self.removal_bytes,
+            is_read_only: !features.has(RESERVE),
         }
     }
 }

@@ -29,9 +29,6 @@ pub struct Budget {
     pub is_stalled: bool,
     /// The part of the reserve that the pool keeps at hand: all, unless `pool_bytes` is small.
     pub reserve_at_hand: u64,
-    /// What was owed to merges when the last of them failed for lack of space, if they are still stuck. Keeping that much
-    /// from deleting would help nobody: only deleting can free it, or cancel the items that need it.
-    pub unpayable: u64,
 }
 
 /// What is kept from files, so that deleting, merging and compacting work on a full volume.
@@ -68,7 +65,7 @@ impl Budget {
         self.sizes.checkpoint_areas.iter().map(|area| area_for(self.sizes.state).saturating_sub(*area)).sum()
     }
 
-    pub(super) fn owed_to_merges(&self) -> u64 {
+    fn owed_to_merges(&self) -> u64 {
         self.in_tree(self.sizes.unmerged + self.sizes.middle)
     }
 
@@ -92,16 +89,11 @@ impl Budget {
         let owed = match need {
             Need::Data | Need::Log | Need::Helping => self.owed(),
             Need::Deleting => self.owed() - self.sizes.index + self.sizes.index_if_cut,
-            Need::Compacting => self.owed() - self.sizes.index,
-            Need::DeletingLast => {
-                self.owed_to_checkpoints() + self.owed_to_merges().saturating_sub(self.unpayable)
-            }
+            Need::Compacting | Need::DeletingLast => self.owed() - self.sizes.index,
             Need::Merging => self.owed_to_checkpoints(),
             Need::Checkpoint | Need::Cutting | Need::FreeTree => 0,
         };
-        // A volume that was filled in format 7 has kept no more than this, and only deleting can make up the rest.
-        let reserve = if need == Need::DeletingLast { self.reserve_at_hand } else { self.reserve() };
-        self.sizes.free.saturating_sub(owed + reserve / 16 * need.leaves().0)
+        self.sizes.free.saturating_sub(owed + self.reserve() / 16 * need.leaves().0)
     }
 
     /// Deleting has one more share, for when nothing else would ever make room.
@@ -128,6 +120,14 @@ impl Budget {
         }
     }
 
+    /// Whether a volume is no fuller than today's rules let deleting make one, with so many `bytes` to spare besides.
+    /// What is `granted` comes back as its holders are fenced. Segments that outweigh the reserve are cut as they are read.
+    pub fn has_reserve_and(&self, bytes: u64, granted: u64) -> bool {
+        let index = self.sizes.index.min(self.sizes.index_if_cut + self.reserve());
+        let needed = self.owed() - self.sizes.index + index + self.reserve() / 16 * Need::Deleting.leaves().0;
+        self.sizes.free + granted + self.idle() > needed + bytes
+    }
+
     /// Whether files are about to be refused.
     pub fn is_short(&self) -> bool {
         self.spare(Need::Data) < self.reserve() / 2
@@ -142,6 +142,9 @@ impl Budget {
     /// A node may hold space from better times, and a run is smaller than what it comes to. So grants alone don't
     /// keep commits within the budget.
     pub fn room(&self) -> Room {
+        if self.sizes.is_read_only {
+            return Room::default();
+        }
         let weight = self.in_tree(1024) + OTHER_COPIES * 1024;
         // A node has two sets of changes, and hears of the others' only later.
         let share = |spare: u64| match spare {
@@ -160,19 +163,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_volume_that_kept_only_a_small_pools_reserve_can_delete_but_not_add() {
-        for volume in [1 << 30, 1 << 40] {
-            let checkpoint_areas = [area_for(0); 2];
-            let sizes = Sizes { volume, free: MIN_RESERVE, members: 2, checkpoint_areas, ..Sizes::default() };
-            let budget = Budget {
-                sizes,
-                page_bytes: 16 << 10,
-                is_stalled: true,
-                reserve_at_hand: MIN_RESERVE,
-                unpayable: 0,
+    fn a_volume_has_its_reserve_unless_deleting_would_lack_its_share() {
+        for volume in [64 << 20, 1 << 30, 1 << 40] {
+            let has_it = |free, unmerged| {
+                let checkpoint_areas = [area_for(0); 2];
+                let sizes = Sizes { volume, free, unmerged, checkpoint_areas, ..Sizes::default() };
+                let budget =
+                    Budget { sizes, page_bytes: 16 << 10, is_stalled: false, reserve_at_hand: MIN_RESERVE };
+                assert_eq!(budget.has_reserve_and(0, 0), budget.spare(Need::Deleting) > 0);
+                budget.has_reserve_and(0, 0)
             };
-            assert!(budget.room().deleting > 0 && budget.spare(budget.need_of_deleting()) > 0);
-            assert_eq!((budget.room().adding, budget.spare(Need::Data)), (0, 0));
+            let reserve = reserve_of(volume);
+            assert!(has_it(reserve, 0) && has_it(reserve / 4 * 3, 0));
+            assert!(!has_it(reserve / 4, 0) && !has_it(reserve, reserve));
         }
     }
 }

@@ -10,7 +10,7 @@ use shoal_format::page::Page;
 use shoal_format::record::Record;
 use shoal_format::state::State;
 use shoal_format::superblock::{self, Label, Superblock};
-use shoal_format::{Extent, Filter, Ino, Key, Malformed, Tag, Term, VolumeId};
+use shoal_format::{Filter, Ino, Key, Malformed, Tag, Term, VolumeId};
 use shoal_format::{block, codec, free, nbd, postings, reservation, wire, work};
 
 /// Gives how many decoders took the bytes.
@@ -89,7 +89,14 @@ fn page(bytes: &[u8], sought: &[u8]) -> Result<(), Malformed> {
 /// Takes the bytes for the records of a batch whose checksum holds.
 fn replay(bytes: &[u8]) -> Result<(), Malformed> {
     let batch = journal::seal(VolumeId(1), JournalPos(0), Term(1), &[], bytes);
-    let mut state = State::new([Extent { start: Default::default(), len: 1 << 30 }].into_iter().collect());
+    let mut state = State::new([Label {
+        volume: VolumeId(1),
+        index: 0,
+        disks: 1,
+        size: 1 << 30,
+        journal_bytes: 1 << 20,
+        serial: 0,
+    }]);
     for record in Batch::open(VolumeId(1), JournalPos(0), &batch).expect("we sealed it").records()? {
         apply(&mut state, &record);
     }
