@@ -184,8 +184,13 @@ impl Batch {
         Ok(self.split()?.0)
     }
 
+    /// One after another.
+    pub fn encoded_records(&self) -> Result<&[u8], Malformed> {
+        Ok(self.split()?.1)
+    }
+
     pub fn records(&self) -> Result<Vec<Record>, Malformed> {
-        let (mut records, mut rest) = (Vec::new(), self.split()?.1);
+        let (mut records, mut rest) = (Vec::new(), self.encoded_records()?);
         while !rest.is_empty() {
             let (record, after) = codec::decode_front(rest, "journal record")?;
             records.push(record);

@@ -37,6 +37,10 @@ pub struct Status {
     pub tags: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// An earlier release left the volume without the reserve that changing it takes. Adding a disk ends that.
+    pub is_read_only: bool,
+    /// The volume's features that are on.
+    pub features: Vec<String>,
     /// By store, or `None` for one that doesn't answer.
     pub traffic: Vec<Option<Traffic>>,
     /// In the same order.

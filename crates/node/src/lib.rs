@@ -79,7 +79,7 @@ impl Node {
         settings: Settings,
     ) -> Result<Node> {
         let volume = session::open_disks(env, &devices, settings.node_cache_bytes).await?;
-        let core = Core::new(env, volume, name, settings);
+        let core = Core::new(env, volume, name, settings.within_format());
         let tasks = [
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),

@@ -6,10 +6,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{select, select_all, try_join_all};
+use futures::future::{OptionFuture, select, select_all, try_join_all};
 use shoal_disk::recover::{HeadStart, Recovered, cut_short, recover_from};
 use shoal_disk::{Access, Result, Volume, Written};
 use shoal_env::{Env, Lane, Listener, Mark, Task};
+use shoal_format::limits::FORMAT_VERSION;
 use shoal_format::record::Record;
 use shoal_format::superblock::Superblock;
 use shoal_format::{ExtentSet, Settings, Term};
@@ -32,6 +33,7 @@ use crate::sessions::{self, Parts};
 use crate::space::{self, Allocator, DiskAdder, Settler};
 use crate::spread::Spreader;
 use crate::status::Reporter;
+use crate::upgrade::Upgrader;
 use crate::view::Publisher;
 use crate::watchdog;
 use crate::workers::hiring::Hiring;
@@ -42,7 +44,7 @@ pub struct Leader {
     parts: Arc<Parts>,
     writer: journal::Writer,
     superblock: Superblock,
-    /// A copy of the checkpoint is damaged or wasn't read, or the last leader left one unfinished.
+    /// A copy of the checkpoint is damaged or wasn't read, it has an earlier format, or the last leader left one unfinished.
     rewrite_checkpoint: bool,
     beating: Task<Result<()>>,
 }
@@ -87,6 +89,7 @@ impl Leader {
             futures::try_join!(recovering, beside(), beside(), beside(), links, threads)?;
         let Recovered {
             superblock,
+            format,
             state,
             journal_end,
             bad_copies,
@@ -124,7 +127,10 @@ impl Leader {
         );
         env.mark(Mark::TookLead);
         env.marks().add(Mark::HeadStart, had_head_start.into());
-        let rewrite_checkpoint = had_head_start || !bad_copies.is_empty() || state.accounts.checkpointing;
+        let rewrite_checkpoint = had_head_start
+            || format < FORMAT_VERSION
+            || !bad_copies.is_empty()
+            || state.accounts.checkpointing;
         let recovering = state.accounts.open_nodes().next().is_some();
         let journal = Arc::new(Journal::new(&volume, state.clone(), superblock.journal, journal_end));
         let allocator = Arc::new(Allocator::new(env, journal.clone(), &state.accounts, settings, holds));
@@ -353,11 +359,26 @@ impl Leader {
         };
         let watching = env.start(locks::LANE, members::watch(members.clone(), own_turn, servers, each_round));
         let leases = members.roster.lock().leases;
+        let upgrader = Upgrader {
+            env: env.clone(),
+            settings: settings.clone(),
+            volume: volume.clone(),
+            published: published.clone(),
+            journal: journal.clone(),
+            allocator: allocator.clone(),
+            long_items: parts.backlog.long_items.clone(),
+        };
         let welcoming = async {
+            let upgrading = upgrader.start().await?;
             leases.raise_bound(journal).await?;
             let sessions = shoal_env::serve(env, listener, |stream| sessions::secure(parts.clone(), stream));
             let lowering = leases.lower_bound(env, journal);
-            futures::try_join!(sessions.map(Ok), lowering).map(|(never, ())| never)
+            futures::try_join!(
+                sessions.map(Ok),
+                lowering,
+                OptionFuture::from(upgrading).map(Option::transpose)
+            )
+            .map(|(never, ..)| never)
         };
 
         let mut serving = Box::pin(async {

@@ -30,7 +30,7 @@ pub async fn mkfs_for(
     (uid, gid): (u32, u32),
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
-    let mut state = State::new(volume.labels().map(Label::usable).collect());
+    let mut state = State::new(volume.labels().copied());
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();

@@ -105,6 +105,8 @@ pub fn report(reporter: &Reporter, traffic: Vec<Option<Traffic>>) -> Status {
         tags: catalog.ledgers.tags.count.max(0) as u64,
         total_bytes: news.total_bytes,
         free_bytes: news.free_bytes,
+        is_read_only: news.is_read_only,
+        features: published.state.features.names(),
         traffic,
         disks: reporter.probes.report(),
         locked_ranges: lock_servers

@@ -94,20 +94,14 @@ impl File {
                     }
                 }
             }
-            txn.delete(key.clone())?;
+            txn.delete(key)?;
             self.spilled_names -= listed;
         }
         let Some(value) = value else { return Ok(()) };
         if (self.xattrs.bytes() + name.len() + value.len()) as u64 <= txn.state.settings.inline_xattr_bytes {
             self.xattrs.insert(name, value);
         } else {
-            let (first, rest) = value.split_at(value.len().min(PIECE_BYTES));
-            txn.put(key, first)?;
-            if !rest.is_empty() {
-                for (key, piece) in self.later_pieces(txn, name)?.zip(rest.chunks(PIECE_BYTES)) {
-                    txn.put(key, piece)?;
-                }
-            }
+            self.put_pieces(txn, name, value)?;
             self.spilled_names += listed;
         }
         if self.xattrs.bytes() + self.spilled_names as usize > MAX_XATTR_NAMES {
@@ -115,6 +109,18 @@ impl File {
         } else {
             Ok(())
         }
+    }
+
+    /// Writes the items of an attribute that isn't in the inode, and has no later pieces yet.
+    pub(super) fn put_pieces(&self, txn: &mut Txn, name: &[u8], value: &[u8]) -> Step<()> {
+        let (first, rest) = value.split_at(value.len().min(PIECE_BYTES));
+        txn.put(Key::xattr(self.ino, name), first)?;
+        if !rest.is_empty() {
+            for (key, piece) in self.later_pieces(txn, name)?.zip(rest.chunks(PIECE_BYTES)) {
+                txn.put(key, piece)?;
+            }
+        }
+        Ok(())
     }
 
     fn spilled_tags(&self) -> KeyRange {

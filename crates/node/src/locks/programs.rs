@@ -144,6 +144,9 @@ impl Node {
 
     /// The same, with `pages_of` as for [`Core::transact_for`].
     pub(crate) async fn begin_use_for(&self, pages_of: Option<Ino>, ino: Ino, wanted: Use) -> Result<Using> {
+        if wanted == Use::Writing {
+            self.core.check_writable().await?;
+        }
         let what = (ino, wanted);
         let note = match wanted {
             Use::Running => |state: &mut State, ino| state.programs.askers.add((ino, Use::Running)),

@@ -59,6 +59,7 @@ impl Session<'_> {
                     inos.into_iter().map(async |ino| parts.locks.committed_size(ino).await.unwrap_or(0));
                 Ok(Reply::Sizes(futures::future::join_all(sizes).await))
             }
+            Call::LongItems { done } => Ok(Reply::Keys(parts.backlog.long_items.exchange(&done))),
             Call::CompactIndex => {
                 parts.compactor.purge().await;
                 Ok(Reply::Done)

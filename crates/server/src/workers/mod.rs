@@ -107,8 +107,8 @@ async fn do_job(
     match job {
         Job::Merge(job) => shoal_tree::merge(env, volume, space, job).await.map(Product::Merged),
         Job::Compact(CompactJob { inputs, entries }) => {
-            // The leader's limit holds, though a helping server's own may be lower.
-            let compact_slice_entries = settings.compact_slice_entries.max(*entries);
+            // The leader's limit holds, on what is stored. Long tags that share prefixes take far more to read.
+            let compact_slice_entries = Settings::default().compact_slice_entries.max(*entries);
             let settings = Settings { compact_slice_entries, ..settings.clone() };
             shoal_tags::compact_slice_within(volume, space, inputs, &settings, *entries)
                 .await
