@@ -11,7 +11,7 @@ use crate::space::Owner;
 use crate::tally::Totals;
 
 pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
-    let Recovered { superblock, state: State { accounts, catalog, .. }, bad_copies, .. } = recovered;
+    let Recovered { superblock, state: State { accounts, catalog, disks, .. }, bad_copies, .. } = recovered;
     for copy in bad_copies {
         found!(problems, BadCopy, "{copy} is damaged; its twin is good");
     }
@@ -21,6 +21,10 @@ pub fn check(volume: &Volume, recovered: &Recovered, problems: &mut Problems) {
     let in_service = volume.labels().filter(|label| label.is_founder() || booked.overlaps(label.usable()));
     let usable = in_service.map(|label| label.usable()).collect();
     demand!(problems, *booked == usable, Accounts, "the accounts cover {booked:?}, but the disks {usable:?}");
+    for (index, listed) in disks {
+        let is_there = volume.labels().nth(*index) == Some(&listed.label);
+        demand!(problems, is_there, Accounts, "disk {index} isn't the one in the table of disks");
+    }
     let grants: ExtentSet = accounts.members.values().flat_map(|member| member.grant.iter()).collect();
     demand!(
         problems,

@@ -1,6 +1,7 @@
 //! How using a disk, or the volume on it, can fail.
 
 use shoal_env::{Env, Mark};
+use shoal_format::features::UnknownFeature;
 use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
@@ -32,6 +33,8 @@ pub enum Error {
     /// The volume can't be used as it is. The text says why, and what to do.
     #[error("{0}")]
     Volume(String),
+    #[error(transparent)]
+    UnknownFeature(#[from] UnknownFeature),
     /// Somebody has heard of more of the journal than the disks have.
     #[error(
         "the journal batch at {} was acknowledged, and no trace of it is left; restore the volume's disks, \

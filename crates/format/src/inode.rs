@@ -5,10 +5,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{self, Malformed};
+use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
+use crate::pieces::PIECE_BYTES;
 use crate::tag::NAMELESS_XATTR;
 use crate::{Ino, Timestamp};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+
+/// The limit on attributes counts neither the lengths of the last one, nor the mark of a file with no name.
+const XATTRS_SLACK: u64 = 32;
 
 const EXECUTE: u16 = 0o111;
 /// In a stored mode that has none of those bits.
@@ -55,6 +60,39 @@ pub struct Inode {
     pub xattrs: InlineXattrs,
     /// The length of the names, each with a terminator, of the attributes that have items of their own.
     pub spilled_names: u32,
+    pub tail: Tail,
+}
+
+/// Optional fields, which follow the rest of an inode's bytes to their end: each a number and some bytes, in order
+/// of number. An inode with none pays nothing. A [feature](crate::features) gives a number its meaning, and a field is
+/// kept as it is by whoever changes the others.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Tail(Vec<(u8, Vec<u8>)>);
+
+impl Tail {
+    fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut fields = Vec::<(u8, Vec<u8>)>::new();
+        while !bytes.is_empty() {
+            let ((number, value), rest) = codec::decode_front::<(u8, &[u8])>(bytes, "inode")?;
+            if fields.last().is_some_and(|(last, _)| *last >= number) {
+                return Err(Malformed("inode"));
+            }
+            fields.push((number, value.to_vec()));
+            bytes = rest;
+        }
+        Ok(Self(fields))
+    }
+
+    pub fn get(&self, number: u8) -> Option<&[u8]> {
+        self.0.iter().find(|(held, _)| *held == number).map(|(_, value)| &value[..])
+    }
+
+    /// With `None`, removes it.
+    pub fn set(&mut self, number: u8, value: Option<&[u8]>) {
+        self.0.retain(|(held, _)| *held != number);
+        self.0.extend(value.map(|value| (number, value.to_vec())));
+        self.0.sort();
+    }
 }
 
 /// The bytes of an inode. Times are differences from `ctime`, which are mostly small or zero.
@@ -154,6 +192,7 @@ impl Inode {
             inline: SmallVec::new(),
             xattrs: InlineXattrs::default(),
             spilled_names: 0,
+            tail: Tail::default(),
         }
     }
 
@@ -164,6 +203,16 @@ impl Inode {
     /// Whether its tags are in the index.
     pub fn is_indexed(&self) -> bool {
         self.nlink > 0 || self.xattrs.get(NAMELESS_XATTR).is_some()
+    }
+
+    /// Whether it holds more than an inode may, once the volume has [`SHORT_ITEMS`](crate::features::SHORT_ITEMS).
+    pub fn is_long(&self) -> bool {
+        self.has_long_contents() || self.xattrs.bytes() as u64 > MAX_INLINE_XATTRS + XATTRS_SLACK
+    }
+
+    pub fn has_long_contents(&self) -> bool {
+        self.inline.len()
+            > if self.file_type == FileType::Symlink { PIECE_BYTES } else { MAX_INLINE_DATA as usize }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -194,11 +243,16 @@ impl Inode {
             size: self.size,
             inline: &self.inline,
         };
-        codec::with_encoded(&stored, use_bytes)
+        if self.tail.0.is_empty() {
+            return codec::with_encoded(&stored, use_bytes);
+        }
+        use_bytes(
+            &self.tail.0.iter().fold(codec::encode(&stored), |bytes, field| codec::encode_onto(field, bytes)),
+        )
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let stored: Stored = codec::decode(bytes, "inode")?;
+        let (stored, tail) = codec::decode_front::<Stored>(bytes, "inode")?;
         Ok(Self {
             file_type: stored.head.file_type,
             mode: stored.head.mode & !WAS_EXECUTABLE,
@@ -219,6 +273,7 @@ impl Inode {
             inline: SmallVec::from_slice(stored.inline),
             xattrs: InlineXattrs::decode(stored.xattrs)?,
             spilled_names: stored.head.spilled_names,
+            tail: Tail::decode(tail)?,
         })
     }
 }

@@ -3,7 +3,7 @@
 //! A merge must write each item in one place, and a full volume may have no free extent that is longer than that.
 //!
 //! The item under the attribute's name holds the first piece. The keys of the others sort before every name: a zero,
-//! the name, a zero, and the piece's number from 1. Formats 7 and 8 left values whole, and those are read as they are.
+//! the name, a zero, and the piece's number from 1.
 
 use crate::limits::MAX_XATTR_VALUE;
 use crate::{Ino, Key, KeyRange, Kind};

@@ -8,18 +8,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
 use crate::catalog::Catalog;
+use crate::features::{self, Features};
 use crate::record::{Record, Refusal, require};
-use crate::{ExtentSet, Incarnation, Ino, Malformed, codec};
+use crate::superblock::Label;
+use crate::{ExtentSet, Incarnation, Ino};
 
 /// All that the server knows. A checkpoint is this, encoded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct State {
+    /// First, and read alone first: with one that is unknown, the rest may be laid out in any way.
+    pub features: Features,
+    /// By their indexes. A disk is listed before its space is in the accounts.
+    pub disks: BTreeMap<usize, ListedDisk>,
     pub accounts: Accounts,
     pub catalog: Catalog,
     /// By their tokens, the nodes that are members or were evicted. A node may not have heard its number.
     pub joins: BTreeMap<u64, Incarnation>,
-    /// Empty, except in a checkpoint of format 8.
-    open_files: BTreeMap<Incarnation, Vec<Ino>>,
     /// Fenced nodes that may come back to their open files.
     pub away: BTreeMap<Incarnation, Away>,
     /// Where the wardens of open members listen.
@@ -33,24 +37,28 @@ pub struct Away {
     pub left: Duration,
 }
 
+/// An entry in the table of disks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedDisk {
+    pub label: Label,
+    /// Where the leader last found its store, if it was added. Founders are named in the configuration.
+    pub address: Option<String>,
+}
+
 impl State {
-    pub fn new(extent: ExtentSet) -> Self {
+    /// For a new volume on these disks.
+    pub fn new(founders: impl IntoIterator<Item = Label>) -> Self {
+        let listed = |label: Label| (label.index, ListedDisk { label, address: None });
+        let disks = BTreeMap::from_iter(founders.into_iter().map(listed));
         Self {
-            accounts: Accounts::new(extent),
+            features: Features::of_new_volume(),
+            accounts: Accounts::new(disks.values().map(|disk| disk.label.usable()).collect()),
+            disks,
             catalog: Catalog::default(),
             joins: BTreeMap::new(),
-            open_files: BTreeMap::new(),
             away: BTreeMap::new(),
             wardens: BTreeMap::new(),
         }
-    }
-
-    pub fn from_checkpoint(bytes: &[u8]) -> Result<Self, Malformed> {
-        // One of format 8 ends before `away`, and one of format 7 before `joins`.
-        let padded = |lacking: &[u8]| codec::decode(&[bytes, lacking].concat(), "checkpoint");
-        let state =
-            codec::decode(bytes, "checkpoint").or_else(|_| padded(&[0; 2])).or_else(|_| padded(&[0; 4]))?;
-        Ok(Self { open_files: BTreeMap::new(), ..state })
     }
 
     /// Gives the space of the runs that it frees, which no record lists. Changes nothing if it refuses.
@@ -61,6 +69,12 @@ impl State {
         if let Record::NodeJoined { token, .. } = record {
             require!(!self.joins.contains_key(token), "that node has joined already");
         }
+        if let Record::FeatureOn { name } = record {
+            features::check_known(name).map_err(|unknown| Refusal(unknown.to_string()))?;
+        }
+        if let Record::DiskListed(ListedDisk { label, .. }) = record {
+            require!(label.is_sane(), "disk {} has a label that can't be", label.index);
+        }
         let mut effect = self.catalog.judge(record)?;
         let runs = effect.as_mut().map(|effect| std::mem::take(&mut effect.freed)).unwrap_or_default();
         self.accounts.all_in_use(&runs)?;
@@ -68,6 +82,8 @@ impl State {
         self.accounts.resting.insert_all(&runs);
         self.catalog.apply(record, effect);
         match record {
+            Record::FeatureOn { name } => self.features.turn_on(name),
+            Record::DiskListed(disk) => _ = self.disks.insert(disk.label.index, disk.clone()),
             Record::WardenListens { who, at } => _ = self.wardens.insert(*who, *at),
             Record::Closed { who, .. } | Record::Away { who, .. } => _ = self.wardens.remove(who),
             _ => {}

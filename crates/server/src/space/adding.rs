@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Disk, Error, Result, Volume, read_label};
+use shoal_disk::{Access, Disk, Error, Result, Volume, read_label, read_signpost};
 use shoal_env::{Env, Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::record::Record;
+use shoal_format::state::ListedDisk;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS, Signpost, Unreadable};
 use shoal_format::wire::Objection;
 use shoal_format::{DiskAddr, Incarnation, Settings, Term};
@@ -159,9 +160,24 @@ pub(super) async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool>
     }
 }
 
+/// Brings the table of disks into line with the labels and signposts.
+async fn list_disks(DiskAdder { volume, published, journal, .. }: &DiskAdder) -> Result<()> {
+    let mut address = None;
+    for (disk, &label) in Vec::from_iter(volume.disks().zip(volume.labels())) {
+        let listed = ListedDisk { label, address: address.filter(|_| !label.is_founder()) };
+        if published.read().state.disks.get(&label.index) != Some(&listed) {
+            journal.append(Record::DiskListed(listed)).await?;
+        }
+        let is_followed = label.index + 1 >= label.disks && label.index + 1 < volume.disks().count();
+        address = if is_followed { read_signpost(&**disk, &label).await?.map(|it| it.address) } else { None };
+    }
+    Ok(())
+}
+
 /// The disk is in `adder.volume` before the members are listed. So one that joins later is admitted there
 /// as it joins, and one that is closed later is fenced there, which no admission undoes.
 async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
+    list_disks(adder).await?;
     let (disk, label) = adder.volume.disks().zip(adder.volume.labels()).last().expect("there is a disk");
     let space = label.usable();
     let open: Vec<Incarnation> = {
@@ -176,6 +192,9 @@ async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
     disk.admit(&open).await?;
     adder.journal.append(Record::DiskAdded { space }).await?;
     adder.allocator.deposit(space);
+    if adder.journal.sizes().is_read_only && adder.allocator.has_reserve_and(0) {
+        adder.allocator.allow_writing().await?;
+    }
     info!(index = label.index, bytes = label.size, "a disk has been added");
     adder.env.mark(Mark::DiskAdded);
     Ok(())
