@@ -24,7 +24,7 @@ Of two processes that go on with different disks, at least one then sees the oth
 A compare-and-swap by `link` was the other candidate. It still needs the second look, since commits can't afford a link each.
 
 **The boot is recorded between the two rounds,** not at the start. That began as the fix for N2: a closed disk isn't written at all, so a store that was upgraded by mistake can be put back. It also
-keeps a waiting client from learning a boot that only an old copy has, with which it would later have shut the true disk. The earlier layouts of a store's files last until a server has taken the lead.
+keeps a waiting client from learning a boot that only an old copy has, with which it would later have shut the true disk. The earlier layouts of a store's files last until a leader is at work.
 Then the version is raised, because an earlier store reads the new state well enough, and would drop the roster at its next save.
 
 **A claim changes the line as the disk opens,** in the same save, where the model resets it first. An interrupted claim then leaves the first disk as it was.
@@ -48,6 +48,9 @@ Each format is asked for just the notes that it kept. The cost: a backup of form
 
 Counting the boot as a save made an old copy that had merely been started look as if it had a fence which the true disk lacked, and a client that met both shut the true one.
 `a_client_that_met_an_old_copy_does_not_shut_the_true_disk` caught it.
+
+Putting the boot off had a price. A closed snapshot of a running store still has its original's boot id, which is how a leader knows its own clients. So `shoal status` on the snapshot
+reached the original's leader, and `evict` would have too. Four trials of copies showed it. A closed disk now names no leader.
 
 A leader used to give its note 100 ms, and then acknowledge without it. Now it waits, and resigns after five seconds. The first plan was to exit instead, which a busy local disk would have turned into dead servers.
 The store gives the lead only to a server whose witness is reporting, so one whose directory hangs stays out by itself.

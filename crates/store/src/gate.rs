@@ -56,7 +56,7 @@ pub struct Inner {
     pub attendance: Attendance,
     /// For the next save.
     step: Option<Step>,
-    /// A leader of this release has come, so no earlier release will need to read the medium again.
+    /// A leader of this release is at work, so no earlier release will need to read the medium again.
     has_been_led: bool,
     /// A link lives for as long as it has a connection, or a write under way.
     links: BTreeMap<u64, Weak<Link>>,
@@ -198,6 +198,8 @@ impl Gate {
             let mut inner = self.inner.lock();
             session.check()?;
             let now = self.shared.env.now();
+            // Not when it takes the lead, since it may yet find the earlier release running, and withdraw.
+            inner.has_been_led |= matches!(control, Control::TakeJournal(_) | Control::Admit(_));
             let state = &mut inner.state;
             match control {
                 Control::Lead | Control::LeadAfter(..) => {}
@@ -364,7 +366,6 @@ impl Inner {
         if let Some(roster) = self.state.roster.as_mut().filter(|_| took_lead) {
             roster.leader = member;
         }
-        self.has_been_led |= took_lead;
         took_lead
     }
 
