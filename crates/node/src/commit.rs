@@ -53,7 +53,7 @@ impl Commits {
     /// Whatever was still to be committed was chores, for which nobody need wait any longer.
     pub fn start_counting_anew(&mut self) {
         let last = self.frozen.max(self.wanted);
-        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0, ..*self };
+        *self = Self { frozen: last, done: last, wanted: last, inherited: last, touch_bytes: 0 };
     }
 }
 
