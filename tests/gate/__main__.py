@@ -30,12 +30,13 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("names", nargs="*", metavar="NAME")
     add("--trials", action="store_true", help="only trials")
-    add("--soak", action="store_true", help="new seeds, and every trial on the true release build")
+    either = parser.add_mutually_exclusive_group().add_argument
+    either("--soak", action="store_true", help="new seeds, and every trial on the true release build")
     add("--seed", type=positive, help="for the tests that draw from one; 1 by default, and a new one for --soak")
     add("--list", action="store_true", help="print the names, and run nothing")
     add("--cores", type=positive, metavar="N", help="give each test this many, whatever tests/times says")
     add("--repeat", type=positive, default=1, metavar="N", help="run each test N times; each must pass")
-    add("--save-times", nargs="?", const=times.RECORD, type=Path, metavar="FILE", help="refresh tests/times from a run")
+    either("--save-times", nargs="?", const=times.RECORD, type=Path, metavar="FILE", help="refresh tests/times from a run")
     return parser.parse_intermixed_args()
 
 
@@ -51,17 +52,23 @@ def matching(name: str, jobs: list[Job]) -> list[Job]:
     return exact or [job for job in jobs if fnmatch.fnmatchcase(job.name, pattern)]
 
 
+def names_trials(name: str, trials: list[Job]) -> bool:
+    return name.startswith("trial/") or any(job.name == f"trial/{name}" for job in trials)
+
+
 def cargo_targets(names: list[str], trials: list[Job]) -> list[str]:
-    """The least that Cargo must build for these names. None means everything."""
+    """The least that Cargo must build for these names. An empty list means everything."""
     programs = {path.stem for path in ROOT.glob("crates/*/tests/*") if path.suffix == ".rs" or (path / "main.rs").exists()}
     targets = set()
     for name in names:
         prefix = name.partition("/")[0] if "/" in name else ""
-        if prefix in ("trial", "lint") or any(job.name == f"trial/{name}" for job in trials):
+        if prefix == "lint" or names_trials(name, trials):
             # Any program of tests brings the binaries with it.
             targets.add("--test=e2e")
         elif prefix in programs:
             targets.add(f"--test={prefix}")
+        elif prefix == "seeds":
+            targets.add("--test=sim")
         elif prefix == "unit":
             targets |= {"--lib", "--bins"}
         else:
@@ -97,11 +104,9 @@ def gather(options: argparse.Namespace) -> list[Job]:
 
     start({"true release"} if options.soak and not given else set())
     start({need for job in chosen() for need in job.needs} | (set() if names else {"python", "suites"}))
-    targets = cargo_targets(names, trials)
-    only_trials = targets and all(job.name.startswith("trial/") for name in names for job in matching(name, jobs))
-    if not (given and only_trials and all(matching(name, trials) for name in names)):
+    if not (given and names and all(names_trials(name, trials) for name in names)):
         with tempfile.NamedTemporaryFile() as messages:
-            preparations.build(targets, messages.name)
+            preparations.build(cargo_targets(names, trials), messages.name)
             tests = catalog.rust_tests(Path(messages.name), seed)
         jobs += [test for test in tests if not options.soak or catalog.draws_from_a_seed(test)]
     if unknown := [name for name in names if not matching(name, jobs)]:

@@ -1,5 +1,6 @@
 """Builds and installs, all at once, before any test has a core."""
 
+import os
 import shlex
 import subprocess
 import time
@@ -10,6 +11,8 @@ from .job import RESULTS, ROOT, Job, Refusal
 
 STEPS = {
     "packages": "tests/install-packages",
+    # Those of other platforms too: tests that run Cargo have no network.
+    "crates": "cargo fetch --locked",
     "older glibc": "tests/older-glibc target/older-glibc",
     # The tests look for these here, since `sudo` resets the path.
     "suites": "cargo install --locked --quiet --root target/suites pjdfstest@0.2.2 fsx@0.3.2",
@@ -19,7 +22,7 @@ STEPS = {
     "linters": "python3 -m venv target/linters && target/linters/bin/pip install --quiet -r tests/gate/linters.txt",
     "true release": "cargo build --locked --release",
 }
-TIME_LIMIT = 3600
+TIME_LIMIT = 1800 + 14400 // len(os.sched_getaffinity(0))
 
 
 class Preparations:
@@ -28,7 +31,7 @@ class Preparations:
     def __init__(self) -> None:
         self.pool = ThreadPoolExecutor(32)
         self.started: dict[str, Future[None]] = {}
-        self.start(["packages"])
+        self.start(["packages", "crates"])
 
     def start(self, names: Iterable[str]) -> None:
         for name in sorted(set(names) - self.started.keys()):
@@ -40,6 +43,7 @@ class Preparations:
     def build(self, targets: list[str], messages: str) -> None:
         """Always the whole workspace, so that each crate has the same features whatever is asked for."""
         command = ["cargo", "test", "--locked", "--workspace", "--no-run", "--message-format=json-render-diagnostics"]
+        print(f"building; the output of each step is in {RESULTS.relative_to(ROOT)}/prepare/")
         self.start_script("build", f"{shlex.join(command + targets)} > {shlex.quote(messages)}")
         self.started["build"].result()
 

@@ -1,8 +1,8 @@
 """The queue: longest first, each job on cores that no other has."""
 
+import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import time
 from dataclasses import dataclass
@@ -94,7 +94,9 @@ def run(jobs: list[Job], cores_each: int | None) -> list[Outcome]:
                     print(outcome)
     finally:
         for each in running:
-            each.process.send_signal(signal.SIGTERM)
+            # Only the terminal can signal `sudo`.
+            with contextlib.suppress(PermissionError):
+                each.process.terminate()
         for each in running:
             each.process.wait(GRACE)
     return outcomes
