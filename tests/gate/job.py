@@ -44,7 +44,7 @@ class Job:
             return [line for line in log.read().decode(errors="replace").splitlines() if line.strip()][-count:]
 
     def verdict(self, code: int | None) -> tuple[str, str]:
-        """A word, of which only FAILED fails the run, and a reason. No code means that it could not even be killed."""
+        """A word, of which only FAILED fails the run, and a reason. No code means that time ran out."""
         if code in (124, None):
             return "FAILED", "it didn't end in time"
         if code == 0 and self.bug:

@@ -56,7 +56,7 @@ class Running:
             self.process.returncode = os.waitstatus_to_exitcode(status)
         elif seconds < self.limit + GRACE:
             return None
-        verdict, reason = self.job.verdict(self.process.returncode)
+        verdict, reason = self.job.verdict(self.process.returncode if seconds < self.limit else None)
         times.record(self.job, verdict, seconds, usage.ru_utime + usage.ru_stime if pid else 0, len(self.cores))
         if verdict != "FAILED":
             shutil.rmtree(self.job.kept_logs, ignore_errors=True)
