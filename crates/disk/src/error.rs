@@ -1,6 +1,7 @@
 //! How using a disk, or the volume on it, can fail.
 
 use shoal_env::{Env, Mark};
+use shoal_format::features::UnknownFeature;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};
@@ -31,6 +32,8 @@ pub enum Error {
     /// The volume can't be used as it is. The text says why, and what to do.
     #[error("{0}")]
     Volume(String),
+    #[error(transparent)]
+    UnknownFeature(#[from] UnknownFeature),
     #[error("this part of the volume is damaged; `shoal status` says more")]
     Lost,
     #[error("the volume is full")]

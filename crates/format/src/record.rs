@@ -1,7 +1,6 @@
 //! Journal records: every way in which the volume's state can change.
 //!
-//! The state is [`Accounts`](crate::accounts::Accounts) and [`Catalog`](crate::catalog::Catalog).
-//! It is the last checkpoint with the records since applied in order, and nothing else.
+//! The [`State`](crate::state::State) is the last checkpoint with the records since applied in order, and nothing else.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,14 +12,12 @@ use crate::accounts::SpaceUse;
 use crate::catalog::{Position, Segment};
 use crate::limits::MAX_KEY;
 use crate::shard::Shard;
+use crate::state::ListedDisk;
 use crate::{CommitNo, Extent, ExtentSet, Incarnation, Ino, Key, KeyRange, Ledger, Ptr, TreeVersion};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Record {
-    /// A node joins, as the next incarnation and in the lowest free slot.
-    Joined {
-        name: String,
-    },
+    Retired0(Retired),
     /// No more commits are taken from this incarnation.
     Closed {
         who: Incarnation,
@@ -62,11 +59,7 @@ pub enum Record {
     },
     /// The free tree changes.
     Settled(Settlement),
-    /// A checkpoint area is replaced by a larger one. Format 7 has this in place of [`Record::CheckpointResized`].
-    CheckpointGrown {
-        area: usize,
-        space: Turnover,
-    },
+    Retired10(Retired),
     /// The superblock is about to be overwritten, or has been. In between, a crash may tear a copy.
     Checkpointing {
         under_way: bool,
@@ -111,7 +104,7 @@ pub enum Record {
         by: Incarnation,
         space: ExtentSet,
     },
-    /// Like `Joined`, which format 7 had in its place. `token` is the same in all of a node's attempts to join.
+    /// A node joins, as the next incarnation and in the lowest free slot. `token` is the same in all its attempts to join.
     NodeJoined {
         name: String,
         token: u64,
@@ -121,11 +114,7 @@ pub enum Record {
         area: usize,
         space: Turnover,
     },
-    /// Only format 8 wrote this, and it is ignored.
-    OpenFiles {
-        who: Incarnation,
-        files: Vec<Ino>,
-    },
+    Retired23(Retired),
     /// Like `Closed` with orphans, for a node that may come back. No file that it may have open is freed for so long.
     Away {
         who: Incarnation,
@@ -147,7 +136,17 @@ pub enum Record {
         segment: Segment,
         space: Turnover,
     },
+    /// From here on the volume has this [feature](crate::features).
+    FeatureOn {
+        name: String,
+    },
+    /// An entry of the table of disks is made, or replaced.
+    DiskListed(ListedDisk),
 }
+
+/// Keeps the number of a kind of record that is no longer written. There is no such value.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum Retired {}
 
 impl Record {
     /// The space that this record lists, and that starts to rest with it.
@@ -159,7 +158,6 @@ impl Record {
             | Record::Compacted { space, .. }
             | Record::Reindexed { space, .. }
             | Record::SegmentCut { space, .. }
-            | Record::CheckpointGrown { space, .. }
             | Record::CheckpointResized { space, .. }
             | Record::Settled(Settlement { space, .. }) => Some(&space.freed),
             _ => None,

@@ -28,6 +28,7 @@ use shoal_format::{CommitNo, Settings};
 
 use crate::pace::{Holds, Work};
 use crate::space::Allocator;
+use crate::upgrade::LongItems;
 use crate::view::{self, Published};
 
 /// With a fan-in of two and a thousand compactions a second, the last tier is reached in 30 years.
@@ -46,6 +47,7 @@ pub struct Backlog {
     published: view::Reader,
     allocator: Arc<Allocator>,
     drain: Mutex<Drain>,
+    pub long_items: Arc<LongItems>,
 }
 
 /// So many runs and the bytes of their unmerged items, or so many chunks and their entries.
@@ -103,6 +105,7 @@ impl Backlog {
             published,
             allocator,
             drain: Mutex::default(),
+            long_items: Arc::default(),
         }
     }
 
@@ -141,6 +144,8 @@ impl Backlog {
             room: budget.room(),
             written: self.first_disk.written(),
             is_any_away: !published.state.away.is_empty(),
+            is_read_only: budget.sizes.is_read_only,
+            has_long_items: self.long_items.are_waiting(),
         }
     }
     /// From 0 to [`News::STOP`].

@@ -28,8 +28,20 @@ impl State {
 }
 
 impl Core {
+    /// It asks before it refuses, since a disk may have been added a moment ago.
+    pub async fn check_writable(&self) -> Result<()> {
+        let is_read_only = || self.with(|state| state.news.is_read_only);
+        if is_read_only() {
+            self.refresh().await?;
+        }
+        if is_read_only() { Err(Error::ReadOnly) } else { Ok(()) }
+    }
+
     /// After this the operation should run again.
     pub(super) async fn get_room(&self, effect: Effect) -> Result<()> {
+        if self.with(|state| state.news.is_read_only) {
+            return self.check_writable().await;
+        }
         if !self.with(|state| state.items.is_all_committed()) {
             return self.sync().await;
         }
