@@ -48,4 +48,7 @@ Each history ends by showing that one claim opens any disk, and that a loss of p
 
 Porting the model's excuses would have meant copying its ghosts into the real code. The histories keep clear of the three limits instead, so they say nothing about those. Once any notes are lost they also pardon a mistaken `claim latest`, which is laxer than the model.
 
+Seven flaws were planted in the real code, one at a time. Six were caught: a majority suffices, the store alone, the servers alone, `latest` overrules, the leader doesn't note, and a signature isn't synced. The random histories alone caught only three of those,
+so the stories matter. The seventh, that a witness with no notes vouches, was missed, because a new machine also has a new id. It has a story now.
+
 The other scenarios still run without a roster, so that their seeds reach what they were chosen for. Sixty of the random seeds run a second time with one, and no fault of theirs may need a claim.

@@ -78,6 +78,18 @@ fn an_old_disk_stays_closed_when_every_note_is_lost() {
     }
 }
 
+#[test]
+fn witnesses_that_have_their_ids_but_no_notes_vouch_for_nothing() {
+    story(async |it| {
+        let empty = [T, B].map(|machine| (machine, it.back_up(machine)));
+        serve(it, T, 0, B, Some(Latest)).await;
+        it.copy(0, 1);
+        it.must_serve(T, None).await;
+        empty.into_iter().for_each(|(machine, dir)| it.put_back(machine, dir));
+        refuse(it, T, 1, B, None).await;
+    });
+}
+
 /// L21.
 #[test]
 fn a_backup_from_before_a_restore_is_refused() {
