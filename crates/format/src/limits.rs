@@ -2,7 +2,7 @@
 
 /// The version of everything on the disk. A volume with a later one is refused.
 pub const FORMAT_VERSION: u32 = 10;
-/// The oldest that can still be read. Its first leader relabels it, since no older program could then follow.
+/// The oldest that the crate `upgrade` can read.
 pub const OLDEST_FORMAT: u32 = 7;
 /// A volume is upgraded only once no process of an earlier release has been heard for so long. Those that wait for a store
 /// or a leader try several times a second.
@@ -54,6 +54,11 @@ pub const MAX_NAME: usize = 255;
 
 /// The longest target of a symbolic link, as on Linux.
 pub const MAX_SYMLINK: usize = 4095;
+
+/// The most that an inode holds of a file's contents, and of its attributes, whatever the settings say. With its name and
+/// outline it then fits a sector, which is the longest free extent that a full volume is sure to have.
+pub const MAX_INLINE_DATA: u64 = 1024;
+pub const MAX_INLINE_XATTRS: u64 = 1024;
 
 /// The most names that one file may have, as on ext4.
 pub const MAX_LINKS: u32 = 65_000;

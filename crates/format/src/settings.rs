@@ -9,6 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::limits::{MAX_INLINE_DATA, MAX_INLINE_XATTRS};
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
@@ -40,9 +42,9 @@ settings! {
     /// A tree's pages hold about this much before compression. A scattered update rewrites one, and
     /// a cold read fetches one; smaller pages would lose more to rounding up to sectors.
     page_bytes: u64 = 16 * KIB,
-    /// Files up to this size live in their inode.
+    /// Files up to this size live in their inode. More than 1 KiB counts as that.
     inline_data_bytes: u64 = 512,
-    /// Extended attributes live in the inode until together they reach this.
+    /// Extended attributes live in the inode until together they reach this. More than 1 KiB counts as that.
     inline_xattr_bytes: u64 = 512,
     /// Each copy of the journal, on a volume that can spare it. A failover replays up to half.
     journal_bytes: u64 = 64 * MIB,
@@ -180,8 +182,9 @@ settings! {
     compact_max_chunks: u64 = 256,
     /// At most this many compactions of chunks run side by side. Each higher tier has one.
     compact_jobs: u64 = 4,
-    /// A compaction publishes its work after reading this many entries, or eight times as many bytes of
-    /// tags. A failover loses no more than that and a second's work.
+    /// A compaction publishes its work after this many entries, or eight times as many bytes of
+    /// tags. A failover loses no more than that and a second's work. A volume that is nearly full uses the default, since
+    /// short slices take more space.
     compact_slice_entries: u64 = 8 * MIB,
     /// Each tier's compaction reads at most this many entries a second. 0: no limit.
     ///
@@ -264,6 +267,16 @@ impl Settings {
     /// A rate that is never reached.
     pub const NEVER: u64 = 1_000_000_000;
 
+    /// With no more in an inode than the format allows.
+    #[must_use]
+    pub fn within_format(self) -> Self {
+        Self {
+            inline_data_bytes: self.inline_data_bytes.min(MAX_INLINE_DATA),
+            inline_xattr_bytes: self.inline_xattr_bytes.min(MAX_INLINE_XATTRS),
+            ..self
+        }
+    }
+
     /// Applies `name=value`, such as `lease=2s` or `page_bytes=4KiB`.
     pub fn set(&mut self, assignment: &str) -> Result<(), BadSetting> {
         let bad = |why: String| BadSetting { assignment: assignment.into(), why };
@@ -311,10 +324,7 @@ impl Settings {
                 "it must not be zero",
             ),
             ((128..=64 * KIB).contains(&self.page_bytes), "a page is 128 bytes to 64 KiB"),
-            (
-                self.inline_data_bytes.max(self.inline_xattr_bytes) <= 4 * KIB,
-                "an inode holds at most 4 KiB of each",
-            ),
+            (self.inline_data_bytes.max(self.inline_xattr_bytes) <= 4 * KIB, "it must be at most 4 KiB"),
             ((1..=4 * KIB).contains(&self.list_entries), "a list holds 1 to 4096 inodes"),
             (self.compact_fan_in.min(self.backlog_hard_factor) >= 2, "it must be at least 2"),
             // These multiply other settings.

@@ -53,7 +53,9 @@ pub use crate::locks::{Cached, OuterCache, Revocation, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
-pub use crate::search::{Astray, Count, Counts, Cover, Covered, Found, Hit, Query, Search, Witness};
+pub use crate::search::{
+    Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
+};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
@@ -77,7 +79,7 @@ impl Node {
         settings: Settings,
     ) -> Result<Node> {
         let volume = session::open_disks(env, &devices, settings.node_cache_bytes).await?;
-        let core = Core::new(env, volume, name, settings);
+        let core = Core::new(env, volume, name, settings.within_format());
         let tasks = [
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),

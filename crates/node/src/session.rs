@@ -188,7 +188,11 @@ async fn connect(core: &Core, unsettled: &mut Option<Incarnation>, token: &mut u
     let patience =
         core.with(|state| if state.life.is_some() { state.lease() / 2 } else { state.lease() * 2 });
     let Greeted { greeting, address, mut reader, outbox, writing } =
-        greet(env, volume, patience, purpose).await?;
+        greet(env, volume, patience, purpose).await.map_err(|error| match error {
+            // A server of another release may give way again, and we may have changes that aren't synced.
+            Error::Refused(why) if core.with(|state| state.life.is_some()) => Error::NoLeader(why),
+            error => error,
+        })?;
     *token = token.wrapping_add(1);
     let welcome = match greeting {
         Greeting::Welcome(welcome)

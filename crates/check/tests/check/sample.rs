@@ -82,7 +82,7 @@ fn blank() -> Forge {
     let disks =
         devices.iter().enumerate().map(|(at, device)| (block_on(device.open(access)).unwrap(), label(at)));
     let volume = Volume::new(disks.collect(), 0);
-    let state = State::new(volume.labels().map(Label::usable).collect());
+    let state = State::new(volume.labels().copied());
     let forge =
         Forge { env, devices, volume, state, settings: small_settings(), journal_end: Default::default() };
     for (index, offset) in (0..2).flat_map(|index| LABEL_OFFSETS.map(|offset| (index, offset))) {
@@ -118,7 +118,7 @@ pub fn sample() -> Forge {
     let (mut forge, mut items) = (blank(), Changes::new());
     let grant = forge.state.accounts.pool.iter().last().unwrap().split_front(1 << 20);
     for record in [
-        Record::Joined { name: "node".into() },
+        Record::NodeJoined { name: "node".into(), token: 1 },
         Record::InodesGranted { count: 768 },
         Record::SpaceGranted {
             to: MEMBER,

@@ -1,6 +1,6 @@
 //! Makes room for a compaction that has begun, by freeing the parts of its inputs that it has read.
 //!
-//! As a rule a segment is small, and goes whole. But one from a large commit, from a rebuild, or from format 7 can be
+//! As a rule a segment is small, and goes whole. But one from a large commit or from a rebuild can be
 //! larger than all the space that a full volume has left.
 
 use std::sync::Arc;

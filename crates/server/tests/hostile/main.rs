@@ -3,6 +3,7 @@
 mod damage;
 mod decoders;
 mod holdups;
+mod kept;
 mod last_batch;
 mod mutate;
 mod nonsense;
@@ -11,4 +12,5 @@ mod rig;
 mod searchers;
 mod stalls;
 mod strangers;
+mod upgrades;
 mod versions;
