@@ -32,6 +32,7 @@ These changed in more than their words:
 - `true-disk-after-an-older-id` (H187) needs the abandoned disk to be served for a while. That now takes machines that the restore left out.
 - `copy-finds-true-leader` and `copy-takes-added-disk` passed with the copy closed, and so tested nothing. They now claim it, and the first also sends the closed copy an order.
 - `snapshot-under-the-same-name` (L36) is a limit. It shows that `--claim copy` refuses the original's added disk, and spares it. Its siblings now demand the refusal, and not only that no harm is done.
+- `copy-of-format-7` demands less than it did. It had an undeclared copy refused until its added disk was named. Format 7 recorded nothing that tells such a copy from the true disk, which must now start after its upgrade (N13). So the trial declares the copy, and an undeclared one is the volume.
 - `e2e/ceph.rs` accepted each image's rollback so that only the other image could give it away. It now puts the record back too.
 
 **What the conversion found in the new code.**
