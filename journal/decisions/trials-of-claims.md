@@ -32,6 +32,7 @@ These changed in more than their words:
 - `true-disk-after-an-older-id` (H187) needs the abandoned disk to be served for a while. That now takes machines that the restore left out.
 - `copy-finds-true-leader` and `copy-takes-added-disk` passed with the copy closed, and so tested nothing. They now claim it, and the first also sends the closed copy an order.
 - `snapshot-under-the-same-name` (L36) is a limit. It shows that `--claim copy` refuses the original's added disk, and spares it. Its siblings now demand the refusal, and not only that no harm is done.
+- `copy-of-format-7` demands less than it did. It had an undeclared copy refused until its added disk was named. Format 7 recorded nothing that tells such a copy from the true disk, which must now start after its upgrade (N13). So the trial declares the copy, and an undeclared one is the volume.
 - `e2e/ceph.rs` accepted each image's rollback so that only the other image could give it away. It now puts the record back too.
 
 **What the conversion found in the new code.**
@@ -47,5 +48,8 @@ draws histories of 40 steps: starts, snapshots, crashes, pauses, losses of power
 Each history ends by showing that one claim opens any disk, and that a loss of power then needs none.
 
 Porting the model's excuses would have meant copying its ghosts into the real code. The histories keep clear of the three limits instead, so they say nothing about those. Once any notes are lost they also pardon a mistaken `claim latest`, which is laxer than the model.
+
+Seven flaws were planted in the real code, one at a time. Six were caught: a majority suffices, the store alone, the servers alone, `latest` overrules, the leader doesn't note, and a signature isn't synced. The random histories alone caught only three of those,
+so the stories matter. The seventh, that a witness with no notes vouches, was missed, because a new machine also has a new id. It has a story now.
 
 The other scenarios still run without a roster, so that their seeds reach what they were chosen for. Sixty of the random seeds run a second time with one, and no fault of theirs may need a claim.
