@@ -229,7 +229,7 @@ impl Estate {
             for file in 0..number {
                 match node.lookup(Ino::ROOT, file.to_string().as_bytes()).await {
                     Err(shoal_node::Error::NotFound) => missing.push(file),
-                    found => drop(found.ok()?),
+                    found => _ = found.ok()?,
                 }
             }
             Some((node, missing, Labelled::first(&devices).await.ok()?.disk.copy().map(|copy| copy.id)))

@@ -230,7 +230,10 @@ impl Notebook for StateDir {
             self.within(|_| {
                 file.sync_data().and_then(|()| if is_linked { Ok(()) } else { sync_names(&dir) })
             })?;
-            self.on_shelf(line, |shelf| Ok(shelf.own.iter_mut().for_each(|own| own.is_linked = true)))?;
+            self.on_shelf(line, |shelf| {
+                shelf.own.iter_mut().for_each(|own| own.is_linked = true);
+                Ok(())
+            })?;
         }
         Ok(())
     }

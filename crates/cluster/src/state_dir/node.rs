@@ -62,7 +62,10 @@ pub async fn join(
     let first = found.device.open(Access::Observer).await?;
     drop(found);
     let bear = |noted| match noted {
-        Err(Error::Notes(why)) => Ok(tracing::warn!("a rollback may go unnoticed: {why}")),
+        Err(Error::Notes(why)) => {
+            tracing::warn!("a rollback may go unnoticed: {why}");
+            Ok(())
+        }
         other => other,
     };
     bear(witness.refuse_old_disk(&*first).await)?;
