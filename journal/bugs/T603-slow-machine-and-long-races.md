@@ -5,8 +5,9 @@ Of the six, only the first lines of two tracebacks were kept. Both were in a cal
 
 ## The six
 
-They are the longest tests of their stretch of the alphabet, and ran side by side. Their failure wasn't repeated, so its cause is inferred: they ran into the limit of 240 s.
+They are the longest tests of their stretch of the alphabet, and ran side by side. That run's own cause is inferred: they ran into the limit of 240 s.
 The watchdog takes a cluster down just before the script is stopped, so a test that is out of time fails in whichever call comes next, as those two did.
+`queries` later ran out of time on an overloaded machine, and ended in just that way, with `ENOTCONN` in the middle of a walk. The others' failure wasn't repeated.
 
 | On four cores | `races`, each | `ring_races` | `queries` |
 |---|---|---|---|
@@ -20,8 +21,10 @@ In the failed run a test that takes 7 s alone took over 60, and 27 s at that pac
 - `queries` filled `/dev/shm`, which they shared. Its store grew by 4 MB a second, and the harness uses `/dev/shm` only if 8 GiB are free.
 - They shared one loop device, and its flushes. That way the races took 47 s, side by side.
 
-**Change.** None to their work or limits. Each now has cores and a file system of its own, and a failure keeps its logs.
+**Change.** None to their limits, or to what they ask of Shoal. Each now has cores and a file system of its own, and a failure keeps its logs.
 `queries` takes its seed from `SHOAL_SEED`, so that a failure repeats, and the soak varies it. It puts a range's ends in order, since one that runs backwards is now refused ([N6](N06-years-and-backward-ranges.md)).
+Its searches never stalled: the longest took 0.15 s, and none was told to retry. But 49 of its 66 s went on the walks that work out the right answers.
+Those now read each file from within its directory, and took 31 of 44 s, on a machine that was a little less busy.
 
 ## The trial
 

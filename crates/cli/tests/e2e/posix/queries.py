@@ -6,6 +6,7 @@ import operator
 import random
 import re
 import shutil
+import stat
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 
@@ -106,13 +107,16 @@ def retag(path):
 def walk(uid):
     """All that a user can read the tags of, by inode."""
     files = {}
-    for path in [os.path.join(top, name) for top, dirs, names in os.walk(A) for name in dirs + names]:
-        with user(uid), contextlib.suppress(PermissionError, FileNotFoundError):
-            if os.access(path, os.R_OK) and "churn" not in path:
-                names = [name for name in os.listxattr(path) if name.startswith("user.tag.")]
-                tags = {name[len("user.tag.") :]: os.getxattr(path, name).decode() for name in names}
-                file = files.setdefault(os.stat(path).st_ino, File([], tags, os.path.isfile(path)))
-                file.paths.append(os.path.relpath(path, A))
+    for top, dirs, others in os.walk(A):
+        # Each directory on a path costs requests, and the walks are most of the test's time.
+        with contextlib.chdir(top), user(uid):
+            for name in dirs + others:
+                if os.access(path := f"{top}/{name}", os.R_OK) and "churn" not in path:
+                    keys = [key for key in os.listxattr(name) if key.startswith("user.tag.")]
+                    tags = {key[len("user.tag.") :]: os.getxattr(name, key).decode() for key in keys}
+                    found = os.stat(name)
+                    file = files.setdefault(found.st_ino, File([], tags, stat.S_ISREG(found.st_mode)))
+                    file.paths.append(os.path.relpath(path, A))
     return files
 
 
