@@ -12,6 +12,8 @@ serve_old() {
     start store store --no-tls --disk disk0 --state-dir "$top/store-state" --listen 127.0.0.1:7000
     start server server "${flags[@]}" --listen 127.0.0.1:7001 --set server_threads=2 "${@:2}"
     server=${pids[-1]}
+    # The archive has no state directories.
+    [[ $("$S" status "${flags[@]}" 2>&1) != *'shoal claim latest'* ]] || "$S" claim latest "${flags[@]}" > /dev/null || exit 2
     start node mount mnt "${flags[@]}"
 }
 

@@ -3,6 +3,7 @@
 //! ```toml
 //! stores = ["10.0.0.1:10809", "10.0.0.2:10809"]
 //! keys = "keys"       # relative to this file; or else `tls = false`
+//! copy = "drill"      # only for a named copy of the volume
 //!
 //! [server]            # optional, like `[store]` and `[mount]`: flags for that command
 //! listen = "0.0.0.0:10810"
@@ -16,10 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::FutureExt;
 use futures::executor::block_on;
+use futures::future::select;
 use nix::unistd::{getegid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_disk::witness::Labelled;
 use shoal_disk::{Access, Device, Volume};
 use shoal_env::{Env, Keys, RealHost, Threads};
 use shoal_format::Settings;
@@ -30,6 +34,8 @@ pub struct Config {
     pub stores: Vec<String>,
     /// The directory of keys, or `None` for no TLS.
     pub keys: Option<PathBuf>,
+    /// The copy that is meant, or `None` for the volume itself.
+    pub copy: Option<String>,
     pub settings: Settings,
 }
 
@@ -41,6 +47,7 @@ pub(crate) struct Written {
     pub stores: Vec<String>,
     pub keys: Option<PathBuf>,
     pub tls: Option<bool>,
+    pub copy: Option<String>,
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub settings: toml::Table,
     #[serde(default, skip_serializing)]
@@ -63,7 +70,7 @@ impl Written {
         for (name, value) in self.settings {
             settings.set(&format!("{name}={}", unquoted(&value)))?;
         }
-        Ok(Config { stores: self.stores, keys, settings })
+        Ok(Config { stores: self.stores, keys, copy: self.copy, settings })
     }
 }
 
@@ -93,6 +100,7 @@ impl Config {
 
     /// Makes a volume on the stores, whose root directory belongs to whoever calls.
     pub fn mkfs(&self) -> Result<()> {
+        ensure!(self.copy.is_none(), "a new volume is no copy; leave out --copy");
         let (env, devices) = self.connect(Threads::NODE)?;
         let _formatting = crate::Bar::spinner("Formatting");
         let owner = (geteuid().as_raw(), getegid().as_raw());
@@ -104,8 +112,14 @@ impl Config {
     pub fn connect(&self, threads: Threads) -> Result<(Env, Vec<Arc<dyn Device>>)> {
         let keys = self.keys.as_deref().map(Keys::load).transpose()?;
         let env = RealHost::start(threads, keys)?;
-        let devices = shoal_disk::devices(&env, &self.stores);
+        let devices = self.devices(&env);
         Ok((env, devices))
+    }
+
+    /// New ones, which have seen nothing yet.
+    pub fn devices(&self, env: &Env) -> Vec<Arc<dyn Device>> {
+        let devices = shoal_disk::devices(env, &self.stores).into_iter();
+        devices.map(|device| shoal_disk::of_line(device, self.copy.clone())).collect()
     }
 }
 
@@ -124,7 +138,9 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
         }
     };
     {
-        let mut asking = std::pin::pin!(asking);
+        let closed = async { Err(anyhow!(stays_closed(env, devices).await)) };
+        let (asking, closed) = (std::pin::pin!(asking), std::pin::pin!(closed));
+        let mut asking = select(asking, closed).map(|first| first.factor_first().0);
         // The names of the stores and of the leader may take five seconds each.
         for _ in 0..4 {
             if let Ok(answer) = env.timeout(6 * settings.leader_timeout, &mut asking).await {
@@ -150,6 +166,19 @@ pub async fn status(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings)
         );
     }
     bail!("can't reach a leader: {why}; check that a `shoal server` is running")
+}
+
+/// Resolves, with the reason, if the first disk is closed for longer than its store's restart explains.
+async fn stays_closed(env: &Env, devices: &[Arc<dyn Device>]) -> String {
+    let mut last = None;
+    loop {
+        env.sleep(Duration::from_secs(1)).await;
+        let asking = async { Labelled::first(devices).await?.why_closed().await };
+        match asking.await.ok().flatten() {
+            Some(why) if last.as_ref() == Some(&why) => return why,
+            why => last = why,
+        }
+    }
 }
 
 /// Where the first of the added disks that can't be reached was last known to be.

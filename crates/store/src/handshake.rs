@@ -24,6 +24,7 @@ pub async fn negotiate(
     shared: &Shared,
     gate: &Arc<Gate>,
     mut stream: Stream,
+    is_local: bool,
 ) -> io::Result<(Stream, Session, Dialect)> {
     if shared.failure.get().is_some() {
         return Err(io::Error::other("the store has stopped"));
@@ -35,8 +36,9 @@ pub async fn negotiate(
     }
     let size = shared.medium.size();
     let export = [&size.to_be_bytes()[..], &nbd::EXPORT_FLAGS.to_be_bytes()].concat();
+    let link = shared.env.random();
     let anonymous =
-        Hello { access: Access::Observer, link: shared.env.random(), attempt: 0, seen: None, written: None };
+        Hello { access: Access::Observer, link, attempt: 0, seen: None, written: None, is_witness: false };
     let (mut needs_tls, mut dialect) = (shared.env.has_keys(), Dialect::Simple);
 
     for _ in 0..MAX_OPTIONS {
@@ -61,11 +63,18 @@ pub async fn negotiate(
 
             option::HELLO => {
                 let hello: Hello = codec::decode(&data, "hello").map_err(io::Error::other)?;
-                let opened = match shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await {
+                let is_free = match is_local {
+                    true => Ok(()),
+                    false => shared.earlier_release.wait_until_gone(&shared.env, &shared.medium).await,
+                };
+                let opened = match is_free {
                     Ok(()) => gate.open(&hello).await,
                     Err(why) => Err(why),
                 };
-                let welcome = Welcome { size, progress: gate.answer(false).progress };
+                let welcome = {
+                    let state = &gate.inner.lock().state;
+                    Welcome { size, progress: state.past.now, copy: state.copy.clone() }
+                };
                 let verdict = say(reply::ACK, &codec::encode(&opened.as_ref().map(|_| welcome)));
                 (session, dialect) = (Some(opened), Dialect::Shoal);
                 verdict

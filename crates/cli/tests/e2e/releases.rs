@@ -77,6 +77,7 @@ fn serve(scratch: &Scratch) -> ([(Daemon, String); 3], String) {
 
 fn lead_and_mount(scratch: &Scratch, flags: &str) -> (Daemon, Daemon) {
     let server = scratch.daemon("server", &format!("server --listen 127.0.0.1:0 {flags}"));
+    scratch.claim_latest(flags);
     (server, scratch.daemon("node", &format!("mount mnt {flags}")))
 }
 
