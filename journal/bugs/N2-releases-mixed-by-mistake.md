@@ -21,4 +21,4 @@ They can't be changed, but they are noisy: a waiting one dials its store at leas
 
 **The cost.** Up to four seconds, once. A mount that is paused or cut off for those is taken for dead, and one that is forgotten keeps the upgrade from starting until it is ended.
 
-**Tests.** `hostile/upgrades.rs` imitates the old hellos. The trial `releases-restarted-one-at-a-time` runs the three real releases, with an unsynced file, in both directions.
+**Tests.** `hostile/upgrades.rs` imitates the old hellos. The trial `releases-restarted-one-at-a-time` runs the three real releases, with an unsynced file, in both directions, and `ceph-server-upgraded-too-soon` the last of them on Ceph.

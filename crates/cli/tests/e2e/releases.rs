@@ -2,7 +2,7 @@
 //! clearly and without harm. One of the present format is made afresh.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use futures::executor::block_on;
 use shoal_disk::recover::{Recovered, recover};
@@ -125,10 +125,22 @@ fn assert_is_refused(version: u32) {
 fn a_volume_with_every_kind_of_state_is_clean_reads_as_it_did_and_can_be_changed() {
     let maker = Scratch::new();
     maker.ok(&format!("{VOLUMES}/make made.tar.xz"));
-    let kept = (OLDEST_FORMAT..FORMAT_VERSION).map(|it| PathBuf::from(format!("{VOLUMES}/{it}.tar.xz")));
-    for archive in [maker.path("made.tar.xz")].into_iter().chain(kept) {
-        read_and_change(&archive);
-    }
+    read_and_change(&maker.path("made.tar.xz"));
+}
+
+#[test]
+fn so_is_the_one_that_each_earlier_format_left() {
+    (OLDEST_FORMAT..FORMAT_VERSION).for_each(read_and_change_kept);
+}
+
+/// Only this shows a change of format that left the version as it was.
+#[test]
+fn so_is_the_one_that_was_kept_of_this_format() {
+    read_and_change_kept(FORMAT_VERSION);
+}
+
+fn read_and_change_kept(format: u32) {
+    read_and_change(Path::new(&format!("{VOLUMES}/{format}.tar.xz")));
 }
 
 fn read_and_change(archive: &Path) {
