@@ -33,6 +33,7 @@ mod held;
 mod hurry;
 mod kept_modes;
 mod kept_sizes;
+mod killed;
 mod known;
 mod last_requests;
 mod last_setters;

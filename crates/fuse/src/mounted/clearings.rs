@@ -73,7 +73,8 @@ impl Mounted {
 
     /// [`Self::get_mode`], and then the same.
     pub async fn show_attr(&self, asker: Asker, ino: Ino) -> Result<(Attr, Option<Clearing>)> {
-        let attr = outside::unless_given_up(asker.thread, self.get_mode(asker, ino)).await?;
+        let getting = crate::killed::unless_killed(self.node.env(), asker.thread, self.get_mode(asker, ino));
+        let attr = outside::unless_given_up(asker.thread, getting).await?;
         if !self.may_clear(asker.thread, &attr) {
             return Ok((attr, None));
         } else if outside::is_calling(asker.thread) {

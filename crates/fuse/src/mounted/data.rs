@@ -38,7 +38,8 @@ impl Mounted {
     ) -> Result<Vec<Bytes>> {
         if !for_pages {
             self.node.note_caller(ino, asker.thread);
-            let parts = self.node.read_parts(ino, offset, len, false).await?;
+            let reading = self.node.read_parts(ino, offset, len, false);
+            let parts = crate::killed::unless_killed(self.node.env(), asker.thread, reading).await?;
             self.resizers.outwait(self.node.env(), ino, asker.thread).await;
             if self.node.has_writable_pages(None) && !parts.is_empty() {
                 Box::pin(self.held.fillers.make_way(&self.node, ino)).await;

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{
@@ -23,7 +24,8 @@ use shoal_node::{Attr, Error, New};
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
-use crate::mounted::{send_open, send_parts, send_usage, send_xattr, writes};
+use crate::killed::{outliving, unless_killed};
+use crate::mounted::{Mounted, send_open, send_parts, send_usage, send_xattr, writes};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
@@ -75,6 +77,18 @@ impl Requests {
             |attr| fs.made(reply, setter, (dir, &name), attr).await
         );
     }
+
+    fn sync<F>(
+        &self,
+        request: &Request,
+        reply: ReplyEmpty,
+        sync: impl FnOnce(Arc<Mounted>) -> F + Send + 'static,
+    ) where
+        F: Future<Output = shoal_node::Result<()>> + Send + 'static,
+    {
+        let thread = request.pid();
+        answer!(self, reply, |fs| outliving(fs.node.env(), thread, sync(fs.clone())).await, |()| reply.ok());
+    }
 }
 
 // With a line for each parameter, this would be twice as long.
@@ -107,7 +121,8 @@ impl Filesystem for Requests {
         let (fs, since) = (self.mounted.clone(), self.mounted.previous_request(asker));
         self.run(async move {
             let _inside = fs.gates.begin_lookup(dir, &name);
-            let answer = match unless_given_up(asker.thread, fs.lookup(asker, dir, &name)).await {
+            let finding = unless_killed(fs.node.env(), asker.thread, fs.lookup(asker, dir, &name));
+            let answer = match unless_given_up(asker.thread, finding).await {
                 Ok(attr) => {
                     let (attr, _clearing) = fs.before_entry(asker.thread, attr).await;
                     fs.entry(reply, dir, &name, &attr);
@@ -178,7 +193,8 @@ impl Filesystem for Requests {
 
     fn readlink(&self, request: &Request, file: INodeNo, reply: ReplyData) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.node.read_link(ino(file)).await, |target| reply.data(&target));
+        answer!(self, reply, asker, |fs| unless_killed(fs.node.env(), asker.thread, fs.node.read_link(ino(file))).await,
+            |target| reply.data(&target));
     }
 
     fn mknod(
@@ -408,12 +424,12 @@ impl Filesystem for Requests {
 
     fn fsync(&self, request: &Request, file: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
         let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.sync_file(asker, ino(file), by).await, |()| reply.ok());
+        self.sync(request, reply, move |fs| async move { fs.sync_file(asker, ino(file), by).await });
     }
 
     fn fsyncdir(&self, request: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
         let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.sync(asker, by).await, |()| reply.ok());
+        self.sync(request, reply, move |fs| async move { fs.sync(asker, by).await });
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -433,10 +449,12 @@ impl Filesystem for Requests {
         reply.ok();
     }
 
-    fn readdir(&self, _: &Request, dir: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
-        answer!(self, reply,
-            |fs| fs.dir(handle)?.lock().await.listing.read(&fs.node, ino(dir), offset, &mut reply).await,
-            |()| reply.ok());
+    fn readdir(&self, request: &Request, dir: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        let thread = request.pid();
+        answer!(self, reply, |fs| {
+            let reading = async { fs.dir(handle)?.lock().await.listing.read(&fs.node, ino(dir), offset, &mut reply).await };
+            unless_killed(fs.node.env(), thread, reading).await
+        }, |()| reply.ok());
     }
 
     fn ioctl(
@@ -452,8 +470,9 @@ impl Filesystem for Requests {
             |packet| reply.ioctl(0, &packet));
     }
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        answer!(self, reply, |fs| fs.node.usage().await, |usage| send_usage(reply, usage));
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        let thread = request.pid();
+        answer!(self, reply, |fs| unless_killed(fs.node.env(), thread, fs.node.usage()).await, |usage| send_usage(reply, usage));
     }
 
     fn setxattr(
@@ -476,7 +495,7 @@ impl Filesystem for Requests {
         }
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, asker, |fs| {
-            let read = || unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name));
+            let read = || unless_killed(fs.node.env(), asker.thread, unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name)));
             // That there is no ACL is an answer too.
             match if name[..] == *ACCESS_ACL { fs.through_gate(asker, ino(file), read).await } else { (read().await, None) } {
                 (Err(Error::NoAttribute), inside) => Ok((None, inside)),
@@ -490,7 +509,7 @@ impl Filesystem for Requests {
 
     fn listxattr(&self, request: &Request, file: INodeNo, room: u32, reply: ReplyXattr) {
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.list_xattrs(asker, ino(file)).await,
+        answer!(self, reply, asker, |fs| unless_killed(fs.node.env(), asker.thread, fs.list_xattrs(asker, ino(file))).await,
             |names| send_xattr(reply, &names, room));
     }
 
