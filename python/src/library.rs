@@ -10,10 +10,10 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyIterator, PyString};
-use shoal_cluster::Config;
+use shoal_cluster::{Config, state_dir};
 use shoal_env::{Env, Lane, Task, Threads};
 use shoal_format::Ino;
-use shoal_node::{Aim, Error, FileType, Node, Owner, Result};
+use shoal_node::{Aim, Error, FileType, Owner, Result};
 
 use crate::conveyor::Conveyor;
 use crate::errors::{os_error, value_error};
@@ -61,8 +61,7 @@ impl Library {
         let life = &mut *self.life.get().ok()?.lock().unwrap();
         if let Life::Open(joined) = life.clone() {
             let env = joined.node.env().clone();
-            *life =
-                Life::Leaving(env.start(Lane::Bulk, async move { joined.node.leave().await }).shared(), env);
+            *life = Life::Leaving(env.start(Lane::Bulk, async move { joined.leave().await }).shared(), env);
         }
         Some(life.clone())
     }
@@ -105,20 +104,23 @@ impl Library {
         }
         let connected = py.detach(|| {
             let config = Config::load(&config)?;
-            config.connect(Threads::NODE).map(|connected| (connected, config.settings))
+            config.connect(Threads::NODE).map(|connected| (connected, config))
         });
-        let ((env, devices), settings) = connected.map_err(|error| {
+        let ((env, devices), config) = connected.map_err(|error| {
             let kind = error.downcast_ref().map_or(io::ErrorKind::InvalidData, io::Error::kind);
             io::Error::new(kind, format!("{error:#}"))
         })?;
         // Not even its first poll may be ours: children of one parent would draw the same random numbers
         // on this thread, and so pass for one another at the stores.
         let theirs = env.clone();
-        let joining = async move { Node::join(&theirs, devices, &name, settings).await };
+        let state_dir = std::env::var_os("SHOAL_STATE_DIR").map(PathBuf::from);
+        let joining =
+            async move { state_dir::node::join(&theirs, &devices, &name, &config, state_dir).await };
         let limit = (Deadline::after(timeout), "no leader answers; check that a `shoal server` is running");
-        let node = in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
+        let (node, noting) =
+            in_background(py, &env, limit, joining)?.map_err(|error| os_error(error, None))?;
         OPEN.lock().unwrap().push(fork::generation());
-        let joined = Joined { node, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 };
+        let joined = Joined { node, noting, owner: Owner { uid: ids.0, gid: ids.1 }, umask: ids.2 };
         Ok(Self { life: Unforked::new(Mutex::new(Life::Open(Arc::new(joined)))) })
     }
 

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, CommandFactory, FromArgMatches};
 use shoal_cluster::{Cluster, Config};
 use shoal_format::Settings;
+use shoal_format::witness::MAX_NAME;
 
 use crate::{Cli, Exit};
 
@@ -28,6 +29,9 @@ pub struct Trust {
     /// Let anybody in, and encrypt nothing
     #[arg(long, conflicts_with = "keys")]
     no_tls: bool,
+    /// Use the copy that `shoal claim copy` gave this name, and not the volume itself
+    #[arg(long, value_name = "NAME", value_parser = copy_name)]
+    copy: Option<String>,
 }
 
 impl Trust {
@@ -45,6 +49,7 @@ impl Trust {
             let why = "give --keys DIR (`shoal mkfs --make-keys DIR` makes them), --config FILE, or --no-tls";
             return Err(Exit::with(Exit::USAGE, why));
         }
+        config.copy = self.copy.clone().or(config.copy);
         Ok(config)
     }
 }
@@ -64,7 +69,7 @@ pub struct Reach {
 
 impl Reach {
     /// For a command that can be told of a volume in some other way, to list as conflicting with it.
-    pub const FLAGS: [&str; 5] = ["stores", "config", "keys", "no_tls", "settings"];
+    pub const FLAGS: [&str; 6] = ["stores", "config", "keys", "no_tls", "copy", "settings"];
 
     pub fn config(&self) -> Result<Config> {
         let nowhere = || {
@@ -129,6 +134,15 @@ pub fn arguments() -> Result<Vec<OsString>> {
             .insert(place, value.map_or(format!("--{flag}"), |value| format!("--{flag}={value}")).into());
     }
     Ok(arguments)
+}
+
+pub fn copy_name(name: &str) -> Result<String> {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+    ensure!(
+        (1..=MAX_NAME).contains(&name.len()) && name.chars().all(is_plain) && !name.starts_with('-'),
+        "a copy's name has 1 to {MAX_NAME} letters, digits, dots, dashes and underscores"
+    );
+    Ok(name.to_owned())
 }
 
 /// Checks a `--set` as it is parsed, so that a bad one counts as bad usage.

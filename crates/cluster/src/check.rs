@@ -1,6 +1,5 @@
 //! Runs the checker: on a stopped cluster's directory, or through stores that are running.
 
-use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,10 +7,12 @@ use anyhow::{Result, bail, ensure};
 use futures::executor::block_on;
 use futures::future::try_join_all;
 use shoal_check::{Damage, Limits, Problem, Progress, Report};
-use shoal_disk::{Access, Device, Volume};
-use shoal_env::{Keys, RealHost, Threads};
+use shoal_disk::witness::Labelled;
+use shoal_disk::{Access, Device, Disk, Error, Volume};
+use shoal_env::{Env, Keys, RealHost, Threads};
+use shoal_format::witness::{self, Stance};
 
-use crate::{Bar, Cluster, Config, Role, seen};
+use crate::{Bar, Cluster, Config, Role, state_dir};
 
 /// Runs the offline checker on the disks in `dir`. Changes nothing, and refuses a volume in use.
 /// Disks that were added are read through their stores, which must be running.
@@ -45,41 +46,32 @@ pub fn check_with_added(dir: &Path, added: &[String], progress: &Progress) -> Re
             devices.push(shoal_store::read_only(&env, &cluster.disk(index)).await?);
         }
         // What the manifest of a copy names is the original's.
-        let is_own = cluster.manifest.site.is_of(&cluster.dir)?;
+        let is_own = !cluster.manifest.has_moved && cluster.manifest.site.is_of(&cluster.dir)?;
         let added = if added.is_empty() && is_own { &cluster.manifest.added } else { added };
         devices.extend(added.iter().map(|address| shoal_disk::device(&env, address)));
-        let has_moved = async |volume: &Volume| {
-            Ok(!is_own
-                || shoal_server::recorded_home(volume).await?.as_ref() != Some(&cluster.access.stores[0]))
-        };
-        ensure_own_disks(&devices, has_moved).await?;
+        if !is_own {
+            ensure_own_disks(&devices).await?;
+        }
         let first = devices[0].open(Access::Observer).await?;
         // Before the check, which holds the journal to what the notes say.
-        let by_servers =
-            seen::servers::refuse_rollback(&cluster.dir.join("seen"), &*first, &cluster.access.stores[0])
-                .await;
-        let by_store = seen::stores::refuse_rollback(&cluster.dir.join("stores-seen"), &*first).await;
+        let by_servers = objection(&env, witness::Role::Server, &cluster.dir.join("seen"), &*first).await;
+        let by_store = objection(&env, witness::Role::Store, &cluster.dir.join("stores-seen"), &*first).await;
         let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await?;
-        Ok(with_verdict_of_notes(report, by_servers.and(by_store)))
+        Ok(with_verdict_of_notes(report, by_servers.or(by_store)))
     })
 }
 
 /// The signposts of a copy lead to its original's added disks, and those say nothing of the copy's own.
-async fn ensure_own_disks(
-    devices: &[Arc<dyn Device>],
-    has_moved: impl AsyncFn(&Volume) -> shoal_disk::Result<bool>,
-) -> Result<()> {
+async fn ensure_own_disks(devices: &[Arc<dyn Device>]) -> Result<()> {
     let unnamed = async {
         let volume = Volume::open(devices, Access::Observer, 0).await?;
-        if volume.signpost().await?.is_some() && has_moved(&volume).await? {
-            while let Some(signpost) = volume.signpost().await? {
-                if volume.named(&signpost.label).is_none() {
-                    return Ok(Some(signpost));
-                }
-                volume.reach(signpost.label.index).await?;
+        while let Some(signpost) = volume.signpost().await? {
+            if volume.named(&signpost.label).is_none() {
+                return Ok(Some(signpost));
             }
+            volume.reach(signpost.label.index).await?;
         }
-        Ok::<_, shoal_disk::Error>(None)
+        Ok::<_, Error>(None)
     };
     // If the disks can't be read, the checker says why.
     let Ok(Some(signpost)) = unnamed.await else { return Ok(()) };
@@ -91,19 +83,36 @@ async fn ensure_own_disks(
     )
 }
 
-/// As a leader would judge. One that reached the first disk by loopback has recorded its own host, which may be ours.
-async fn has_moved(volume: &Volume) -> shoal_disk::Result<bool> {
-    let home = shoal_server::recorded_home(volume).await?;
-    let is_ours =
-        |home: &String| home.parse::<SocketAddr>().is_ok_and(|it| UdpSocket::bind((it.ip(), 0)).is_ok());
-    shoal_server::has_moved(volume, &home.filter(is_ours).unwrap_or_default()).await
+/// That of the witness in `dir`, if it has one. Notes that can't be read say nothing.
+async fn objection(env: &Env, role: witness::Role, dir: &Path, first: &dyn Disk) -> Option<String> {
+    let name = format!("the {role} whose state is in {}", dir.display());
+    match state_dir::witness(env, role, Some(dir.into()), Some(name), None).refuse_old_disk(first).await {
+        Err(Error::Notes(_)) | Ok(()) => None,
+        Err(why) => Some(why.to_string()),
+    }
 }
 
-fn with_verdict_of_notes(mut report: Report, verdict: Result<()>) -> Report {
-    if let Err(why) = verdict
+/// It is closed, and not even its own store's witness vouches for it.
+async fn may_be_a_copy(first: &Labelled) -> Result<bool> {
+    let reports = first.disk.attend(None).await?.map(|call| call.reports).unwrap_or_default();
+    let vouches =
+        |it: &witness::Report| it.member.role == witness::Role::Store && it.stance == Stance::Vouches;
+    Ok(first.why_closed().await?.is_some() && !reports.iter().any(vouches))
+}
+
+/// Why the first disk's own store, or its pool, takes it for old.
+async fn objection_on_the_spot(first: &Labelled) -> Option<String> {
+    match first.disk.attend(None).await.ok()? {
+        Some(call) => call.reports.iter().find_map(|report| report.stance.objection(&report.member.name)),
+        None => first.why_closed().await.ok()?,
+    }
+}
+
+fn with_verdict_of_notes(mut report: Report, objection: Option<String>) -> Report {
+    if let Some(what) = objection
         && report.problems.iter().all(|problem| problem.kind != Damage::Unrecoverable)
     {
-        report.problems.insert(0, Problem { kind: Damage::Unrecoverable, what: why.to_string() });
+        report.problems.insert(0, Problem { kind: Damage::Unrecoverable, what });
     }
     report
 }
@@ -121,15 +130,17 @@ impl Config {
                     .await
             };
             let before = leads().await?;
-            ensure_own_disks(&devices, has_moved).await?;
             // If the volume can't be opened, the checker says why.
             ensure!(shoal_check::in_use(&env, &devices, &self.settings).await != Ok(true), IN_USE);
-            let by_notes = match Volume::open(&devices, Access::Observer, 0).await {
-                Ok(volume) => {
-                    seen::servers::refuse_served_rollback(&env, state_dir, &*devices[0], &volume).await
+            let mut by_notes = None;
+            if let Ok(first) = Labelled::first(&devices).await {
+                if may_be_a_copy(&first).await? {
+                    ensure_own_disks(&devices).await?;
                 }
-                Err(_) => Ok(()),
-            };
+                let disk = first.device.open(Access::Observer).await?;
+                by_notes = objection(&env, witness::Role::Server, state_dir, &*disk).await;
+                by_notes = by_notes.or(objection_on_the_spot(&first).await);
+            }
             let report = shoal_check::check_with(&env, &devices, &Limits::default(), progress).await;
             ensure!(leads().await? == before, IN_USE);
             Ok(with_verdict_of_notes(report?, by_notes))

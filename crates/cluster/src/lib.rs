@@ -8,8 +8,8 @@
 //! shoal.toml     how to reach the volume      mnt/N          a node's mount
 //! keys/          for TLS                      log/NAME.log   what a process printed
 //! prometheus/    how to watch it              run/NAME.pid   whether it lives, is ready, and leads
-//! lock           one command at a time        seen/          how far the servers have seen the first disk
-//!                                             stores-seen/   how far the stores have seen theirs
+//! lock           one command at a time        seen/          the servers' one witness
+//!                                             stores-seen/   the first store's
 //! ```
 //!
 //! Two rules keep these commands from hanging on the faults that they are there to repair: they
@@ -23,11 +23,12 @@ mod identity;
 mod manifest;
 mod memory;
 mod mounts;
+mod opening;
 mod pid_file;
 mod preload;
 mod prometheus;
-pub mod seen;
 mod start;
+pub mod state_dir;
 mod trust;
 mod up;
 
@@ -42,8 +43,10 @@ use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use serde::Serialize;
-use shoal_env::Threads;
+use shoal_disk::witness::Witness;
+use shoal_env::{Env, Threads};
 use shoal_format::status::Status;
+use shoal_format::witness;
 
 pub use crate::preload::preload_variables;
 pub use bar::{Bar, say};
@@ -156,6 +159,12 @@ impl Cluster {
 
     pub fn access(&self) -> &Config {
         &self.access
+    }
+
+    /// That of its servers. Nobody can take the lead without one.
+    pub fn witness(&self, env: &Env) -> Witness {
+        let (dir, name) = (self.dir.join("seen"), opening::WITNESSES[1].into());
+        state_dir::witness(env, witness::Role::Server, Some(dir), Some(name), self.access.copy.clone())
     }
 
     /// The file from which [`Config::load`] gives [`Cluster::access`].

@@ -22,7 +22,7 @@ use shoal_format::{DiskAddr, Incarnation, Settings, Term};
 use tokio::sync::oneshot;
 use tracing::info;
 
-use super::{Allocator, home};
+use super::{Allocator, signposts};
 use crate::election::Heartbeat;
 use crate::journal::{Journal, Notes};
 use crate::mkfs::check_size;
@@ -71,20 +71,14 @@ impl Offers {
 /// For a new leader, whose `volume` has just the founders, all flushed. Its predecessor can write one
 /// more signpost until it is fenced on the last disk, so each is read only after that.
 pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Result<()> {
-    if volume.signpost().await?.is_none() {
-        return Ok(());
-    }
-    let has_moved = home::has_moved(volume, address).await?;
-    while let Some(mut signpost) = volume.signpost().await? {
-        if has_moved {
-            signpost = home::redirect(volume, signpost).await?;
-        }
+    while let Some(signpost) = volume.signpost().await? {
+        let signpost = signposts::redirect(volume, signpost).await?;
         if !volume.open_added(&signpost, Access::Observer).await?.take_lead(term, address, None).await? {
             return Err(Error::Fenced);
         }
         volume.reach(signpost.label.index).await?.flush().await?;
     }
-    home::settle(volume, address).await
+    Ok(())
 }
 
 pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
@@ -99,7 +93,6 @@ pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
             env.timeout(2 * settings.lease, claim(&adder, &address, serial)).await.map_err(silent).flatten();
         match &claimed {
             Ok(Some(label)) => {
-                home::settle(volume, &adder.address).await?;
                 let signpost = superblock::seal(&Signpost { address: address.clone(), label: *label });
                 let addrs = SIGNPOST_OFFSETS.map(|offset| DiskAddr::new(label.index - 1, offset));
                 try_join_all(addrs.map(|addr| volume.write(addr, signpost.clone().into()))).await?;
@@ -147,6 +140,7 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
         return refuse("is in use, or has been; use an empty disk");
     }
     let disk = device.open(Access::Leader(*term)).await?;
+    disk.enlist(&label, volume.arbiter().copy().as_ref()).await?;
     try_join_all(LABEL_OFFSETS.map(|offset| disk.write(offset, superblock::seal(&label).into()))).await?;
     disk.flush().await?;
     Ok(Some(label))
@@ -154,7 +148,7 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
 
 /// Whether these are two ways to one disk. A store's history changes as it restarts, so a difference counts only once
 /// both have been asked again, and neither has changed.
-async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
+pub(super) async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
     let mut before = None;
     loop {
         let now = (ours.history(), offered.history());
