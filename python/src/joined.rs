@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use shoal_cluster::state_dir::node::Noting;
 use shoal_format::Ino;
 use shoal_format::tag::XATTR_PREFIX;
 use shoal_node::{Aim, Error, Existing, FileType, New, Node, Owner, Result};
@@ -10,11 +11,20 @@ use crate::text::Xattrs;
 
 pub struct Joined {
     pub node: Node,
+    pub noting: Option<Noting>,
     pub owner: Owner,
     pub umask: u16,
 }
 
 impl Joined {
+    pub async fn leave(&self) -> Result<()> {
+        let left = self.node.leave().await;
+        if let Some(noting) = &self.noting {
+            noting.finish().await;
+        }
+        left
+    }
+
     fn owned<'a>(&self, new: New<'a>) -> New<'a> {
         New { owner: self.owner, umask: self.umask, ..new }
     }

@@ -1,8 +1,8 @@
 """The queue: longest first, each job on cores that no other has."""
 
+import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import time
 from dataclasses import dataclass
@@ -56,7 +56,7 @@ class Running:
             self.process.returncode = os.waitstatus_to_exitcode(status)
         elif seconds < self.limit + GRACE:
             return None
-        verdict, reason = self.job.verdict(self.process.returncode)
+        verdict, reason = self.job.verdict(self.process.returncode if seconds < self.limit else None)
         times.record(self.job, verdict, seconds, usage.ru_utime + usage.ru_stime if pid else 0, len(self.cores))
         if verdict != "FAILED":
             shutil.rmtree(self.job.kept_logs, ignore_errors=True)
@@ -94,7 +94,9 @@ def run(jobs: list[Job], cores_each: int | None) -> list[Outcome]:
                     print(outcome)
     finally:
         for each in running:
-            each.process.send_signal(signal.SIGTERM)
+            # Only the terminal can signal `sudo`.
+            with contextlib.suppress(PermissionError):
+                each.process.terminate()
         for each in running:
             each.process.wait(GRACE)
     return outcomes

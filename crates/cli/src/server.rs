@@ -4,20 +4,21 @@
 use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{Either, select};
 use nix::sys::signal::{SigSet, Signal};
-use shoal_cluster::seen::{self, Seen, default_state_dir};
+use shoal_cluster::{Config, state_dir};
 use shoal_disk::recover::refuse_old_disks;
-use shoal_disk::{Access, Device, Volume};
-use shoal_env::{Env, Lane, Threads};
-use shoal_server::{Witness, Work};
+use shoal_disk::witness::Labelled;
+use shoal_disk::{Access, Error, Volume};
+use shoal_env::{Env, Threads};
+use shoal_format::witness::{Role, why_other_line};
+use shoal_server::Work;
 
 use crate::daemon::{self, Daemon, listen, reach_stores};
 use crate::reach::Reach;
@@ -37,7 +38,13 @@ pub struct Server {
     /// Wait for stores that are unreachable at the start
     #[arg(long)]
     wait: bool,
-    /// Where it notes how far the disks have come, to refuse them if they are rolled back. Keep it apart from the
+    /// What messages and `shoal claim --without` call this server [default: server-HOST]
+    #[arg(long)]
+    name: Option<String>,
+    /// If the first disk is closed, keep it so until `shoal claim`, even if every witness vouches for it
+    #[arg(long)]
+    await_claim: bool,
+    /// Where it notes how far the first disk has come, to vouch for that when its store starts. Keep it apart from the
     /// stores [default: /var/lib/shoal-server, or ~/.local/state/shoal-server for a user]
     #[arg(long, value_name = "DIR", env = "SHOAL_STATE_DIR")]
     state_dir: Option<PathBuf>,
@@ -74,12 +81,12 @@ impl Server {
             };
             // One that waits for a disk is ready, since the disk may only be started after it.
             let open = async || {
-                let opening = Volume::open(&devices, Access::Observer, 0);
+                let opening = Labelled::first(&devices);
                 if !self.wait {
                     return Ok(opening.await?);
                 }
                 let opened = if_slow(&env, set_ready, opening).await;
-                if matches!(opened, Err(shoal_disk::Error::Unreachable { .. })) {
+                if matches!(opened, Err(Error::Unreachable { .. })) {
                     set_ready();
                 }
                 anyhow::Ok(opened?)
@@ -101,7 +108,10 @@ impl Server {
                 ));
             }
 
-            let server = shoal_server::Server::new(&env, devices.clone(), config.settings);
+            let witness =
+                state_dir::witness(&env, Role::Server, self.state_dir, self.name, config.copy.clone());
+            let server = shoal_server::Server::new(&env, devices.clone(), config.settings.clone());
+            let server = server.witnessed_by(witness.clone());
             let metered = server.clone();
             let _metrics =
                 self.daemon.serve_metrics(&env, "server", move |page| metrics::server(page, &metered));
@@ -113,34 +123,35 @@ impl Server {
                     tracing::warn!(?work, held = steered.holds(work), "signalled");
                 }
             })?;
-            let (bound, mut first) = (listener.address(), Some(listener));
-            let lasting = (!self.listen.ends_with(":0")).then_some(address.as_str());
+            let (bound, mut unused) = (listener.address(), Some(listener));
             let running = reach_stores(&env, self.wait, async || {
-                let listener = match first.take() {
+                let listener = match unused.take() {
                     Some(listener) => listener,
                     None => listen(&env, &bound).await?,
                 };
-                let recalling = Box::pin(async {
-                    let volume = open().await?;
-                    if_slow(&env, set_ready, await_added_disks(&env, &volume)).await?;
-                    if_slow(
-                        &env,
-                        set_ready,
-                        recall(&env, &*devices[0], &volume, self.state_dir.clone(), lasting),
-                    )
-                    .await
+                let joining = Box::pin(async {
+                    let first = open().await?;
+                    if_slow(&env, set_ready, refuse_before_vouching(&env, &config, &first)).await?;
+                    // Other servers, or the operator's claim, may only come once we are ready.
+                    let on_closed = |why: &str| {
+                        tracing::warn!("{why}");
+                        set_ready();
+                    };
+                    let attending = witness.join(&first, &address, self.await_claim, on_closed);
+                    let attending = if_slow(&env, set_ready, attending).await?;
+                    // Only now, since a restore shuts out whoever has opened the disks before it.
+                    let volume = Volume::open(&devices, Access::Observer, 0).await?;
+                    if_slow(&env, set_ready, check_all_disks(&env, &volume)).await?;
+                    anyhow::Ok((first, attending))
                 });
-                let Either::Left((seen, _)) = select(recalling, stop.clone()).await else { return Ok(()) };
-                let seen = seen?;
+                let Either::Left((joined, _)) = select(joining, stop.clone()).await else { return Ok(()) };
+                let (first, attending) = joined?;
                 set_ready();
-                let _keeping = seen.clone().map(|seen| env.start(Lane::Bulk, seen.keep_up()));
-                let witness =
-                    seen.clone().map(|seen| Arc::new(move || seen.clone().note().boxed()) as Witness);
-                let ran =
-                    server.clone().witnessed_by(witness).run(listener, address.clone(), stop.clone()).await;
-                if let Some(seen) = seen {
-                    let _ = env.timeout(Duration::from_secs(1), seen.save()).await;
-                }
+                let ran = futures::select_biased! {
+                    ran = server.run(listener, address.clone(), stop.clone()).fuse() => ran,
+                    error = attending.fuse() => Err(error),
+                };
+                witness.finish(&*first.disk).await;
                 Ok(ran?)
             });
             let reporting = async {
@@ -168,20 +179,20 @@ async fn if_slow<T>(env: &Env, tell: impl Fn(), work: impl Future<Output = T>) -
     work.await
 }
 
-/// Refuses disks that have less than a server on this machine has seen of them.
-async fn recall(
-    env: &Env,
-    first: &dyn Device,
-    volume: &Volume,
-    dir: Option<PathBuf>,
-    address: Option<&str>,
-) -> Result<Option<Arc<Seen>>> {
-    // First, so that nothing is remembered of a disk that the others give away.
-    refuse_old_disks(volume).await?;
-    let dir = dir
-        .or_else(|| default_state_dir("server"))
-        .context("this user has no home directory; give --state-dir")?;
-    seen::servers::recall(env, &dir, address, first, volume).await
+/// Nothing is to be signed for a disk that the others give away. Disks that only a claim can open are left to that.
+async fn refuse_before_vouching(env: &Env, config: &Config, first: &Labelled) -> shoal_disk::Result<()> {
+    let is_other_line = why_other_line(config.copy.as_deref(), first.disk.copy().as_ref()).is_some();
+    if is_other_line || first.disk.attend(None).await?.is_none_or(|call| !call.is_stuck()) {
+        return Ok(());
+    }
+    let checking =
+        async { check_all_disks(env, &Volume::open(&config.devices(env), Access::Observer, 0).await?).await };
+    checking.await.or_else(|error| if matches!(error, Error::Failed { .. }) { Ok(()) } else { Err(error) })
+}
+
+async fn check_all_disks(env: &Env, observer: &Volume) -> shoal_disk::Result<()> {
+    await_added_disks(env, observer).await?;
+    refuse_old_disks(observer).await
 }
 
 /// A leader may meanwhile record that one has moved, so each attempt reads the signposts anew.

@@ -80,6 +80,12 @@ pub struct Manifest {
     /// Added disks that `up` was last told of. They are forgotten when the site changes, since this may then be a copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<String>,
+    /// The named copy that the disks are, if they aren't the volume itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<String>,
+    /// The directory was copied or moved, and hasn't been up since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_moved: bool,
     pub servers: usize,
     pub nodes: usize,
     /// For the processes that are started from now on.
@@ -140,6 +146,10 @@ impl Site {
                 .is_none_or(|lock| identity::of(&dir.join(LOCK)).is_ok_and(|it| it == *lock)))
     }
 
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.lock.is_none()
+    }
+
     /// Keeps `old` if it can, since nodes that we didn't start may be waiting there. But what an earlier build
     /// recorded is as true of a snapshot, and an upgrade may well be rehearsed on one.
     pub fn choose(dir: &Path, old: Option<Site>) -> Result<Self> {
@@ -157,7 +167,7 @@ impl Site {
             ports.all(|port| TcpListener::bind((site.host, port)).is_ok())
         };
         let old = match old {
-            Some(old) if old.lock.is_some() && old.is_of(dir)? => Some(old),
+            Some(old) if !old.is_of_earlier_release() && old.is_of(dir)? => Some(old),
             _ => None,
         };
         let found = old.into_iter().chain(std::iter::repeat_with(draw).take(100)).find(is_free);
@@ -250,6 +260,7 @@ impl Manifest {
                 .collect(),
             keys: tls.then(|| KEYS.into()),
             tls: Some(*tls),
+            copy: self.copy.clone(),
             settings: pairs.map(|(name, value)| (name.to_owned(), value.into())).collect(),
             ..Written::default()
         }

@@ -8,6 +8,7 @@ pub mod block;
 pub mod catalog;
 pub mod codec;
 pub mod extent;
+pub mod features;
 pub mod file_lock;
 pub mod filter;
 pub mod follow;
@@ -40,6 +41,7 @@ pub mod tag;
 mod varint;
 pub mod warden;
 pub mod wire;
+pub mod witness;
 pub mod work;
 
 pub use block::{Ptr, VolumeId};

@@ -50,6 +50,8 @@ pub enum Error {
     BadTag(#[from] BadTag),
     #[error("no space is left; delete something")]
     NoSpace,
+    #[error("the volume is read-only until a disk is added")]
+    ReadOnly,
     #[error("another owner has it locked")]
     Locked,
     #[error("the holder of that lock is waiting for one of the caller's")]
@@ -64,6 +66,10 @@ pub enum Error {
     Interrupted,
     #[error("the search was refused or cut short; try again")]
     Retry,
+    #[error("a file has been renamed to a path that the search had given already; search again")]
+    Overtaken,
+    #[error("{0}")]
+    NoScratch(String),
     #[error(
         "another node has moved the file's end, and the kernel doesn't say what this call meant; make it again"
     )]
@@ -132,12 +138,15 @@ impl Error {
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,
             Error::NoSpace => libc::ENOSPC,
+            Error::ReadOnly => libc::EROFS,
             Error::Deadlock => libc::EDEADLK,
             Error::TooManyLocks => libc::ENOLCK,
             Error::TooManyOpen => libc::ENFILE,
             Error::TooMuchMemory => libc::ENOMEM,
             Error::Interrupted => libc::EINTR,
-            Error::Locked | Error::Retry | Error::EndMoved | Error::NoLeader(_) => libc::EAGAIN,
+            Error::Locked | Error::Retry | Error::Overtaken | Error::EndMoved | Error::NoLeader(_) => {
+                libc::EAGAIN
+            }
             Error::Evicted
             | Error::Lost
             | Error::LocksLost
@@ -145,6 +154,7 @@ impl Error {
             | Error::StoreLost(_)
             | Error::ReadUnfinished
             | Error::Left
+            | Error::NoScratch(_)
             | Error::Refused(_)
             | Error::Disk(_) => libc::EIO,
         }

@@ -53,7 +53,9 @@ pub use crate::locks::{Cached, OuterCache, Revocation, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
-pub use crate::search::{Astray, Count, Counts, Cover, Covered, Found, Hit, Query, Search, Witness};
+pub use crate::search::{
+    Astray, Batches, Count, Counts, Cover, Covered, Found, Hit, Once, Pass, Query, Search, Witness,
+};
 use crate::state::{Core, Ending};
 pub use shoal_format::file_lock::{Family, FileLock, LockOwner};
 pub use shoal_format::filter::{BadFilter, Filter};
@@ -77,7 +79,7 @@ impl Node {
         settings: Settings,
     ) -> Result<Node> {
         let volume = session::open_disks(env, &devices, settings.node_cache_bytes).await?;
-        let core = Core::new(env, volume, name, settings);
+        let core = Core::new(env, volume, name, settings.within_format());
         let tasks = [
             env.start(Lane::Prompt, session::stay_connected(core.clone())),
             env.start(Lane::Prompt, session::keep_house(core.clone())),
@@ -168,11 +170,6 @@ impl Node {
             let has_lost = matches!(state.ending, Some(Ending::Failed(Error::Lost)));
             has_lost || state.items.owes_changes() || state.promises.may_have_stores()
         })
-    }
-
-    /// How many commits it has begun for its programs. Chores don't count: a node that only reads is given those too.
-    pub fn commits(&self) -> u64 {
-        self.core.with(|state| state.commits.owed)
     }
 
     /// Fails if it is leaving, has left or has failed.

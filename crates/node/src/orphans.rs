@@ -20,7 +20,7 @@ use futures::{FutureExt, StreamExt};
 use shoal_env::{Instant, Mark};
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::wire::{Call, ToServer};
+use shoal_format::wire::{Call, Reply, ToServer};
 use shoal_format::{Incarnation, Ino, Key};
 use tracing::warn;
 
@@ -60,6 +60,7 @@ pub struct Orphans {
     held_up: Instant,
     /// When we were last seen to have no lease, and so could free nothing.
     lapsed: Instant,
+    is_shortening: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +69,8 @@ enum Job {
     Reopen,
     Reap(Ino),
     Sweep(Incarnation),
+    /// See [`shorten_items`].
+    Shorten,
 }
 
 impl Orphans {
@@ -131,6 +134,13 @@ impl State {
         self.note_lack_of_lease();
         if self.news.is_any_away && self.orphans.is_any_at_work() {
             (self.orphans.held_up, self.orphans.hope) = (self.env.now(), self.env.now() + PATIENCE);
+        }
+    }
+
+    /// With each heartbeat.
+    pub fn help_to_upgrade(&mut self) {
+        if self.news.has_long_items && !std::mem::replace(&mut self.orphans.is_shortening, true) {
+            self.add_job(Job::Shorten);
         }
     }
 
@@ -213,9 +223,10 @@ async fn work(core: &Core, job: Job) {
             Job::Reopen => core.reopen().await,
             Job::Reap(ino) => reap(core, ino).await,
             Job::Sweep(who) => sweep(core, who).await,
+            Job::Shorten => shorten_items(core).await,
         };
         match done {
-            Err(Error::NoSpace) => core.env.sleep(core.settings.lease).await,
+            Err(Error::NoSpace | Error::ReadOnly) => core.env.sleep(core.settings.lease).await,
             // The block may read right again, and nothing else would then free the space.
             Err(Error::Disk(Mismatch(_) | BadSector { .. } | Lost)) if job != Job::Reopen => {
                 core.env.sleep(core.settings.lease.saturating_mul(leases)).await;
@@ -386,6 +397,26 @@ fn reap_step(txn: &mut Txn, ino: Ino, trimmer: Trimmer) -> Step<Progress> {
     txn.lock(key.only(), Intent::Write)?;
     txn.delete(key)?;
     Ok(Progress::Done)
+}
+
+/// Until the leader has no more for us.
+async fn shorten_items(core: &Core) -> Result<()> {
+    let (mut done, fences) = (Vec::new(), core.with(|state| state.orphans.fences));
+    while let Reply::Keys(keys) = core.call(Call::LongItems { done }).await?
+        && !keys.is_empty()
+    {
+        for key in &keys {
+            core.transact(Effect::Tidies, |txn| File::shorten_item(txn, key)).await?;
+        }
+        core.sync().await?;
+        // A sync doesn't vouch for chores. Our next incarnation begins again.
+        if core.with(|state| state.orphans.fences) != fences {
+            return Ok(());
+        }
+        done = keys;
+    }
+    core.with(|state| state.orphans.is_shortening = false);
+    Ok(())
 }
 
 async fn sweep(core: &Core, who: Incarnation) -> Result<()> {

@@ -10,6 +10,7 @@ use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::wire::News;
 
+use crate::space::Shortfall;
 use crate::state::State;
 use crate::txn::{Miss, Step};
 
@@ -38,7 +39,9 @@ pub struct Pacer {
 impl State {
     /// Whether an operation that changes something may start. It has taken no lock yet.
     pub fn admit(&self, now: Instant) -> Step<()> {
-        let miss = if !self.has_room() {
+        let miss = if self.news.is_read_only {
+            Miss::Space(Shortfall::Room)
+        } else if !self.has_room() {
             Miss::Room
         } else if self.news.pressure > 0 && self.pacer.paid_at > now + GRACE {
             Miss::Pace(self.pacer.paid_at)

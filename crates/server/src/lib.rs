@@ -15,6 +15,7 @@
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
+//! | `upgrade` | Brings a volume of an earlier format up to date |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
@@ -40,6 +41,7 @@ mod space;
 mod spread;
 mod standby;
 mod status;
+mod upgrade;
 mod view;
 mod watchdog;
 mod workers;
@@ -48,18 +50,17 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use shoal_disk::recover::refuse_old_disks;
+use shoal_disk::witness::Witness;
 use shoal_disk::{Access, Device, Error, Result, Volume};
 use shoal_env::{Env, Listener, Mark, Signal};
 use shoal_format::status::Status;
 use shoal_format::{Settings, Term};
 use tracing::{info, warn};
 
-pub use crate::journal::Witness;
 use crate::leader::{Ending, Leader};
 pub use crate::mkfs::{mkfs, mkfs_for};
 use crate::pace::Holds;
 pub use crate::pace::Work;
-pub use crate::space::home::{has_moved, recorded as recorded_home};
 use crate::status::Reporter;
 
 /// A small cluster stays on one thread, and a large one is spread evenly over all.
@@ -83,10 +84,10 @@ impl Server {
         Self { env: env.clone(), devices, settings, held, leading, reporter, witness: None }
     }
 
-    /// Has `witness` hear of each batch of the journal before any node does.
+    /// Has `witness` note each batch of the journal before any node hears of it. It must have [joined](Witness::join).
     #[must_use]
-    pub fn witnessed_by(self, witness: Option<Witness>) -> Self {
-        Self { witness, ..self }
+    pub fn witnessed_by(self, witness: Witness) -> Self {
+        Self { witness: Some(witness), ..self }
     }
 
     /// If it believes that it leads. It waits for no disk, and so has no traffic to tell of, and only earlier probes.
@@ -130,6 +131,7 @@ impl Server {
         let mut stop = std::pin::pin!(stop);
         let open = async {
             let observer = Volume::open(&self.devices, Access::Observer, 0).await?;
+            upgrade::alone::refuse_earlier_leader(&self.env, &self.settings, &observer, &address).await?;
             refuse_old_disks(&observer).await.map(|()| observer)
         };
         let observer = tokio::select! {
@@ -151,6 +153,15 @@ impl Server {
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
+                let won = (term, &*address);
+                upgrade::alone::listen_for_earlier_nodes(
+                    &self.env,
+                    &self.settings,
+                    &observer,
+                    won,
+                    &mut *listener,
+                )
+                .await?;
                 Leader::take_over(
                     &self.env,
                     &self.settings,
@@ -205,6 +216,11 @@ impl Server {
                 Err(error @ Error::Unreachable { .. }) => {
                     warn!(%error, "can't lead; standing by");
                     self.settings.heartbeat
+                }
+                // The store gives us the lead again only once our witness is back at work.
+                Err(error @ Error::Notes(_)) => {
+                    warn!(%error, "can't note what is acknowledged; standing by");
+                    self.settings.leader_timeout
                 }
                 // What looks like damage may then be a loose cable. A server that has only just been started says
                 // so to whoever started it, but one that has seen the volume work must be there when it does again.

@@ -30,7 +30,7 @@ pub async fn mkfs_for(
     (uid, gid): (u32, u32),
 ) -> Result<VolumeId> {
     let volume = claim(env, devices, settings).await?;
-    let mut state = State::new(volume.labels().map(Label::usable).collect());
+    let mut state = State::new(volume.labels().copied());
     state.accounts.longest_lease = settings.lease;
 
     let mut pool = state.accounts.pool.clone();
@@ -104,7 +104,9 @@ async fn claim(env: &Env, devices: &[Arc<dyn Device>], settings: &Settings) -> R
         }
         let label =
             Label { volume, index, disks: devices.len(), size: disk.size(), journal_bytes, serial: 0 };
-        disks.push((device.open(Access::Leader(term)).await?, label));
+        let disk = device.open(Access::Leader(term)).await?;
+        disk.enlist(&label, None).await?;
+        disks.push((disk, label));
     }
     Ok(Volume::new(disks, 0))
 }

@@ -10,10 +10,9 @@ use shoal_disk::{Error, Result};
 use shoal_env::{Mark, Signal};
 use shoal_format::Settings;
 use shoal_format::catalog::SortedFile;
-use shoal_format::limits::SECTOR;
 
 use super::Compactor;
-use super::slices::{Intake, Job, compact};
+use super::slices::{Job, compact};
 use crate::backlog::TIERS;
 use crate::pace::Work;
 use crate::space::{Need, least_to_purge};
@@ -55,28 +54,17 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
         (catalog.ledgers.tags, catalog.files.back().map(|file| file.last))
     };
     let mut unchanged = (tags(), env.now());
-    // The index as it was last purged. To do that again would gain nothing.
-    let mut purged = None;
     loop {
         env.sleep(settings.heartbeat).await;
         if tags() != unchanged.0 {
             unchanged = (tags(), env.now());
         }
         let (is_wished, is_at_rest) = (wish.stands(), env.now() - unchanged.1 >= REST_DELAYS * delay);
-        if is_at_rest && is_better_rebuilt(&compactor) {
-            reindexer.report_dead();
-            unchanged.1 = env.now();
-            continue;
-        }
         let is_at_rest = is_at_rest || compactor.tools.allocator.is_awaited();
-        let is_recut = purged != Some(tags()) && would_shrink_state(&compactor);
-        let everything = || everything(&compactor, if is_recut { 1 } else { 2 });
+        let everything = || everything(&compactor);
         let is_due = || {
             is_free(&compactor)
-                && (is_wished
-                    || is_recut
-                    || is_at_rest && is_mostly_dead(&compactor)
-                    || would_make_room(&compactor))
+                && (is_wished || is_at_rest && is_mostly_dead(&compactor) || would_make_room(&compactor))
                 && everything().map_or(is_wished, |job| can_finish(&compactor, &job))
         };
         if !is_due() {
@@ -87,15 +75,12 @@ pub async fn run(compactor: Arc<Compactor>) -> Result<()> {
             continue;
         }
         if let Some(job) = everything() {
-            let (first, last, index) = (job.first, job.last, tags());
+            let (first, last) = (job.first, job.last);
             let is_there = || compactor.tools.published.read().state.catalog.files_of(first, last).len() > 1;
             match compact(&compactor, &[job], &settings, Duration::ZERO).await {
                 // A helping server's slice was refused.
                 Ok(()) if is_there() => continue,
-                Ok(()) => {
-                    purged = Some(index);
-                    env.mark(Mark::IndexPurged)
-                }
+                Ok(()) => env.mark(Mark::IndexPurged),
                 Err(Error::NoSpace) => continue,
                 Err(Error::Mismatch(_) | Error::Malformed(_) | Error::Volume(_)) => reindexer.report_damage(),
                 Err(error) => return Err(error),
@@ -137,45 +122,16 @@ fn would_make_room(compactor: &Compactor) -> bool {
         && dead_bytes() > (budget.spare(Need::Deleting) / 2).max(least_to_purge(budget.sizes.volume))
 }
 
-/// Whether deleting has nothing left, and the index is in far more segments than it need be, as an earlier build could leave it.
-/// Each is in the state, for which the checkpoints are owed space. So even a single file is worth writing again.
-fn would_shrink_state(compactor: &Compactor) -> bool {
-    let budget = compactor.tools.allocator.budget();
-    let is_cut_small = || {
-        let files = &compactor.tools.published.read().state.catalog.files;
-        let segments = || files.iter().filter(|file| is_in_a_lane(file)).flat_map(SortedFile::segments);
-        let bytes: u64 = segments().map(|segment| segment.space.bytes()).sum();
-        segments().count() as u64 > files.len() as u64 + 4 * bytes / budget.segment_bytes()
-    };
-    !budget.sizes.can_merge && budget.spare(Need::DeletingLast) == 0 && is_cut_small()
-}
-
-/// A purge takes space for each file that it reads, which a volume that format 7 filled may never have. A new index takes
-/// only what the living tags do. That must be sure to fit, since the old one stays frozen until it does.
-fn is_better_rebuilt(compactor: &Compactor) -> bool {
-    let (allocator, budget) = (&compactor.tools.allocator, compactor.tools.allocator.budget());
-    if !budget.is_short()
-        || budget.sizes.dead_tags < budget.reserve()
-        || allocator.holds_back(Work::Compacting)
-    {
-        return false;
-    }
-    let (catalog, spare) = (&compactor.tools.published.read().state.catalog, budget.spare(Need::Compacting));
-    catalog.main.is_healthy()
-        && catalog.ledgers.tags.count.unsigned_abs() <= spare / SECTOR
-        && Intake::default().add(catalog.files.iter().flat_map(SortedFile::bodies), &budget) > spare
-}
-
 fn can_finish(compactor: &Compactor, job: &Job) -> bool {
     let budget = compactor.tools.allocator.budget();
     job.space_needed(&budget) <= budget.spare_for_compacting()
 }
 
-/// `None` if there are fewer files than `fewest`.
-fn everything(compactor: &Compactor, fewest: usize) -> Option<Job> {
+/// `None` if there are fewer than two files.
+fn everything(compactor: &Compactor) -> Option<Job> {
     let files = &compactor.tools.published.read().state.catalog.files;
     let files = || files.iter().filter(|file| is_in_a_lane(file));
-    files().nth(fewest - 1).and_then(|_| Job::of(files()))
+    files().nth(1).and_then(|_| Job::of(files()))
 }
 
 fn is_in_a_lane(file: &SortedFile) -> bool {

@@ -11,17 +11,18 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shoal_disk::{Access, Disk, Error, Result, Volume, read_label};
+use shoal_disk::{Access, Disk, Error, Result, Volume, read_label, read_signpost};
 use shoal_env::{Env, Mark, Signal};
 use shoal_format::limits::MAX_ADDRESS;
 use shoal_format::record::Record;
+use shoal_format::state::ListedDisk;
 use shoal_format::superblock::{self, LABEL_OFFSETS, Label, SIGNPOST_OFFSETS, Signpost, Unreadable};
 use shoal_format::wire::Objection;
 use shoal_format::{DiskAddr, Incarnation, Settings, Term};
 use tokio::sync::oneshot;
 use tracing::info;
 
-use super::{Allocator, home};
+use super::{Allocator, signposts};
 use crate::election::Heartbeat;
 use crate::journal::{Journal, Notes};
 use crate::mkfs::check_size;
@@ -70,20 +71,14 @@ impl Offers {
 /// For a new leader, whose `volume` has just the founders, all flushed. Its predecessor can write one
 /// more signpost until it is fenced on the last disk, so each is read only after that.
 pub async fn take_added_disks(volume: &Volume, term: Term, address: &str) -> Result<()> {
-    if volume.signpost().await?.is_none() {
-        return Ok(());
-    }
-    let has_moved = home::has_moved(volume, address).await?;
-    while let Some(mut signpost) = volume.signpost().await? {
-        if has_moved {
-            signpost = home::redirect(volume, signpost).await?;
-        }
+    while let Some(signpost) = volume.signpost().await? {
+        let signpost = signposts::redirect(volume, signpost).await?;
         if !volume.open_added(&signpost, Access::Observer).await?.take_lead(term, address, None).await? {
             return Err(Error::Fenced);
         }
         volume.reach(signpost.label.index).await?.flush().await?;
     }
-    home::settle(volume, address).await
+    Ok(())
 }
 
 pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
@@ -98,7 +93,6 @@ pub async fn add_disks(adder: Arc<DiskAdder>) -> Result<()> {
             env.timeout(2 * settings.lease, claim(&adder, &address, serial)).await.map_err(silent).flatten();
         match &claimed {
             Ok(Some(label)) => {
-                home::settle(volume, &adder.address).await?;
                 let signpost = superblock::seal(&Signpost { address: address.clone(), label: *label });
                 let addrs = SIGNPOST_OFFSETS.map(|offset| DiskAddr::new(label.index - 1, offset));
                 try_join_all(addrs.map(|addr| volume.write(addr, signpost.clone().into()))).await?;
@@ -146,6 +140,7 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
         return refuse("is in use, or has been; use an empty disk");
     }
     let disk = device.open(Access::Leader(*term)).await?;
+    disk.enlist(&label, volume.arbiter().copy().as_ref()).await?;
     try_join_all(LABEL_OFFSETS.map(|offset| disk.write(offset, superblock::seal(&label).into()))).await?;
     disk.flush().await?;
     Ok(Some(label))
@@ -153,7 +148,7 @@ async fn claim(adder: &DiskAdder, address: &str, serial: u64) -> Result<Option<L
 
 /// Whether these are two ways to one disk. A store's history changes as it restarts, so a difference counts only once
 /// both have been asked again, and neither has changed.
-async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
+pub(super) async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
     let mut before = None;
     loop {
         let now = (ours.history(), offered.history());
@@ -165,9 +160,24 @@ async fn is_same(ours: &dyn Disk, offered: &dyn Disk) -> Result<bool> {
     }
 }
 
+/// Brings the table of disks into line with the labels and signposts.
+async fn list_disks(DiskAdder { volume, published, journal, .. }: &DiskAdder) -> Result<()> {
+    let mut address = None;
+    for (disk, &label) in Vec::from_iter(volume.disks().zip(volume.labels())) {
+        let listed = ListedDisk { label, address: address.filter(|_| !label.is_founder()) };
+        if published.read().state.disks.get(&label.index) != Some(&listed) {
+            journal.append(Record::DiskListed(listed)).await?;
+        }
+        let is_followed = label.index + 1 >= label.disks && label.index + 1 < volume.disks().count();
+        address = if is_followed { read_signpost(&**disk, &label).await?.map(|it| it.address) } else { None };
+    }
+    Ok(())
+}
+
 /// The disk is in `adder.volume` before the members are listed. So one that joins later is admitted there
 /// as it joins, and one that is closed later is fenced there, which no admission undoes.
 async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
+    list_disks(adder).await?;
     let (disk, label) = adder.volume.disks().zip(adder.volume.labels()).last().expect("there is a disk");
     let space = label.usable();
     let open: Vec<Incarnation> = {
@@ -182,6 +192,9 @@ async fn book_last_disk(adder: &DiskAdder) -> Result<()> {
     disk.admit(&open).await?;
     adder.journal.append(Record::DiskAdded { space }).await?;
     adder.allocator.deposit(space);
+    if adder.journal.sizes().is_read_only && adder.allocator.has_reserve_and(0) {
+        adder.allocator.allow_writing().await?;
+    }
     info!(index = label.index, bytes = label.size, "a disk has been added");
     adder.env.mark(Mark::DiskAdded);
     Ok(())

@@ -210,10 +210,10 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
 /// Half of them are holes, and half hold zeros, which compress. The model knows nothing of the stores, so the files go.
 #[test]
 fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
-    const BYTES: usize = 4000;
+    const BYTES: usize = 1000;
     const FILES: u64 = 6000;
     // With such a lease the kernel may keep the pages of them all.
-    let settings = Settings { inline_data_bytes: 4096, lease: 15 * SECOND, ..Settings::default() };
+    let settings = Settings { inline_data_bytes: 1024, lease: 15 * SECOND, ..Settings::default() };
     play(0..1, Shape { settings, ..small() }, async |cluster, [mapper]| {
         let ((kernel, _), node, mut files) = (Kernel::with_page(&mapper).await, &mapper.node, Vec::new());
         for number in 0..FILES {
@@ -271,9 +271,9 @@ fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
 /// A page that has only been loaded from costs nothing, so the volume has room for metadata until the stores begin.
 #[test]
 fn so_do_stores_that_come_only_after_every_file_has_been_touched() {
-    const BYTES: usize = 4000;
-    const FILES: u64 = 3000;
-    let settings = Settings { inline_data_bytes: 4096, lease: 15 * SECOND, ..Settings::default() };
+    const BYTES: usize = 1000;
+    const FILES: u64 = 12_000;
+    let settings = Settings { inline_data_bytes: 1024, lease: 60 * SECOND, ..Settings::default() };
     play(0..1, Shape { settings, ..small() }, async |cluster, [mapper]| {
         let ((kernel, _), node, mut files) = (Kernel::with_page(&mapper).await, &mapper.node, Vec::new());
         for number in 0..FILES {
