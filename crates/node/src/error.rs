@@ -42,6 +42,8 @@ pub enum Error {
     Denied,
     #[error("a file can't be both a running program and open for writing")]
     TextBusy,
+    #[error("the change must be made in the mapped pages too")]
+    Mapped,
     #[error("not supported")]
     Unsupported,
     #[error("invalid argument: {0}")]
@@ -128,6 +130,7 @@ impl Error {
             Error::NotPermitted => libc::EPERM,
             Error::Denied => libc::EACCES,
             Error::TextBusy => libc::ETXTBSY,
+            Error::Mapped => libc::EIO,
             Error::Unsupported => libc::EOPNOTSUPP,
             Error::Invalid(_) | Error::BadTag(_) => libc::EINVAL,
             Error::BadBuffer => libc::EFAULT,

@@ -17,7 +17,7 @@ use tracing::error;
 
 use crate::commit::Commits;
 use crate::file_locks::FileLocks;
-use crate::fs::{Descent, Listed, Overtaken, ReadAhead, RecentWalks, SectorCache};
+use crate::fs::{Descent, Listed, ReadAhead, RecentWalks, SectorCache};
 use crate::items::Items;
 use crate::link::Link;
 use crate::locks::{Growth, Locks, Notices, Onlookers, OwnKernel, Owners, Programs, Promises, Sizes, Tails};
@@ -117,7 +117,6 @@ pub struct State {
     pub unused_inos: VecDeque<Range<Ino>>,
     /// How many handles each open file has here.
     pub opens: BTreeMap<Ino, u32>,
-    pub overtaken: Overtaken,
     pub recent_walks: RecentWalks,
     pub listed: Listed,
     pub descent: Descent,
@@ -169,7 +168,6 @@ impl Core {
                 rings: Rings::default(),
                 unused_inos: VecDeque::new(),
                 opens: BTreeMap::new(),
-                overtaken: Overtaken::default(),
                 recent_walks: RecentWalks::default(),
                 listed: Listed::default(),
                 descent: Descent::default(),

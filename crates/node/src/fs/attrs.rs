@@ -5,7 +5,7 @@ use shoal_format::key::range;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::wire::Call;
-use shoal_format::{Ino, Key, Kind, Timestamp};
+use shoal_format::{Ino, Key, Timestamp};
 
 use super::{Actor, File};
 use crate::state::State;
@@ -127,9 +127,7 @@ impl State {
             Some(count @ 2..) => *count -= 1,
             _ => {
                 self.opens.remove(&ino);
-                // The kernel drops a file's pages when it is next opened.
-                self.promises.withdraw(&Key::first(ino, Kind::Span));
-                self.overtaken.closed(ino);
+                self.promises.withdraw(ino);
                 self.sizes.closed(ino);
                 self.tails.closed(ino);
                 self.own_kernel.closed(ino);
@@ -258,6 +256,11 @@ impl Node {
             txn.open(ino)
         });
         opening.await
+    }
+
+    /// Opens a file once more that is open already.
+    pub fn keep_open(&self, ino: Ino) {
+        self.core.with(|state| state.count_open(ino));
     }
 
     pub fn close(&self, ino: Ino) {

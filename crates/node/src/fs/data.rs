@@ -7,11 +7,11 @@ use bytes::Bytes;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::wire::Call;
-use shoal_format::{Ino, Key, Kind};
+use shoal_format::Ino;
 
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, streak};
-use crate::locks::{BusyPages, PageUse};
+use crate::locks::{BusyPages, PageUse, Side};
 use crate::orphans::Trimmer;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Attr, Error, Node, Result, Use};
@@ -93,6 +93,7 @@ impl Node {
                 } else {
                     Break(change(txn, &mut file)?)
                 };
+                file.check_resizing(txn, size)?;
                 file.store(txn)?;
                 txn.resize(ino, size, file.size)?;
                 Ok(output)
@@ -174,13 +175,10 @@ impl Node {
             }
             let is_tail_kept = !file.size.is_multiple_of(SECTOR)
                 && offset.saturating_add(data.len() as u64) > file.size
-                && txn.state.promises.covers(&Key::first(ino, Kind::Span));
+                && txn.state.promises.has_pages(ino, Side::Visible);
+            file.check_unmapped(txn, offset..offset.saturating_add(data.len() as u64))?;
             file.write(txn, offset, &data)?;
-            txn.state.promises.outdate(&Key::first(ino, Kind::Span));
-            // The kernel may be wrong about where an append lands, and so keep the page. But a tail is dropped for it.
-            if place != Place::End || is_tail_kept {
-                txn.overtakes = Some((ino, offset..offset + data.len() as u64));
-            }
+            txn.state.promises.outdate(ino);
             Ok(Some(Written { offset, is_tail_kept }))
         });
         let written = writing.await?;
@@ -237,7 +235,6 @@ impl Node {
             // Another turn may be waiting for a read of pages, and that for this answer. So it mustn't stay in a queue.
             txn.passes_queue = true;
             txn.join_turn(ino);
-            let is_exclusive = is_exclusive || txn.state.promises.needs_exclusive(ino);
             let attr =
                 File::load(txn, ino, if is_exclusive { Intent::Write } else { Intent::Read })?.attr(txn);
             txn.show_size(ino)?;
@@ -255,11 +252,11 @@ impl Node {
     }
 
     /// Must come before the kernel's write-back is answered. One whose page wasn't read under the lock
-    /// that we hold is refused, since it could undo another node's write.
+    /// that we hold is refused, since it could undo another node's write. A change in place comes this way too.
     pub fn accept_write_back(&self, ino: Ino) -> Result<WriteBack> {
         self.core.with(|state| {
             state.check_alive().inspect_err(|why| _ = state.promises.pages.lost.insert(ino, why.clone()))?;
-            if !state.promises.may_be_dirty(ino) {
+            if !state.takes_write_backs(ino) {
                 tracing::error!(?ino, "refused to write back a mapped page whose lock has gone");
                 state.promises.pages.lost.insert(ino, Error::Stale);
                 return Err(Error::Stale);
@@ -271,71 +268,50 @@ impl Node {
     /// Writes back pages of a mapping. Such a write never makes a file longer, and works on a full volume
     /// (`space/holes.rs`).
     pub async fn write_back(&self, accepted: WriteBack, offset: u64, data: Bytes) -> Result<()> {
-        let (ino, mut from, end) = (accepted.ino, offset, end_of(offset, data.len() as u64)?);
-        while from < end {
-            let writing = self.change_file_for(Some(ino), ino, Effect::Deletes, |txn, file| {
-                // Only a cache that has been abandoned lets the lock go first.
-                if !txn.state.promises.may_be_dirty(ino) {
-                    return Err(Error::Stale.into());
-                }
-                file.touch_contents(txn)?;
-                let current = txn.state.overtaken.first_current(ino, from..end.min(file.size));
-                let Some(Range { start, end }) = current else { return Ok(end) };
-                txn.filled = Some((ino, start / SECTOR..end.div_ceil(SECTOR)));
-                let data = data.slice((start - offset) as usize..(end - offset) as usize);
-                if txn.state.must_use_first_sector(ino) {
-                    file.write_outside_inode(txn, start, &data)?;
-                } else {
-                    file.write(txn, start, &data)?;
-                }
-                Ok(end)
-            });
-            from = writing.await.inspect_err(|why| self.note_lost_store(ino, why))?;
-        }
-        Ok(())
+        let (ino, end) = (accepted.ino, end_of(offset, data.len() as u64)?);
+        let writing = self.change_file_for(Some(ino), ino, Effect::Deletes, |txn, file| {
+            // Only a cache that has been abandoned lets the lock go first.
+            if !txn.state.promises.has_pages(ino, Side::Twin) {
+                return Err(Error::Stale.into());
+            }
+            let end = end.min(file.size);
+            if end <= offset {
+                return Ok(());
+            }
+            file.touch_contents(txn)?;
+            txn.filled = Some((ino, offset / SECTOR..end.div_ceil(SECTOR)));
+            let data = data.slice(..(end - offset) as usize);
+            if txn.state.must_use_first_sector(ino) {
+                file.write_outside_inode(txn, offset, &data)
+            } else {
+                file.write(txn, offset, &data)
+            }
+        });
+        writing.await.inspect_err(|why| self.note_lost_store(ino, why))
     }
 
     /// Copies up to `len` bytes, and gives how many. Like `write`, it may do fewer than it could.
     pub async fn copy(&self, from: Ino, from_offset: u64, to: Ino, to_offset: u64, len: u64) -> Result<u64> {
-        self.copy_pages((from, from_offset), (to, to_offset), len, 1, false).await
+        let write = |copied, data| self.write_once(to, Place::At(to_offset + copied), data, false);
+        self.copy_by(from, from_offset, len, write).await
     }
 
-    /// The same, but only into pages of this size that will hold no other bytes of the file. `Unsupported` if one would.
-    pub async fn copy_pages(
+    /// The same, by a `write` that is given each piece, and how much came before it.
+    pub async fn copy_by<T, F: Future<Output = Result<T>>>(
         &self,
-        (from, from_offset): (Ino, u64),
-        (to, to_offset): (Ino, u64),
-        mut len: u64,
-        page: u64,
-        drop_privileges: bool,
+        from: Ino,
+        offset: u64,
+        len: u64,
+        write: impl Fn(u64, Bytes) -> F,
     ) -> Result<u64> {
-        let shares_last_page = async |count: u64| {
-            let end = to_offset.saturating_add(count);
-            Ok::<_, Error>(!end.is_multiple_of(page) && end < self.stat(to).await?.size)
-        };
-        // All or nothing, since programs take a short copy for the source's end.
-        if page > 1 {
-            len = len.min(COPY_STEP).min(self.stat(from).await?.size.saturating_sub(from_offset));
-            if len > 0 && (!to_offset.is_multiple_of(page) || shares_last_page(len).await?) {
-                return Err(Error::Unsupported);
-            }
-        }
         let mut copied = 0;
         while copied < len.min(COPY_STEP) {
-            let mut data =
-                self.read(from, from_offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
-            // Only if the source has been truncated meanwhile, or the target has grown.
-            if !data.is_empty() && shares_last_page(copied + data.len() as u64).await? {
-                data.truncate(data.len() / page as usize * page as usize);
-                if data.is_empty() && copied == 0 {
-                    return Err(Error::Unsupported);
-                }
-            }
+            let data = self.read(from, offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
             let count = data.len() as u64;
             if count == 0 {
                 break;
             }
-            match self.write_once(to, Place::At(to_offset + copied), data, drop_privileges).await {
+            match write(copied, data).await {
                 Err(_) if copied > 0 => break,
                 written => _ = written?,
             }
@@ -346,38 +322,37 @@ impl Node {
 
     /// Makes a range read as zeros, and frees its space. The size stays.
     pub async fn punch_hole(&self, ino: Ino, offset: u64, len: u64) -> Result<()> {
-        self.punch_hole_as(ino, offset, len, false, false).await
-    }
-
-    /// The same, for a writer that may have to clear the set-ID bits. With `extend`, the last step also makes the file
-    /// reach the range's end. Any sooner, and a write into the new room could be zeroed; any later, and an append could land in the range.
-    pub async fn punch_hole_as(
-        &self,
-        ino: Ino,
-        offset: u64,
-        len: u64,
-        extend: bool,
-        drop_privileges: bool,
-    ) -> Result<()> {
         let (mut next, end) = (Some(offset), end_of(offset, len)?);
         while let Some(from) = next {
-            let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
-                if drop_privileges {
-                    file.drop_privileges();
-                }
-                let next = file.punch(txn, from..end)?;
-                if extend && next.is_none() && end > file.size {
-                    file.resize(txn, end)?;
-                }
-                file.check_growth(txn)?;
-                txn.overtakes = Some((ino, from..next.unwrap_or(end)));
-                Ok(next)
-            });
-            next = punching.await?;
-            // The kernel would only zero a part of a page, and a later store there would count as overtaken.
-            Box::pin(self.core.drop_pages(ino, from..next.unwrap_or(end))).await;
+            next = self.punch_step(ino, from..end, false, false).await?;
         }
         Ok(())
+    }
+
+    /// One step of that. Gives the offset to go on from, if there may be more. With `extend`, the last step also makes the file
+    /// reach the range's end. Any sooner, and a write into the new room could be zeroed; any later, and an append could land in the range.
+    pub async fn punch_step(
+        &self,
+        ino: Ino,
+        bytes: Range<u64>,
+        extend: bool,
+        drop_privileges: bool,
+    ) -> Result<Option<u64>> {
+        let end = end_of(bytes.end, 0)?;
+        let punching = self.change_data(ino, Effect::Deletes, |txn, file| {
+            if drop_privileges {
+                file.drop_privileges();
+            }
+            file.check_unmapped(txn, bytes.start..end.min(file.size))?;
+            let next = file.punch(txn, bytes.clone())?;
+            if extend && next.is_none() && end > file.size {
+                file.resize(txn, end)?;
+            }
+            file.check_growth(txn)?;
+            txn.state.promises.outdate(ino);
+            Ok(next)
+        });
+        punching.await
     }
 
     /// Fails unless the volume has room for the range now, and extends the file over it if `extend`.
@@ -407,11 +382,16 @@ impl Node {
                 return Err(Error::NoSpace);
             }
         }
+        self.extend(ino, if extend { end } else { 0 }, drop_privileges).await
+    }
+
+    /// Makes a file so long at least. That counts as a change even if it is already.
+    pub async fn extend(&self, ino: Ino, end: u64, drop_privileges: bool) -> Result<()> {
         self.change_data(ino, Effect::Adds, |txn, file| {
             if drop_privileges {
                 file.drop_privileges();
             }
-            if extend && end > file.size { file.resize(txn, end) } else { Ok(()) }
+            if end > file.size { file.resize(txn, end) } else { Ok(()) }
         })
         .await
     }

@@ -18,8 +18,8 @@ use tracing::error;
 use super::File;
 use super::ahead::{Wanted, stretches};
 use super::around::Area;
-use crate::locks::{BusyPages, PageUse};
-use crate::state::Core;
+use crate::locks::{BusyPages, PageUse, Side};
+use crate::state::{Core, State};
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -29,6 +29,19 @@ const ROOM_TRIES: u32 = 8;
 const CREDIT_TRIES: u32 = 64 * 60;
 
 static HOLE: [u8; SECTOR as usize] = [0; SECTOR as usize];
+
+/// Whom a read is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    Program,
+    /// A merge of late bytes, which a fault may be waiting for. It waits for no more than a fault does.
+    Merge,
+    /// The visible file's cache, which keeps the pages until they are revoked.
+    Cache,
+    /// Likewise its twin's. None of the pages, which have this size, may lie wholly beyond the end.
+    /// `may_store` says that they are asked for through a handle that could be mapped for writing.
+    Twin { page: u64, may_store: bool },
+}
 
 /// What a read found under the lock.
 #[derive(Default)]
@@ -145,17 +158,17 @@ impl Core {
         &self,
         ino: Ino,
         read: &Range<u64>,
-        due: Option<Instant>,
-        turn: &mut Option<BusyPages>,
+        due: Option<(Side, Instant)>,
+        turns: &mut Vec<BusyPages>,
         fetching: impl Future<Output = T> + Send,
     ) -> (T, bool) {
         let mut fetching = std::pin::pin!(fetching);
-        let Some(due) = due else { return (fetching.await, false) };
+        let Some((side, due)) = due else { return (fetching.await, false) };
         if let Ok(fetched) = self.env.timeout(due - self.env.now(), &mut fetching).await {
             return (fetched, self.env.now() >= due);
         }
-        let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));
-        *turn = None;
+        let _pages = self.use_pages(ino, PageUse::Reading(side, read.clone()));
+        turns.clear();
         (fetching.await, true)
     }
 
@@ -195,59 +208,49 @@ impl Core {
 impl Node {
     /// Up to `len` bytes; fewer only at the end of the file.
     pub async fn read(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
-        let mut parts = self.read_parts(ino, offset, len, false).await?;
+        let mut parts = self.read_parts(ino, offset, len, Reader::Program).await?;
         Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
-    /// The same, in parts that haven't been copied. `is_kept` says that they are pages, which an
-    /// attached cache keeps until they are revoked.
+    /// The same, in parts that haven't been copied.
     ///
     /// The kernel can't drop a page before we have filled it, and a recall goes round one that takes long. So
     /// pages that the disk was slow to give are looked at again under the lock, or anybody could read them stale.
-    pub fn read_parts(
-        &self,
-        ino: Ino,
-        offset: u64,
-        len: usize,
-        is_kept: bool,
-    ) -> impl Future<Output = Result<Vec<Bytes>>> {
-        self.read_parts_as(ino, offset, len, is_kept, is_kept)
-    }
-
-    /// The same. `may_store` says that the pages are asked for through a handle that could be mapped for writing.
-    pub async fn read_parts_as(
-        &self,
-        ino: Ino,
-        offset: u64,
-        len: usize,
-        is_kept: bool,
-        may_store: bool,
-    ) -> Result<Vec<Bytes>> {
+    pub async fn read_parts(&self, ino: Ino, offset: u64, len: usize, reader: Reader) -> Result<Vec<Bytes>> {
+        let (side, may_store) = match reader {
+            Reader::Program | Reader::Merge => (None, false),
+            Reader::Cache => (Some(Side::Visible), false),
+            Reader::Twin { may_store, .. } => (Some(Side::Twin), may_store),
+        };
         let (core, read) = (&self.core, offset..offset.saturating_add(len as u64));
         let mut ahead = core.ahead.after(ino, read.clone());
-        let (mut suspect, mut late) = (None, None);
+        let (mut suspect, mut late, mut claim) = (None, None, None);
         let (mut is_refused, mut naps, mut tries) = (false, 0, 0);
         loop {
-            let (mut due, mut turn, mut is_in_inode) = (None, None, false);
-            let mut pages = is_kept.then(|| core.use_pages(ino, PageUse::Reading(read.clone())));
+            let (mut due, mut turns, mut is_in_inode) = (None, Vec::new(), false);
+            let mut pages = side.map(|side| core.use_pages(ino, PageUse::Reading(side, read.clone())));
             let planning = core.transact(Effect::Reads, |txn| {
-                txn.fills_pages = is_kept;
-                if is_kept {
+                txn.fills_pages = reader != Reader::Program;
+                if txn.fills_pages {
                     // One instruction may touch several pages, and must have them all in one turn.
                     txn.join_turn(ino);
                 }
-                if is_kept && txn.state.promises.needs_exclusive(ino) {
+                let is_exclusive = side.is_some_and(|side| txn.state.promises.needs_exclusive(ino, side));
+                if is_exclusive {
                     if txn.state.promises.pages.are_closed {
                         return Err(Error::Left.into());
                     }
                     txn.lock(range::body(ino), Intent::Write)?;
                 }
                 let plan = core.plan_read(txn, ino, &read, &ahead)?;
-                if let Some(pages) = &mut pages {
-                    if !txn.state.make_room_for_pages(ino, len as u64) {
+                if matches!(reader, Reader::Twin { page, .. } if plan.bytes.end.next_multiple_of(page) < read.end) {
+                    return Err(Error::PastEnd.into());
+                }
+                if let (Some(pages), Some(side)) = (&mut pages, side) {
+                    if !txn.state.admits_pages((ino, side), &read, &mut claim) {
                         return Ok(None);
                     }
-                    if txn.state.promises.needs_exclusive(ino) && !plan.bytes.is_empty() {
+                    if is_exclusive {
                         let file = File::load(txn, ino, Intent::Pass)?;
                         is_in_inode = file.sectors == 0 && file.size <= txn.state.settings.inline_data_bytes;
                         let holes = holes_within(txn, &file, &plan.bytes)?;
@@ -262,9 +265,8 @@ impl Node {
                     }
                     pages.end(txn.state);
                     let has_waited = txn.has_waited_for_lock();
-                    turn = txn.state.promise_pages(ino, &read, has_waited);
-                    txn.state.overtaken.pages_read(ino, read.clone());
-                    due = Some(txn.state.lease_until.min(core.env.now() + core.settings.lease / 4));
+                    turns = txn.state.promise_pages((ino, side), &read, has_waited);
+                    due = Some((side, txn.state.lease_until.min(core.env.now() + core.settings.lease / 4)));
                 }
                 Ok(Some(plan))
             });
@@ -289,7 +291,11 @@ impl Node {
                 (Err(error), _) => return Err(error),
                 (Ok(Some(plan)), _) => plan,
                 (Ok(None), _) => {
-                    Box::pin(core.wait_for_room_for_pages(ino, &read)).await?;
+                    // Revocations go round these pages meanwhile, since their own file's may be the one awaited.
+                    let admits = |state: &mut State| {
+                        side.is_none_or(|side| state.admits_pages((ino, side), &read, &mut claim))
+                    };
+                    Box::pin(core.poll_until(admits)).await?;
                     continue;
                 }
             };
@@ -298,7 +304,7 @@ impl Node {
                 _ => {
                     let due = due.filter(|_| !plan.missing.is_empty());
                     let fetching = core.read_planned(&plan, &mut suspect);
-                    let (fetched, is_late) = core.fetch_pages(ino, &read, due, &mut turn, fetching).await;
+                    let (fetched, is_late) = core.fetch_pages(ino, &read, due, &mut turns, fetching).await;
                     let Some(sectors) = fetched? else { continue };
                     if is_late {
                         late = Some((plan.missing, sectors));
@@ -307,7 +313,7 @@ impl Node {
                     sectors
                 }
             };
-            turn.into_iter().for_each(BusyPages::end_soon);
+            turns.into_iter().for_each(BusyPages::end_soon);
             for ((&place, &ptr), sector) in plan.places.iter().zip(&plan.missing).zip(sectors) {
                 if plan.area.is_some() || place + 1 == plan.sectors.len() {
                     core.sectors.keep(ptr, &sector);

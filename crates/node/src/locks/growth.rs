@@ -169,15 +169,12 @@ impl Core {
     }
 
     /// Returns once other nodes' kernels have looked at `ino` since we made it shorter, or else at every such file.
-    /// That isn't waited for while it may have dirty pages: a look would wait for those, and they for the truncation.
     pub async fn truncations_known(&self, ino: Option<Ino>) -> Result<()> {
-        let is_awaited = |state: &State, call: &Call| match call {
-            Call::Announce(file, Notice::Shorter) => {
-                ino.is_none_or(|ino| ino == *file) && !state.promises.may_be_dirty(*file)
-            }
+        let is_awaited = |call: &Call| match call {
+            Call::Announce(file, Notice::Shorter) => ino.is_none_or(|ino| ino == *file),
             _ => false,
         };
-        self.wait(|state| (!state.link.awaits(|call| is_awaited(state, call))).then_some(())).await
+        self.wait(|state| (!state.link.awaits(is_awaited)).then_some(())).await
     }
 }
 

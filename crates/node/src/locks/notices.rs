@@ -11,8 +11,8 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_format::wire::{Neighbours, Notice, Ticket, ToServer};
 
-use super::PageUse;
 use super::sizes::take_size;
+use super::{PageUse, Side};
 use crate::state::State;
 
 /// Each time that a look has taken this long, we see whether it may be stuck.
@@ -111,11 +111,11 @@ impl State {
     fn take_shorter(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
         let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_at_size(ino).shared());
         let is_behind_own = move |State { promises, .. }: &mut State| {
-            promises.pages.has(ino, &PageUse::Truncating) && !promises.pages.being_read(ino).is_empty()
+            promises.pages.has(ino, &PageUse::Truncating) && !promises.pages.being_read(ino, Side::Visible).is_empty()
         };
         let look_past = move |state: &mut State| {
             let cache =
-                state.promises.cache().filter(|_| !state.promises.pages.being_read(ino).is_empty())?;
+                state.promises.cache().filter(|_| !state.promises.pages.being_read(ino, Side::Visible).is_empty())?;
             let looking = state.look_by(ino, Some(cache.refresh_size(ino))).shared();
             state.env.detach(Lane::Prompt, looking.clone().map(drop));
             Some(looking)

@@ -7,8 +7,9 @@ use futures::FutureExt;
 use shoal_env::Lane;
 use shoal_format::key::range;
 use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
-use shoal_format::{Ino, Key, KeyRange, Kind};
+use shoal_format::{Ino, KeyRange};
 
+use super::Side;
 use crate::Node;
 use crate::state::State;
 
@@ -64,7 +65,7 @@ impl State {
 
     /// Takes the next step, unless it is under way. Neither step waits for a read of pages that is waiting itself.
     pub(super) fn tell_own_kernel(&mut self, ino: Ino) {
-        let has_pages = self.promises.covers(&Key::first(ino, Kind::Span));
+        let has_pages = self.promises.has_pages(ino, Side::Visible);
         let (Some(behind), Some(cache)) = (self.own_kernel.0.get_mut(&ino), self.promises.cache()) else {
             return;
         };
@@ -75,7 +76,7 @@ impl State {
             Some(from) => {
                 behind.is_dropping = true;
                 let core = self.core.upgrade().expect("its state is in use");
-                async move { core.drop_pages(ino, from..MAX_FILE_SIZE).await }.boxed()
+                async move { core.drop_pages((ino, Side::Visible), from..MAX_FILE_SIZE).await }.boxed()
             }
             None => {
                 behind.is_raising = true;

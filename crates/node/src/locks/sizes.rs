@@ -1,6 +1,6 @@
 //! Keeps the kernel's idea of an open file's size from falling behind.
 //!
-//! `copy_file_range`, `sendfile`, page faults and asynchronous reads stop at the size that the kernel last
+//! `copy_file_range`, `sendfile`, faults where no twin is mapped, and asynchronous reads stop at the size that the kernel last
 //! saw, without asking us, and `RWF_APPEND` writes there. That size never runs out: the kernel must
 //! be given a new one. So a node *follows* the files that it has open, and a call that makes a file
 //! longer returns only once the followers' kernels have its size (`growth`).
@@ -19,8 +19,9 @@ use shoal_env::{Instant, Lane};
 use shoal_format::inode::Inode;
 use shoal_format::key::range;
 use shoal_format::lock::Intent;
-use shoal_format::{Ino, Key, KeyRange, Kind};
+use shoal_format::{Ino, Key, KeyRange};
 
+use super::Side;
 use crate::fs::File;
 use crate::state::{Core, State};
 use crate::txn::Effect;
@@ -132,7 +133,7 @@ pub(super) async fn take_size(core: Weak<Core>, ino: Ino, mut size: u64) {
     let Some(core) = core.upgrade() else { return };
     OptionFuture::from(core.with(|state| state.promises.cache().map(|cache| cache.settle(vec![ino])))).await;
     let is_locked =
-        |state: &State| state.promises.covers(&Key::first(ino, Kind::Span)) || state.has_turn(ino);
+        |state: &State| state.promises.has_pages(ino, Side::Visible) || state.has_turn(ino);
     let raising = loop {
         if let Some(raising) = core.with(|state| (!is_locked(state)).then(|| state.raise_size(ino, size))) {
             break raising;

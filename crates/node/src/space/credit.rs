@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_format::{Ino, Key, Kind};
+use shoal_format::Ino;
 
 use crate::state::State;
 use crate::txn::Effect;
@@ -65,7 +65,7 @@ impl State {
         let (most, pages) = (self.credit(may_store), &self.purse.credit.pages);
         let is_wanted = (1..=pages.len()).contains(&most);
         for ino in Vec::from_iter(pages.keys().copied().filter(|_| is_wanted)) {
-            self.revoke(&Key::first(ino, Kind::Span).only());
+            self.revoke_twin(ino);
         }
         most > 0
     }

@@ -17,7 +17,6 @@ use rangemap::RangeSet;
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 
-use crate::locks::PageUse;
 use crate::state::State;
 use crate::txn::{Effect, Step};
 
@@ -99,7 +98,7 @@ impl State {
 
     /// True if more may be set aside. If not, the kernel has been asked to drop the pages.
     ///
-    /// A file that a direct read is filling is left out. Its holes are about to be used, and a drop would lose that read.
+    /// A file whose drop is waiting for a direct read is left out, so that it holds no other up.
     pub fn make_room_for_holes(&mut self) -> bool {
         let bound = LEAST_BYTES.max(self.news.free_bytes / SHARE) / SECTOR;
         if self.purse.holes.count <= bound {
@@ -107,10 +106,10 @@ impl State {
         }
         self.forget_unmapped_holes();
         let mut counted = Vec::from_iter(self.purse.holes.files.iter().map(|(ino, it)| (*ino, it.count)));
-        counted.retain(|(ino, count)| *count > 0 && !self.promises.pages.has(*ino, &PageUse::Filling));
+        counted.retain(|(ino, count)| *count > 0 && !self.promises.is_unpinning(*ino));
         let has_room = counted.iter().map(|(_, count)| count).sum::<u64>() <= bound;
         if !has_room {
-            counted.into_iter().for_each(|(ino, _)| self.revoke_for_holes(ino));
+            counted.into_iter().for_each(|(ino, _)| self.revoke_twin(ino));
         }
         has_room
     }

@@ -23,7 +23,6 @@ impl<'a> Txn<'a> {
             op,
             effect: Effect::Adds,
             filled: None,
-            overtakes: None,
             used,
             writes,
             tags,
@@ -68,9 +67,6 @@ impl<'a> Txn<'a> {
         if !self.writes.is_empty() {
             debug_assert!(effect != Effect::Reads);
             self.apply(effect)?;
-        }
-        if let Some((ino, bytes)) = self.overtakes.take() {
-            self.state.overtaken.written(ino, bytes);
         }
         if let Some((ino, from, to)) = self.resized {
             self.state.resized(ino, from, to);

@@ -48,8 +48,6 @@ pub struct Txn<'a> {
     effect: Effect,
     /// For a write-back, the numbers of its sectors. It may use what was set aside for those.
     pub filled: Option<(Ino, Range<u64>)>,
-    /// Bytes that it changes behind the kernel's pages (`fs/overtaken.rs`).
-    pub overtakes: Option<(Ino, Range<u64>)>,
     used: Pins,
     writes: SmallVec<[(Key, Option<Value>); 4]>,
     tags: SmallVec<[(Tag, Ino, Change); 4]>,
@@ -92,7 +90,7 @@ impl Txn<'_> {
     }
 
     /// Makes sure that this file's size may be shown (`locks/untold.rs`). A truncation needn't: the kernel has finished
-    /// its earlier writes, and telling it may wait for dirty pages, which wait for the truncation.
+    /// its earlier writes, and telling it may wait for pages, which wait for the truncation.
     pub fn show_size(&mut self, ino: Ino) -> Step<()> {
         self.wait_for(ino, if self.fills_pages { Untold::Elsewhere(ino) } else { Untold::Anywhere(ino) })
     }
@@ -100,7 +98,12 @@ impl Txn<'_> {
     /// Notes what has become of a file's size.
     pub fn resize(&mut self, ino: Ino, from: u64, to: u64) -> Step<()> {
         self.resized = (from != to).then_some((ino, from, to));
-        if to > from { self.wait_for(ino, Untold::Unseen(ino)) } else { Ok(()) }
+        if to > from { self.wait_for_onlookers(ino) } else { Ok(()) }
+    }
+
+    /// Comes before a change that they would have to wait for again.
+    pub fn wait_for_onlookers(&mut self, ino: Ino) -> Step<()> {
+        self.wait_for(ino, Untold::Unseen(ino))
     }
 
     fn wait_for(&mut self, ino: Ino, untold: Untold) -> Step<()> {

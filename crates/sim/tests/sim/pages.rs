@@ -5,11 +5,13 @@ use std::sync::Mutex;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use shoal_node::{Cached, OuterCache, Revocation};
+use shoal_node::{Cached, OuterCache, Reader, Revocation};
 use shoal_server::Work;
 use shoal_sim::model::Op;
 
 use super::*;
+
+const FAULT: Reader = Reader::Twin { page: 4096, may_store: true };
 
 /// Keeps pages until the scenario lets them go.
 #[derive(Clone, Default)]
@@ -36,7 +38,7 @@ impl Kernel {
         node.sync().await.unwrap();
         node.node.attach_cache(kernel.clone());
         node.node.add_writable(ino);
-        node.node.read_parts(ino, 0, 4096, true).await.unwrap();
+        node.node.read_parts(ino, 0, 4096, FAULT).await.unwrap();
         (kernel, ino)
     }
 
@@ -49,7 +51,7 @@ impl Kernel {
     /// Reads a small file's page, and meanwhile drops those that it is asked to. Takes their files out of `kept`.
     async fn fault(&self, node: &Client, ino: Ino, kept: &mut Vec<Ino>) -> Result<(), Error> {
         node.node.add_writable(ino);
-        let mut reading = pin!(node.node.read_parts(ino, 0, 4096, true));
+        let mut reading = pin!(node.node.read_parts(ino, 0, 4096, FAULT));
         loop {
             if let Ok(read) = node.node.env().timeout(SECOND / 100, &mut reading).await {
                 return read.map(|_| kept.push(ino));
@@ -100,8 +102,8 @@ fn another_files_write_back_passes_the_backlog_while_a_recall_waits() {
         let other = tagged_file(&mapper, "other").await;
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
         mapper.node.add_writable(other);
-        mapper.node.read_parts(other, 0, 4096, true).await.unwrap();
-        cluster.hold(Work::Merging, true);
+        mapper.node.read_parts(other, 0, 4096, FAULT).await.unwrap();
+        cluster.hold(Work::Merging, FAULT);
         while cluster.status().await.unwrap().backlog.pressure < 1.0 {
             tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
             reader.sync().await.unwrap();
@@ -126,7 +128,7 @@ fn a_write_back_that_a_recall_waits_for_passes_the_backlog_and_a_late_one_is_ref
     shape.settings.backlog_runs = 4;
     play(0..3, shape, async |cluster, [mapper, reader]| {
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
-        cluster.hold(Work::Merging, true);
+        cluster.hold(Work::Merging, FAULT);
         while cluster.status().await.unwrap().backlog.pressure < 1.0 {
             tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
             reader.sync().await.unwrap();
@@ -160,7 +162,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
         mapper.call(Op::Resize { ino, size: 8 * MIB }).await.unwrap();
         mapper.sync().await.unwrap();
         for mebibyte in 0..5 {
-            mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true).await.unwrap();
+            mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT).await.unwrap();
         }
         let tiny = tagged_file(&mapper, "in its inode").await;
         mapper.node.add_writable(tiny);
@@ -184,7 +186,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
             mapper.sync().await.unwrap();
         };
         fill_up().await;
-        assert_eq!(mapper.node.read_parts(ino, 5 * MIB, MIB as usize, true).await, Err(Error::NoSpace));
+        assert_eq!(mapper.node.read_parts(ino, 5 * MIB, MIB as usize, FAULT).await, Err(Error::NoSpace));
         // To the last sector.
         cluster.judge.model.lock().may_be_full = true;
         let mut size = 0;
@@ -192,7 +194,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
             size += 4096;
         }
         cluster.judge.model.lock().may_be_full = false;
-        mapper.node.read_parts(tiny, 0, 4096, true).await.unwrap();
+        mapper.node.read_parts(tiny, 0, 4096, FAULT).await.unwrap();
         // More than the whole reserve, while others take all that they can get.
         for _ in 0..12 {
             write_back(0, contents.0.clone()).await;
@@ -307,7 +309,7 @@ fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
         mapper.call(Op::Resize { ino, size: 100 * MIB }).await.unwrap();
         for mebibyte in 0..100 {
-            let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true));
+            let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT));
             if let Ok(read) = clock.timeout(SECOND, &mut reading).await {
                 read.unwrap();
             } else {

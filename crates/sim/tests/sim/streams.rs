@@ -66,7 +66,7 @@ fn a_page_that_the_disk_was_slow_to_give_is_not_filled_with_what_has_since_chang
             // Its items, but none of its data.
             reader.node.seek(ino, 0, shoal_node::Whence::Data).await.unwrap();
             cluster.world.cut(Machine::Store(0), reader.process.machine, 6 * SECOND);
-            let (page, ()) = futures::join!(reader.node.read_parts(ino, 0, 4096, true), async {
+            let (page, ()) = futures::join!(reader.node.read_parts(ino, 0, 4096, shoal_node::Reader::Cache), async {
                 cluster.world.sleep(SECOND / 10).await;
                 if after != before {
                     writer.write(ino, 0, noise(after, 4096)).await.unwrap();
@@ -180,7 +180,7 @@ fn a_file_that_is_written_in_odd_pieces_lies_in_order_and_is_read_in_one_request
         }
         writer.sync().await.unwrap();
         // The parts of one request to the disk are slices of one buffer.
-        let parts = reader.node.read_parts(ino, 0, 204_800, false).await.unwrap();
+        let parts = reader.node.read_parts(ino, 0, 204_800, shoal_node::Reader::Program).await.unwrap();
         assert!(parts.windows(2).all(|two| two[0].as_ptr_range().end == two[1].as_ptr()));
         reader.call(Op::Read { ino, offset: 0, len: 204_800 }).await.unwrap();
     });

@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::future::BoxFuture;
 use shoal_format::Ino;
 
-use super::Revocation;
+use super::{Revocation, Side};
 
 /// A cache outside the node: the kernel's. No call may block.
 pub trait OuterCache: Send {
@@ -51,7 +51,7 @@ pub trait OuterCache: Send {
     }
 
     /// Resolves once the pages that hold these bytes have gone.
-    fn drop_pages(&self, _: Ino, _: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
+    fn drop_pages(&self, _: (Ino, Side), _: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
 
@@ -75,9 +75,12 @@ pub trait OuterCache: Send {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Cached {
     Acls(Ino),
-    /// Pages of a file that is mapped into memory, except those in these ranges of bytes, which are sorted.
+    /// The pages of this file's twin are about to go. Direct reads into them should end first.
+    Pins(Ino),
+    /// A file's pages in one cache, except those in these ranges of bytes, which are sorted.
     Pages {
         ino: Ino,
+        side: Side,
         except: Vec<Range<u64>>,
     },
 }

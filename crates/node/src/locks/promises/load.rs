@@ -11,11 +11,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rangemap::RangeSet;
 use shoal_format::{Ino, Key, Kind};
 
 use super::pages::key_of;
-use super::{PageUse, Promises};
+use super::{PageUse, Promises, Side};
 use crate::state::{Core, State};
 use crate::{Node, Result};
 
@@ -27,12 +26,10 @@ const FILE_BYTES: u64 = 1 << 20;
 const LEAST_BYTES: u64 = 32 << 20;
 /// Files whose ACLs the kernel may have, for each second of the lease or part of one.
 const ACLS_PER_SECOND: usize = 2048;
-/// Of one file's pages. Each takes memory, and may take a call to drop, so more are joined into one.
-const MOST_RANGES: usize = 1024;
 
 #[derive(Default)]
 pub struct Load {
-    files: BTreeMap<Ino, Counted>,
+    files: BTreeMap<(Ino, Side), Counted>,
     total: u64,
     reads: u64,
     with_acls: BTreeSet<Ino>,
@@ -42,22 +39,15 @@ pub struct Load {
 struct Counted {
     bytes: u64,
     last_read: u64,
-    /// The kernel has no page outside these bytes.
-    given: RangeSet<u64>,
 }
 
 impl Load {
     /// `is_first` says that the kernel has no other pages of the file.
-    pub(super) fn add(&mut self, ino: Ino, read: &Range<u64>, is_first: bool) {
-        let (before, given) = self.files.remove(&ino).map(|file| (file.bytes, file.given)).unzip();
-        let mut given = given.filter(|_| !is_first).unwrap_or_default();
-        given.extend((!read.is_empty()).then(|| read.clone()));
-        if given.len() > MOST_RANGES {
-            given = given.iter().cloned().reduce(|first, next| first.start..next.end).into_iter().collect();
-        }
+    pub(super) fn add(&mut self, pages: (Ino, Side), read: &Range<u64>, is_first: bool) {
+        let before = self.files.remove(&pages).map(|file| file.bytes);
         let bytes = read.end - read.start + before.filter(|_| !is_first).unwrap_or(FILE_BYTES);
         (self.total, self.reads) = (self.total - before.unwrap_or(0) + bytes, self.reads + 1);
-        self.files.insert(ino, Counted { bytes, last_read: self.reads, given });
+        self.files.insert(pages, Counted { bytes, last_read: self.reads });
     }
 
     pub(super) fn add_acls(&mut self, ino: Ino) {
@@ -73,20 +63,23 @@ impl Load {
 impl Promises {
     fn stop_counting_what_has_gone(&mut self) {
         let Load { files, total, unpromised, .. } = &mut self.load;
-        for (ino, file) in files.extract_if(.., |ino, _| !self.made.contains_key(&key_of(*ino))) {
+        let is_gone = |(ino, side): &(Ino, Side), _: &mut Counted| !self.made.contains_key(&key_of(*ino, *side));
+        for ((ino, side), file) in files.extract_if(.., is_gone) {
             *total -= file.bytes;
-            unpromised.insert(ino);
+            unpromised.extend((side == Side::Visible).then_some(ino));
         }
     }
 }
 
 impl State {
     /// True if the kernel may be given so many more bytes of pages. If not, it has been asked to drop enough.
-    pub fn make_room_for_pages(&mut self, ino: Ino, bytes: u64) -> bool {
-        if self.promises.pages.has(ino, &PageUse::Pinned) {
+    pub(super) fn make_room_for_pages(&mut self, (ino, side): (Ino, Side), bytes: u64) -> bool {
+        // No room can be made before these have had their pages.
+        let is_awaited = self.promises.is_unpinning(ino) || self.promises.pages.has(ino, &PageUse::Changing);
+        if is_awaited && side == Side::Twin {
             return true;
         }
-        if self.promises.is_attached() && !self.make_room_for_holes() {
+        if self.promises.is_attached() && self.promises.needs_exclusive(ino, side) && !self.make_room_for_holes() {
             return false;
         }
         let bound = LEAST_BYTES.max((self.lease().as_secs_f64() * BYTES_PER_SECOND) as u64);
@@ -101,10 +94,10 @@ impl State {
         let mut by_age = Vec::from_iter(files.iter().map(|(ino, file)| (file.last_read, *ino, file.bytes)));
         by_age.sort_unstable();
         let mut left = *total;
-        for (_, ino, bytes) in by_age {
+        for (_, (ino, side), bytes) in by_age {
             if left > allowed {
                 left -= bytes;
-                self.revoke(&key_of(ino).only());
+                self.revoke(&key_of(ino, side).only());
             }
         }
         false
@@ -124,44 +117,17 @@ impl State {
 
 impl Core {
     pub async fn wait_for_room_for_acls(&self) -> Result<()> {
-        while !self.with(State::make_room_for_acls) {
-            let nap = self.with(|state| state.heartbeat_interval()) / 16;
-            let making = self.wait(|state| state.make_room_for_acls().then_some(()));
-            if let Ok(made) = self.env.timeout(nap, making).await {
-                return made;
-            }
-        }
-        Ok(())
-    }
-
-    /// Revocations go round these pages meanwhile, since their own file's may be the one to make room.
-    pub async fn wait_for_room_for_pages(&self, ino: Ino, read: &Range<u64>) -> Result<()> {
-        let _pages = self.use_pages(ino, PageUse::Reading(read.clone()));
-        let nap = self.with(|state| state.heartbeat_interval()) / 16;
-        loop {
-            // A revocation that is done wakes us. One that had to be put off, or a close, doesn't.
-            let making =
-                self.wait(|state| state.make_room_for_pages(ino, read.end - read.start).then_some(()));
-            if let Ok(made) = self.env.timeout(nap, making).await {
-                return made;
-            }
-        }
+        self.poll_until(State::make_room_for_acls).await
     }
 }
 
 impl Node {
-    /// Bytes outside which the kernel has been given no page of this file that it may still have.
-    pub fn pages_given(&self, ino: Ino) -> RangeSet<u64> {
-        let given = |state: &mut State| state.promises.load.files.get(&ino).map(|file| file.given.clone());
-        self.core.with(given).unwrap_or_default()
-    }
-
-    /// The files that have come to have no pages that a program could reach, each with whether its ACLs are still cached.
+    /// The files that have come to have no visible pages that a program could reach, each with whether its ACLs are still cached.
     pub fn take_unpromised(&self) -> Vec<(Ino, bool)> {
         self.core.with(|state| {
             let Promises { load, made, .. } = &mut state.promises;
             let inos = std::mem::take(&mut load.unpromised).into_iter();
-            let without_pages = inos.filter(|ino| !load.files.contains_key(ino));
+            let without_pages = inos.filter(|ino| !load.files.contains_key(&(*ino, Side::Visible)));
             without_pages.map(|ino| (ino, made.contains_key(&Key::first(ino, Kind::Xattr)))).collect()
         })
     }

@@ -9,10 +9,12 @@ mod load;
 mod pages;
 mod parts;
 mod revoking;
+mod twins;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::future::BoxFuture;
+use rangemap::RangeSet;
 use shoal_env::Instant;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
@@ -20,19 +22,31 @@ pub use self::cache::{Cached, OuterCache};
 use self::handed::Handed;
 use self::load::Load;
 use self::pages::Pages;
-pub use self::pages::{BusyPages, PageUse};
+pub use self::pages::{BusyPages, PageUse, Side};
 pub use self::revoking::Revocation;
+pub use self::twins::Spared;
 use crate::state::State;
 
 /// It lasts until it is revoked.
-#[derive(Clone, Copy)]
 struct Promise {
-    revoking: Option<u64>,
+    stage: Stage,
     outdated: Outdated,
     /// The kernel has let these pages go, but we have yet to make some of their write-backs.
     is_dropped: bool,
-    /// The bound on holes wants these pages gone. Others may too.
-    has_holes_to_free: bool,
+    /// For a twin, the pages that it may have.
+    given: RangeSet<u64>,
+}
+
+/// How far a promise's revocation has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Kept,
+    /// A twin that may be dirty is waiting for direct reads into it to end. It has a turn, and gets pages whatever the bounds.
+    Unpinning,
+    /// It is waiting for a change in place to end.
+    Due,
+    /// It gets no more pages. Only the request with this serial counts.
+    Dropping(u64),
 }
 
 /// Whether the kernel may yet have to take in a change of our own, or may have stores that we lack.
@@ -44,7 +58,7 @@ enum Outdated {
 
 impl Promise {
     fn new() -> Self {
-        Self { revoking: None, outdated: Outdated::No, is_dropped: false, has_holes_to_free: false }
+        Self { stage: Stage::Kept, outdated: Outdated::No, is_dropped: false, given: RangeSet::new() }
     }
 }
 
@@ -89,11 +103,6 @@ impl Promises {
         self.cache.as_deref()
     }
 
-    /// Whether we have held `key` ever since the kernel was last told of it.
-    pub fn covers(&self, key: &Key) -> bool {
-        self.made.contains_key(key)
-    }
-
     pub fn within(&self, keys: &KeyRange) -> impl DoubleEndedIterator<Item = Key> {
         self.made.range(&keys.start..&keys.end).map(|(key, _)| key.clone())
     }
@@ -107,9 +116,9 @@ impl Promises {
         self.awaited = awaited;
     }
 
-    /// We have changed this, and the kernel will learn of that only from our answer.
-    pub fn outdate(&mut self, key: &Key) {
-        if let Some(promise) = self.made.get_mut(key) {
+    /// We have changed this file, and the kernel will drop its visible pages only once it has our answer.
+    pub fn outdate(&mut self, ino: Ino) {
+        if let Some(promise) = self.made.get_mut(&pages::key_of(ino, Side::Visible)) {
             promise.outdated = Outdated::Yes;
         }
     }
@@ -119,9 +128,9 @@ impl Promises {
         within.filter(|(_, promise)| promise.outdated != Outdated::No).map(|(key, _)| key.clone())
     }
 
-    /// The kernel has dropped this of its own accord.
-    pub fn withdraw(&mut self, key: &Key) {
-        self.made.remove(key);
+    /// For a file that has been closed. The kernel drops its visible pages when it is next opened.
+    pub fn withdraw(&mut self, ino: Ino) {
+        self.made.remove(&pages::key_of(ino, Side::Visible));
     }
 }
 
@@ -132,7 +141,7 @@ impl State {
         if promises.cache.is_some() {
             promises.load.add_acls(ino);
             let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new());
-            promises.acls.extend(before.is_none_or(|before| before.revoking.is_some()).then_some((now, ino)));
+            promises.acls.extend(before.is_none_or(|before| before.stage != Stage::Kept).then_some((now, ino)));
         }
     }
 }

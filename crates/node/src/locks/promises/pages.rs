@@ -1,8 +1,8 @@
-//! The pages that the kernel keeps for mappings, and the one rule that keeps them right.
+//! The pages that the kernel keeps of a file, on either [`Side`], and the one rule that keeps them right.
 //!
 //! **The kernel holds a page only under the lock for the most that it could do with it, and the lock stays
-//! until the page is gone.** FUSE doesn't say when a page is first stored to. So while a file is open for
-//! reading and writing, its pages are read under the exclusive lock, and any of them may be dirty.
+//! until the page is gone.** FUSE doesn't say when a page is first stored to. So while a file could be
+//! mapped for writing, its twin's pages are read under the exclusive lock, and any of them may be dirty.
 //!
 //! Invariants:
 //! - A file with pages in the kernel, or with a write-back that isn't made yet, has a promise of pages. That
@@ -10,7 +10,7 @@
 //! - A write-back is made under the very lock that its page was read under. A node that is fenced with one
 //!   still to make has lost a change, and ends.
 //! - What a recall waits for never waits for that recall. So write-backs pass it, and so do truncations,
-//!   during which the kernel writes nothing back.
+//!   which a read of pages may be waiting for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,7 +21,7 @@ use shoal_env::Lane;
 use shoal_format::key::range;
 use shoal_format::{Ino, Key, KeyRange, Kind};
 
-use super::{Outdated, Promise, Promises};
+use super::{Outdated, Promise, Promises, Spared, Stage};
 use crate::state::{Core, Ending, State};
 use crate::{Error, Node, Result};
 
@@ -31,11 +31,26 @@ const TURN: Duration = Duration::from_millis(2);
 /// For how many leases a node that is fenced or leaving waits for its pages to go.
 const PATIENCE: u32 = 4;
 
+/// One of the kernel's two caches of a file's pages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    /// That of the file which programs open. It has only clean pages.
+    Visible,
+    /// That of the file's twin on the hidden mount, which is what programs map.
+    Twin,
+}
+
+impl Side {
+    pub(super) fn other(self) -> Self {
+        if self == Side::Twin { Side::Visible } else { Side::Twin }
+    }
+}
+
 /// Something that bears on when a file's pages can go.
 #[derive(Clone, PartialEq, Eq)]
 pub enum PageUse {
     /// The kernel keeps these pages locked and empty until we answer, so a revocation goes round them.
-    Reading(Range<u64>),
+    Reading(Side, Range<u64>),
     WritingBack,
     Truncating,
     /// A truncation is waiting for other nodes' looks, which need the lock.
@@ -43,21 +58,22 @@ pub enum PageUse {
     /// The kernel may be clearing those beyond the file's end, so the file mustn't grow.
     Clearing,
     /// Some of them are being dropped (`parts`).
-    Dropping,
+    Dropping(Side),
     /// A fault, or a write that must be made again, has just got the exclusive lock, and recalls leave it a [`TURN`].
     Turn,
-    /// They can't go before a program has had more of them, so the bounds are waived. It comes with a turn.
-    Pinned,
-    /// A direct read is under way into them, so the bound on holes leaves them alone.
-    Filling,
+    /// A read for this side is waiting for the other's pages to go, and then comes first.
+    Displacing(Side),
+    /// This side has just got its first pages, and the other leaves it a [`TURN`].
+    Fresh(Side),
+    /// One of our own changes is being made in place. It comes with a turn.
+    Changing,
 }
 
 #[derive(Default)]
 pub struct Pages {
     /// How many of each file's handles could map it for writing.
     writable: BTreeMap<Ino, u32>,
-    /// Those of them of which pages have been read.
-    mapped: BTreeSet<Ino>,
+    pub spared: BTreeMap<Ino, Spared>,
     /// Includes each file whose pages may be dirty and are being revoked.
     pub(super) draining: BTreeSet<Ino>,
     uses: BTreeMap<Ino, Vec<PageUse>>,
@@ -82,41 +98,70 @@ impl Pages {
             .map(|(ino, _)| Key::inode(*ino))
     }
 
+    pub(super) fn begin_use(&mut self, ino: Ino, how: PageUse) {
+        self.uses.entry(ino).or_default().push(how);
+    }
+
     /// In order.
-    pub fn being_read(&self, ino: Ino) -> Vec<Range<u64>> {
-        let reading =
-            |how: &PageUse| if let PageUse::Reading(bytes) = how { Some(bytes.clone()) } else { None };
+    pub fn being_read(&self, ino: Ino, side: Side) -> Vec<Range<u64>> {
+        let reading = |how: &PageUse| match how {
+            PageUse::Reading(read, bytes) if *read == side => Some(bytes.clone()),
+            _ => None,
+        };
         let mut ranges: Vec<_> = self.uses.get(&ino).into_iter().flatten().filter_map(reading).collect();
         ranges.sort_by_key(|bytes| bytes.start);
         ranges
     }
 }
 
-pub(super) fn key_of(ino: Ino) -> Key {
-    Key::first(ino, Kind::Span)
+/// Both lie within the file's body.
+pub(super) fn key_of(ino: Ino, side: Side) -> Key {
+    Key::span(ino, side as u64)
+}
+
+pub(super) fn side_of(key: &Key) -> Option<Side> {
+    [Side::Visible, Side::Twin].into_iter().find(|side| *key == key_of(key.ino, *side))
 }
 
 impl Promises {
+    /// If so, we have held the file's lock ever since the kernel got them.
+    pub fn has_pages(&self, ino: Ino, side: Side) -> bool {
+        self.made.contains_key(&key_of(ino, side))
+    }
+
+    /// Whether its twin's pages are about to go, and a program may need more before they can.
+    pub fn is_unpinning(&self, ino: Ino) -> bool {
+        self.made.get(&key_of(ino, Side::Twin)).is_some_and(|promise| promise.stage == Stage::Unpinning)
+    }
+
     /// If so, we hold the file exclusively, and go on doing so until the pages have gone.
     pub fn may_be_dirty(&self, ino: Ino) -> bool {
-        self.made.get(&key_of(ino)).is_some_and(|promise| promise.outdated != Outdated::No)
+        self.made.get(&key_of(ino, Side::Twin)).is_some_and(|promise| promise.outdated != Outdated::No)
     }
 
     /// Whether there may be stores to a mapping that the node hasn't taken in.
     pub fn may_have_stores(&self) -> bool {
-        !self.pages.lost.is_empty() || self.outdated_within(&range::all()).any(|key| key.kind == Kind::Span)
+        !self.pages.lost.is_empty() || self.dirty_within(&range::all()).next().is_some()
+    }
+
+    fn dirty_within(&self, keys: &KeyRange) -> impl Iterator<Item = Key> {
+        self.outdated_within(keys).filter(|key| side_of(key) == Some(Side::Twin))
     }
 
     /// Whether somebody is waiting for any file's pages to go, that may be dirty.
     pub fn are_draining(&self) -> bool {
-        let is_draining = |ino: &Ino| self.may_be_dirty(*ino) && self.made[&key_of(*ino)].revoking.is_some();
+        let is_draining = |ino: &Ino| self.may_be_dirty(*ino) && self.made[&key_of(*ino, Side::Twin)].stage != Stage::Kept;
         self.pages.draining.iter().any(is_draining)
     }
 
-    /// Whether a page of this file must be read under the exclusive lock. The kernel drops the pages that
-    /// were read earlier when the file is opened for writing, and again when it is mapped.
-    pub fn needs_exclusive(&self, ino: Ino) -> bool {
-        self.pages.writable.contains_key(&ino) || self.may_be_dirty(ino)
+    /// Whether a page must be read under the exclusive lock. A twin's pages are all of one kind, and clean ones go
+    /// before the file can be mapped for writing.
+    pub fn needs_exclusive(&self, ino: Ino, side: Side) -> bool {
+        match side {
+            Side::Twin if self.has_pages(ino, side) => self.may_be_dirty(ino),
+            Side::Twin => self.pages.writable.contains_key(&ino),
+            Side::Visible => false,
+        }
     }
 }
 
@@ -126,25 +171,7 @@ pub struct BusyPages(Arc<Core>, Option<(Ino, PageUse)>);
 impl BusyPages {
     /// For a caller that holds the node's mutex.
     pub fn end(&mut self, state: &mut State) {
-        let Some((ino, how)) = self.1.take() else { return };
-        let Promises { pages, made, .. } = &mut state.promises;
-        let uses = pages.uses.get_mut(&ino).expect("a use is listed until it ends");
-        uses.swap_remove(uses.iter().position(|other| *other == how).expect("a use is listed until it ends"));
-        let is_last = !uses.contains(&how);
-        if uses.is_empty() {
-            pages.uses.remove(&ino);
-        }
-        match how {
-            PageUse::WritingBack
-                if is_last && made.get(&key_of(ino)).is_some_and(|pages| pages.is_dropped) =>
-            {
-                made.remove(&key_of(ino));
-                state.answer_recalls();
-            }
-            PageUse::Turn => state.answer_recalls(),
-            PageUse::Clearing => state.signals.progress.raise(),
-            _ => {}
-        }
+        self.1.take().inspect(|(ino, how)| state.end_use(*ino, how));
     }
 
     /// For a [`PageUse::Turn`], once the kernel can have its pages.
@@ -169,15 +196,44 @@ impl Drop for BusyPages {
 impl State {
     /// The result must not be dropped under the node's mutex.
     pub fn use_pages(&mut self, ino: Ino, how: PageUse) -> BusyPages {
-        let Promises { pages, made, .. } = &mut self.promises;
-        pages.uses.entry(ino).or_default().push(how.clone());
-        if matches!(how, PageUse::Reading(_))
-            && made.get_mut(&key_of(ino)).is_some_and(|it| !it.is_dropped && it.revoking.take().is_some())
+        self.promises.pages.begin_use(ino, how.clone());
+        if let PageUse::Reading(side, _) = how
+            && let Some(promise) = self.promises.made.get_mut(&key_of(ino, side))
+            && matches!(promise.stage, Stage::Dropping(_))
+            && !promise.is_dropped
         {
             // The revocation that is under way may be stuck behind these, so another is started.
-            self.answer_recalls();
+            promise.stage = Stage::Due;
+            self.take_back(&key_of(ino, side));
         }
         BusyPages(self.core.upgrade().expect("its state is in use"), Some((ino, how)))
+    }
+
+    pub(super) fn end_use(&mut self, ino: Ino, how: &PageUse) {
+        let Promises { pages, made, .. } = &mut self.promises;
+        let uses = pages.uses.get_mut(&ino).expect("a use is listed until it ends");
+        uses.swap_remove(uses.iter().position(|other| other == how).expect("a use is listed until it ends"));
+        let is_last = !uses.contains(how);
+        if uses.is_empty() {
+            pages.uses.remove(&ino);
+        }
+        let twin = key_of(ino, Side::Twin);
+        match how {
+            PageUse::WritingBack if is_last && made.get(&twin).is_some_and(|pages| pages.is_dropped) => {
+                made.remove(&twin);
+                self.signals.progress.raise();
+                self.answer_recalls();
+            }
+            PageUse::Turn => self.answer_recalls(),
+            PageUse::Changing => {
+                if made.get(&twin).is_some_and(|pages| pages.stage == Stage::Due) {
+                    self.take_back(&twin);
+                }
+                self.signals.progress.raise();
+            }
+            PageUse::Clearing | PageUse::Displacing(_) | PageUse::Fresh(_) => self.signals.progress.raise(),
+            _ => {}
+        }
     }
 
     /// If so, an operation that joins the turn has the file's lock.
@@ -196,18 +252,25 @@ impl State {
         self.promises.may_be_dirty(ino) || self.has_turn(ino)
     }
 
-    /// Notes that the kernel is about to get pages of a file that is locked. If it may store to them, and
-    /// has had to wait for that, it is owed a turn.
-    pub fn promise_pages(&mut self, ino: Ino, bytes: &Range<u64>, has_waited: bool) -> Option<BusyPages> {
-        let (was_dirty, is_exclusive) = (self.promises.may_be_dirty(ino), self.promises.needs_exclusive(ino));
+    /// Notes that the kernel is about to get pages of a file that is locked. Gives the turns that it is owed.
+    pub fn promise_pages(
+        &mut self,
+        (ino, side): (Ino, Side),
+        bytes: &Range<u64>,
+        has_waited: bool,
+    ) -> Vec<BusyPages> {
+        let (was_dirty, is_first) = (self.promises.may_be_dirty(ino), !self.promises.has_pages(ino, side));
+        let is_exclusive = self.promises.needs_exclusive(ino, side);
         let outdated = if is_exclusive { Outdated::Yes } else { Outdated::No };
-        let before = self.promises.made.insert(key_of(ino), Promise { outdated, ..Promise::new() });
-        self.promises.load.add(ino, bytes, before.is_none());
-        if self.promises.pages.writable.contains_key(&ino) {
-            self.promises.pages.mapped.insert(ino);
+        self.promises.made.entry(key_of(ino, side)).or_insert(Promise { outdated, ..Promise::new() });
+        self.promises.load.add((ino, side), bytes, is_first);
+        if side == Side::Twin {
+            self.promises.note_given(ino, bytes);
         }
+        let may_be_displaced = is_first && self.promises.pages.writable.contains_key(&ino);
+        let mut turns = Vec::from_iter(may_be_displaced.then(|| self.use_pages(ino, PageUse::Fresh(side))));
         if !is_exclusive {
-            return None;
+            return turns;
         }
         debug_assert!(self.locks.is_exclusive(&Key::inode(ino)));
         if !was_dirty && self.promises.pages.has(ino, &PageUse::Truncating) {
@@ -215,17 +278,18 @@ impl State {
             self.signals.progress.raise();
         }
         let is_owed = (has_waited || !was_dirty) && !self.promises.pages.has(ino, &PageUse::Turn);
-        is_owed.then(|| self.use_pages(ino, PageUse::Turn))
+        turns.extend(is_owed.then(|| self.use_pages(ino, PageUse::Turn)));
+        turns
     }
 
     /// Revokes the pages within `keys` that may be dirty. True if there are none, and no turn. Writing them back makes
     /// more changes, so a recall waits for this before it asks for a commit.
     pub fn drain_pages(&mut self, keys: &KeyRange) -> bool {
         let mut used = self.promises.pages.uses.range(keys.start.ino..=keys.end.ino);
-        if used.any(|(ino, uses)| uses.contains(&PageUse::Turn) && keys.contains(&key_of(*ino))) {
+        if used.any(|(ino, uses)| uses.contains(&PageUse::Turn) && keys.contains(&key_of(*ino, Side::Twin))) {
             return false;
         }
-        let dirty = self.promises.outdated_within(keys).filter(|key| key.kind == Kind::Span);
+        let dirty = self.promises.dirty_within(keys);
         Vec::from_iter(dirty).into_iter().fold(true, |is_done, key| is_done & self.revoke(&key.only()))
     }
 
@@ -245,8 +309,8 @@ impl State {
     /// everybody's unsynced work. A node that is fenced or leaving has none to lose, and its warden's abort frees the pages.
     pub fn end_if_pages_are_stuck(&mut self) {
         let Promises { pages, made, .. } = &mut self.promises;
-        let is_going = |promise: &Promise| promise.revoking.is_some();
-        pages.draining.retain(|ino| made.get(&key_of(*ino)).is_some_and(is_going));
+        let is_going = |promise: &Promise| promise.stage != Stage::Kept;
+        pages.draining.retain(|ino| made.get(&key_of(*ino, Side::Twin)).is_some_and(is_going));
         let is_stuck = (pages.is_fenced || self.leaving)
             && made.iter().any(|(key, promise)| key.kind == Kind::Span && is_going(promise));
         pages.beats_stuck = if is_stuck { pages.beats_stuck + 1 } else { 0 };
@@ -298,23 +362,13 @@ impl Node {
     pub fn remove_writable(&self, ino: Ino) {
         self.core.with(|state| match state.promises.pages.writable.get_mut(&ino) {
             Some(count @ 2..) => *count -= 1,
-            _ => {
-                state.promises.pages.writable.remove(&ino);
-                state.promises.pages.mapped.remove(&ino);
-            }
+            _ => drop(state.promises.pages.writable.remove(&ino)),
         });
     }
 
-    /// Whether a handle is open through which the file could be mapped for writing.
-    pub fn is_writable(&self, ino: Ino) -> bool {
-        self.core.with(|state| state.promises.pages.writable.contains_key(&ino))
-    }
-
-    /// Whether the kernel has been given pages for such a handle: of this file, or else of any.
-    pub fn has_writable_pages(&self, ino: Option<Ino>) -> bool {
-        self.core.with(|State { promises, .. }| {
-            ino.map_or(!promises.pages.mapped.is_empty(), |ino| promises.pages.mapped.contains(&ino))
-        })
+    /// The files whose twins may have stores that the kernel hasn't written back.
+    pub fn files_with_stores(&self) -> Vec<Ino> {
+        self.core.with(|state| state.promises.dirty_within(&range::all()).map(|key| key.ino).collect())
     }
 
     /// Whether the kernel may have stores to this file that it hasn't written back.
@@ -323,18 +377,18 @@ impl Node {
     }
 
     /// For a wait that comes before these pages are read. Revocations go round them meanwhile.
-    pub async fn before_reading_pages(&self, ino: Ino, bytes: Range<u64>, wait: impl Future) {
-        let _pages = self.core.use_pages(ino, PageUse::Reading(bytes));
+    pub async fn before_reading_pages(&self, (ino, side): (Ino, Side), bytes: Range<u64>, wait: impl Future) {
+        let _pages = self.core.use_pages(ino, PageUse::Reading(side, bytes));
         wait.await;
     }
 
-    /// Those that the kernel is waiting for, and that we haven't begun to fetch.
+    /// The visible ones that the kernel is waiting for, and that we haven't begun to fetch.
     pub fn pages_being_read(&self, ino: Ino) -> Vec<Range<u64>> {
-        self.core.with(|state| state.promises.pages.being_read(ino))
+        self.core.with(|state| state.promises.pages.being_read(ino, Side::Visible))
     }
 
-    /// For all that comes before the kernel's truncation is answered. It writes nothing back until then.
-    /// Nor does it take in a size, so this is for a copy and an allocation too.
+    /// For all that comes before the kernel's truncation is answered. It takes in no size until then,
+    /// and so this is for a copy and an allocation too.
     pub async fn while_truncating<T>(&self, ino: Ino, call: impl Future<Output = T>) -> T {
         let _pages = self.core.use_pages(ino, PageUse::Truncating);
         call.await

@@ -12,8 +12,7 @@ use rangemap::RangeSet;
 use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
 
-use super::PageUse;
-use super::pages::key_of;
+use super::{PageUse, Side};
 use crate::Node;
 use crate::state::{Core, State};
 
@@ -23,19 +22,19 @@ const LONGEST_NAP: Duration = Duration::from_millis(50);
 
 impl Core {
     /// Returns once the kernel has no page of these bytes from before this call.
-    pub async fn drop_pages(&self, ino: Ino, bytes: Range<u64>) {
-        if bytes.is_empty() || !self.with(|state| state.promises.covers(&key_of(ino))) {
+    pub async fn drop_pages(&self, (ino, side): (Ino, Side), bytes: Range<u64>) {
+        if bytes.is_empty() || !self.with(|state| state.promises.has_pages(ino, side)) {
             return;
         }
-        let _pages = self.use_pages(ino, PageUse::Dropping);
+        let _pages = self.use_pages(ino, PageUse::Dropping(side));
         let (mut drops, mut last_parts, mut nap) = (FuturesUnordered::new(), None, FIRST_NAP);
         loop {
             let drop_again = |state: &mut State| {
                 let waiting =
-                    state.promises.pages.being_read(ino).into_iter().filter(|read| !read.is_empty());
+                    state.promises.pages.being_read(ino, side).into_iter().filter(|read| !read.is_empty());
                 let parts = Vec::from_iter(RangeSet::from_iter(waiting).gaps(&bytes));
                 let is_new = last_parts.replace(parts.clone()).is_none_or(|last| last != parts);
-                state.promises.cache().filter(|_| is_new).map(|cache| cache.drop_pages(ino, parts))
+                state.promises.cache().filter(|_| is_new).map(|cache| cache.drop_pages((ino, side), parts))
             };
             drops.extend(self.with(drop_again));
             if self.env.timeout(nap, drops.next()).await.is_ok() {
@@ -48,18 +47,14 @@ impl Core {
 
 impl Node {
     /// Returns once the kernel has no page from the one that holds `from`, that it had before this call.
-    pub async fn drop_tail(&self, ino: Ino, from: u64) {
-        self.core.drop_pages(ino, from..MAX_FILE_SIZE).await;
+    pub async fn drop_tail(&self, pages: (Ino, Side), from: u64) {
+        self.core.drop_pages(pages, from..MAX_FILE_SIZE).await;
     }
 
-    /// Whether something is waiting for pages of this file to go.
-    pub fn are_pages_going(&self, ino: Ino) -> bool {
-        self.core.with(|state| state.promises.pages.has(ino, &PageUse::Dropping))
-            || self.are_pages_revoked(ino)
-    }
-
-    /// The same, for all of them.
-    pub fn are_pages_revoked(&self, ino: Ino) -> bool {
-        self.core.with(|state| state.promises.made.get(&key_of(ino)).is_some_and(|it| it.revoking.is_some()))
+    /// Whether something is waiting for some of these pages to go.
+    pub fn are_pages_going(&self, (ino, side): (Ino, Side)) -> bool {
+        self.core.with(|State { promises, .. }| {
+            promises.pages.has(ino, &PageUse::Dropping(side)) || promises.is_dropping(ino, side)
+        })
     }
 }

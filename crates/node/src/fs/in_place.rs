@@ -1,0 +1,118 @@
+//! Our own changes to a file whose twin has pages.
+//!
+//! Only the mount changes those, so a change that would touch one fails with [`Error::Mapped`]. The mount then makes it
+//! in pieces, in the twin or in the file, within an [`InPlace`]. Meanwhile the lock stays here, the twin's pages aren't
+//! revoked, and nothing reads the file but its faults.
+
+use std::ops::Range;
+
+use shoal_format::Ino;
+use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
+use shoal_format::lock::Intent;
+
+use super::File;
+use crate::locks::{BusyPages, PageUse, Side, Spared};
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Result};
+
+/// What is about to be done in place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    /// So many bytes.
+    Write(u64),
+    Truncation,
+    Other,
+}
+
+/// A file may have only one at a time.
+pub struct InPlace {
+    node: Node,
+    ino: Ino,
+    /// As it began.
+    pub size: u64,
+    _uses: [BusyPages; 2],
+}
+
+impl File {
+    /// Comes before these bytes are changed.
+    pub(super) fn check_unmapped(&self, txn: &Txn, bytes: Range<u64>) -> Step<()> {
+        if txn.state.promises.is_in_twin(self.ino, &bytes) { Err(Error::Mapped.into()) } else { Ok(()) }
+    }
+
+    /// Comes after a change that began at this size. A page may have been stored to beyond the old end.
+    pub(super) fn check_resizing(&self, txn: &Txn, from: u64) -> Step<()> {
+        if self.size > from {
+            self.check_unmapped(txn, from..self.size)
+        } else if self.size < from && !txn.state.promises.pages.has(self.ino, &PageUse::Changing) {
+            self.check_unmapped(txn, self.size..MAX_FILE_SIZE)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Node {
+    /// Whatever would refuse the change, or make it wait for long, does so here.
+    pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
+        let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
+        loop {
+            let pages_of = (change == Change::Truncation).then_some(ino);
+            let beginning = self.core.transact_for(pages_of, effect, |txn| {
+                txn.join_turn(ino);
+                let size = File::load(txn, ino, Intent::Write)?.size;
+                txn.wait_for_onlookers(ino)?;
+                if let Change::Write(len) = change {
+                    txn.reserve_sectors(len.div_ceil(SECTOR) + 1)?;
+                }
+                if txn.state.promises.is_dropping(ino, Side::Twin) {
+                    return Ok(None);
+                }
+                // A fault may be queueing for the lock, or for room.
+                txn.state.signals.progress.raise();
+                Ok(Some((size, [PageUse::Changing, PageUse::Turn].map(|how| txn.state.use_pages(ino, how)))))
+            });
+            if let Some((size, _uses)) = beginning.await? {
+                return Ok(InPlace { node: self.clone(), ino, size, _uses });
+            }
+            self.core.poll_until(|state| !state.promises.is_dropping(ino, Side::Twin)).await?;
+        }
+    }
+}
+
+impl InPlace {
+    /// The first stretch of `bytes` whose pages the twin may have.
+    pub fn first_given(&self, bytes: Range<u64>) -> Option<Range<u64>> {
+        self.node.core.with(|state| state.promises.first_given(self.ino, &bytes))
+    }
+
+    /// These bytes are about to be put into the twin. The file may then get them, unless a fault has come in between.
+    pub fn expect_copy(&self, bytes: Range<u64>) {
+        self.spare(Some(Spared { bytes, holds_faults: false }));
+    }
+
+    /// Drops the twin's pages of these bytes, whole ones, and gives it none until the next call here.
+    pub async fn clear(&self, bytes: Range<u64>) {
+        self.spare(Some(Spared { bytes: bytes.clone(), holds_faults: true }));
+        if self.first_given(bytes.clone()).is_some() {
+            self.node.core.drop_pages((self.ino, Side::Twin), bytes.clone()).await;
+            self.node.core.with(|state| state.promises.strike_given(self.ino, bytes));
+        }
+    }
+
+    fn spare(&self, spared: Option<Spared>) {
+        self.node.core.with(|state| {
+            let all = &mut state.promises.pages.spared;
+            match spared {
+                Some(spared) => all.insert(self.ino, spared),
+                None => all.remove(&self.ino),
+            };
+            state.signals.progress.raise();
+        });
+    }
+}
+
+impl Drop for InPlace {
+    fn drop(&mut self) {
+        self.spare(None);
+    }
+}
