@@ -120,6 +120,9 @@ enum Command {
     /// Started by `mount`
     #[command(hide = true)]
     Peeker,
+    /// Started by `mount`
+    #[command(hide = true)]
+    PageTester,
     /// Started by a warden's sentinel
     #[command(hide = true)]
     LastWarden,
@@ -156,6 +159,7 @@ impl Command {
             Command::Fstab(helper) => helper.run(),
             Command::Warden { keys } => Ok(shoal_fuse::run_warden(keys.as_deref())?),
             Command::LastWarden => Ok(shoal_fuse::run_last_warden()?),
+            Command::PageTester => Ok(shoal_fuse::run_page_tester()?),
             Command::Peeker => Ok(shoal_fuse::run_peeker()?),
             Command::Bench(bench) => bench.run(),
         }

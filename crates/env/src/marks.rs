@@ -168,6 +168,11 @@ pub enum Mark {
     /// An operation waited to read a file until kernels had been told of its size.
     UntoldSizeAwaited,
     AppendsKeptLock,
+    /// A drop of mapped pages found one pinned, and waited.
+    PinAwaited,
+    /// Pages were invalidated that may have been pinned; and bytes have landed in such pages since.
+    PagesWatched,
+    LateBytesMerged,
     ViewRefreshed,
     WriterPaced,
     SearchRestarted,

@@ -54,6 +54,7 @@ mod own_lookup;
 mod owners;
 mod page_copies;
 mod page_readers;
+mod pages;
 mod peeker;
 mod pinned;
 mod port;
@@ -100,6 +101,7 @@ pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 pub use crate::options::{Options, Restrictions, VOLUME_XATTR};
+pub use crate::pages::pinned::run_tester as run_page_tester;
 pub use crate::peeker::run as run_peeker;
 pub use crate::requests::negotiate;
 use crate::requests::{Requests, Terms};
@@ -142,7 +144,7 @@ pub struct Mount {
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
-    /// Our own, given `peeker`, must call [`run_peeker`], and given `last-warden`, [`run_last_warden`].
+    /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
     pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {

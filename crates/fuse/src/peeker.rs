@@ -196,14 +196,19 @@ fn spawn() -> io::Result<UnixStream> {
     Ok(ours)
 }
 
-/// The peeker's whole life. The process that calls this, which must have one thread, returns at once.
-pub fn run() -> io::Result<()> {
+/// Forks a helper's process, which must have one thread, so that the node needn't reap it. True in the parent.
+pub fn detach() -> io::Result<bool> {
     // SAFETY: nothing here has a descriptor yet, and there is no other thread.
     let forked = unsafe {
         libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0);
         nix::unistd::fork()?
     };
-    if forked.is_parent() {
+    Ok(forked.is_parent())
+}
+
+/// The peeker's whole life. The process that calls this, which must have one thread, returns at once.
+pub fn run() -> io::Result<()> {
+    if detach()? {
         return Ok(());
     }
     loop {

@@ -1,0 +1,4 @@
+//! Mapped pages.
+
+#[allow(dead_code)]
+pub mod pinned;

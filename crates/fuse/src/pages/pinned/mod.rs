@@ -1,0 +1,254 @@
+//! Keeps a direct read into a mapping from being lost when its pages are invalidated.
+//!
+//! Such a read pins its pages, and fills them later without a fault. Invalidation doesn't wait for a pin, so the bytes
+//! would land in a page that no longer belongs to the file.
+//!
+//! - A page can be pinned for writing only while it is dirty. So from its write-back it is a *suspect*, until the kernel
+//!   agrees to migrate it (`tester`).
+//! - We hold a reference to every suspect (`references`), taken before its write-back is answered. So it doesn't matter who
+//!   invalidates it: the warden needs no care of its own. Only a test lets go of them, and none begins near the end of a lease.
+//! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
+//! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
+
+mod references;
+mod suspects;
+mod tester;
+mod testing;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use shoal_env::{Instant, Lane, Mark, Signal};
+use shoal_format::Ino;
+use shoal_node::{Error, Node, Result};
+use tracing::warn;
+
+use self::references::{References, page_size, pages_of};
+use self::suspects::Suspects;
+pub use self::tester::run as run_tester;
+#[allow(unused_imports)]
+pub use self::testing::Dropping;
+use self::testing::Testing;
+pub use self::watch::Late;
+
+/// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
+const TEST_INTERVAL: Duration = Duration::from_secs(5);
+const MOST_SUSPECT_BYTES: u64 = 8 << 20;
+/// For the whole mount. Beyond it, watches end and syncs fail.
+const MOST_WATCHED_BYTES: u64 = 256 << 20;
+/// Between looks at a file's watches. That grows with their age.
+const SHORTEST_NAP: Duration = Duration::from_millis(2);
+const LONGEST_NAP: Duration = Duration::from_millis(100);
+/// For so long, no read-ahead brings a watched page back. The reader's own next load then finds its bytes merged.
+const NO_READ_AHEAD: Duration = Duration::from_secs(30);
+/// Before Linux 6.16 a page can be reclaimed during its write-back, and reading it then waits for our answer.
+const REFERENCE_PATIENCE: Duration = Duration::from_secs(1);
+
+pub trait Host: Send + Sync + 'static {
+    /// Under the file's lock, writes [`Late::stretches`] of each page as a local `write` would. It must not wait for
+    /// [`Pins::settle`], nor for a fault that is in there.
+    fn merge(&self, ino: Ino, late: Vec<Late>) -> BoxFuture<'static, Result<()>>;
+
+    /// The file's next sync must fail.
+    fn lose(&self, ino: Ino, why: Error);
+}
+
+pub struct Pins {
+    node: Node,
+    host: Box<dyn Host>,
+    /// Each has a task, which removes it.
+    files: Mutex<BTreeMap<Ino, Suspects>>,
+    /// Wakes those tasks.
+    news: Signal,
+    testing: Testing,
+}
+
+impl Pins {
+    pub fn new(node: Node, host: impl Host) -> Arc<Self> {
+        let (files, news, testing) = Default::default();
+        Arc::new(Self { node, host: Box::new(host), files, news, testing })
+    }
+
+    fn now(&self) -> Instant {
+        self.node.env().now()
+    }
+
+    /// `None` if the file has nothing here.
+    fn with<T>(&self, ino: Ino, change: impl FnOnce(&mut Suspects) -> T) -> Option<T> {
+        self.files.lock().get_mut(&ino).map(change)
+    }
+
+    /// Or if this fails, which the file's next sync will tell.
+    fn try_with<T>(&self, ino: Ino, change: impl FnOnce(&mut Suspects) -> io::Result<T>) -> Option<T> {
+        let outcome = self.with(ino, |it| change(it).inspect_err(|_| it.forget_held()))?;
+        outcome.inspect_err(|error| self.lose(ino, error)).ok()
+    }
+
+    fn lose(&self, ino: Ino, why: impl std::fmt::Display) {
+        warn!(?ino, %why, "a direct read into a mapping may be lost, so the file's next sync will fail");
+        self.host.lose(ino, Error::ReadUnfinished);
+    }
+
+    fn enter<T>(self: &Arc<Self>, ino: Ino, twin: &Arc<File>, change: impl FnOnce(&mut Suspects) -> T) -> T {
+        let mut files = self.files.lock();
+        let suspects = files.entry(ino).or_insert_with(|| {
+            self.node.env().detach(Lane::Prompt, self.clone().tend(ino));
+            Suspects::new(self.now())
+        });
+        suspects.twin = Some(twin.clone());
+        change(suspects)
+    }
+
+    /// For each write-back from a twin, as it arrives. It must not be answered until this resolves.
+    pub fn written_back(
+        self: &Arc<Self>,
+        ino: Ino,
+        twin: &Arc<File>,
+        offset: u64,
+        data: &[u8],
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let wanted = self.enter(ino, twin, |it| it.note_write_back(offset / page_size(), data));
+        let (pins, twin) = (self.clone(), twin.clone());
+        async move {
+            if !wanted.is_empty() {
+                let env = pins.node.env().clone();
+                let hold = move || {
+                    let taken = pins.take_references(ino, &twin, &wanted);
+                    pins.try_with(ino, |it| it.hold_written(&wanted, taken));
+                };
+                let _ = env.timeout(REFERENCE_PATIENCE, env.blocking(hold)).await;
+            }
+        }
+    }
+
+    fn take_references(&self, ino: Ino, twin: &File, pages: &[u64]) -> References {
+        let taken = self.testing.as_own_thread(|| References::take(twin, pages.iter().copied()));
+        taken.inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
+    }
+
+    /// The node has put these bytes in the twin's pages, and in the file.
+    pub fn overwritten(&self, ino: Ino, offset: u64, data: &[u8]) {
+        self.with(ino, |it| it.note_overwritten(offset, data));
+    }
+
+    /// For each read from a twin, as it arrives. If this is false, the read must fail at once.
+    pub fn admit_read(&self, ino: Ino, bytes: Range<u64>, thread: u32) -> bool {
+        let (pages, now) = (pages_of(bytes), self.now());
+        if self.with(ino, |it| it.suspects_any(&pages)) == Some(true) {
+            self.find_orphans(ino, pages.clone());
+        }
+        let is_watched = |it: &mut Suspects| {
+            it.watches().any(|watch| now < watch.since + NO_READ_AHEAD && watch.overlaps(&pages))
+        };
+        let is_ahead = pages.end - pages.start > 1 && self.with(ino, is_watched) == Some(true);
+        !is_ahead && !self.testing.is_own(thread)
+    }
+
+    fn find_orphans(&self, ino: Ino, asked: Range<u64>) {
+        if self.try_with(ino, |it| it.find_orphans(asked, self.now())).is_some_and(|count| count > 0) {
+            self.node.env().mark(Mark::PagesWatched);
+            self.news.raise();
+        }
+    }
+
+    /// Comes before the pages beyond this new end are invalidated.
+    pub fn truncated(&self, ino: Ino, size: u64) {
+        self.try_with(ino, |it| it.forget_from(size.div_ceil(page_size())));
+    }
+
+    /// Comes after the twin's last drop, and before it goes to another file.
+    pub fn unmapped(&self, ino: Ino) {
+        self.find_orphans(ino, 0..0);
+        self.with(ino, |it| it.note_unmapped(self.now()));
+    }
+
+    /// Resolves once the file has every late byte that had landed among these.
+    pub async fn settle(&self, ino: Ino, bytes: Range<u64>) {
+        let pages = pages_of(bytes);
+        if self.with(ino, |it| it.suspects_any(&pages)) == Some(true) {
+            self.find_orphans(ino, 0..0);
+        }
+        loop {
+            let overlapping =
+                |it: &mut Suspects| it.watches().filter(|it| it.overlaps(&pages)).cloned().collect();
+            let watches: Vec<_> = self.with(ino, overlapping).unwrap_or_default();
+            if watches.is_empty() {
+                return;
+            }
+            let within = pages.clone();
+            let look =
+                move || watches.iter().map(|watch| watch.look(&within)).collect::<io::Result<Vec<_>>>();
+            let late = match self.node.env().blocking(look).await {
+                Ok(late) => late.concat(),
+                Err(error) => return self.lose(ino, error),
+            };
+            if late.is_empty() {
+                return;
+            }
+            self.node.env().mark(Mark::LateBytesMerged);
+            if let Err(why) = self.host.merge(ino, late.clone()).await {
+                self.host.lose(ino, why);
+            }
+            if late.iter().filter(|late| !late.note_merged()).count() == 0 {
+                return;
+            }
+        }
+    }
+
+    pub async fn settle_all(&self) {
+        let inos = Vec::from_iter(self.files.lock().keys().copied());
+        join_all(inos.into_iter().map(|ino| self.settle(ino, 0..u64::MAX))).await;
+    }
+
+    /// Merges a file's late bytes though nobody here asks for them, and keeps what it costs within bounds.
+    async fn tend(self: Arc<Self>, ino: Ino) {
+        let env = self.node.env().clone();
+        loop {
+            let began = self.now();
+            self.settle(ino, 0..u64::MAX).await;
+            let spent = self.now() - began;
+            self.trim_watches(ino, began);
+            let is_due = |it: &mut Suspects| {
+                let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
+                it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
+            };
+            if self.with(ino, is_due) == Some(true) {
+                let pins = self.clone();
+                env.blocking(move || pins.test_unless_busy(ino)).await;
+            }
+            let newest = || self.with(ino, |it| it.watches().next_back().map(|it| it.since)).flatten();
+            let before = newest();
+            let nap = before.map_or(LONGEST_NAP, |since| ((self.now() - since) / 16).min(LONGEST_NAP));
+            // Looking takes at most a fifth of a processor.
+            env.sleep((4 * spent).clamp(SHORTEST_NAP, 10 * LONGEST_NAP)).await;
+            let _ = env.timeout(nap, self.news.when(|| newest() != before)).await;
+            let mut files = self.files.lock();
+            if files[&ino].is_idle() {
+                return drop(files.remove(&ino));
+            }
+        }
+    }
+
+    fn trim_watches(&self, ino: Ino, merged: Instant) {
+        let (mut files, mut is_lost) = (self.files.lock(), false);
+        files.entry(ino).and_modify(|it| it.expire(merged));
+        // The file that has the most gives way.
+        while files[&ino].weight() > 0
+            && files.values().map(Suspects::weight).sum::<usize>() as u64 * page_size() > MOST_WATCHED_BYTES
+            && files.values().all(|other| other.weight() <= files[&ino].weight())
+        {
+            files.entry(ino).and_modify(|it| is_lost |= it.shed(merged));
+        }
+        drop(files);
+        if is_lost {
+            self.lose(ino, "too many pages are being watched");
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! One file's suspects, and its watches. Nothing here waits for the kernel or the node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use shoal_env::Instant;
+
+use super::references::{Page, References, absent, page_size, runs};
+use super::tester::Verdict;
+use super::watch::{Base, Watch};
+
+/// An asynchronous read can outlast its mapping.
+const AFTER_UNMAPPING: Duration = Duration::from_secs(30);
+/// A page that two nodes store to by turns leaves a raced watch at nearly every drop, so only the last are kept.
+const MOST_RACED: usize = 256;
+const RACED_AT_LEAST: Duration = Duration::from_secs(1);
+/// What a watch's pipe counts as, in pages.
+const PIPE_WEIGHT: usize = 16;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hold {
+    /// Its write-back stays unanswered until we have a reference.
+    Coming,
+    Held,
+    /// We have let go of it, so that it can migrate.
+    InTest,
+}
+
+struct Suspect {
+    base: Base,
+    hold: Hold,
+    /// The last test was refused, or couldn't be made.
+    is_doubted: bool,
+}
+
+pub struct Suspects {
+    /// There is one while there are suspects.
+    pub twin: Option<Arc<File>>,
+    pages: BTreeMap<Page, Suspect>,
+    references: References,
+    /// The pages of the present test that the kernel has asked for anew.
+    reread: BTreeSet<Page>,
+    pub tested: Instant,
+    /// Is held through each test.
+    pub turn: Arc<Mutex<()>>,
+    /// How many of our own invalidations are under way. No test begins meanwhile.
+    pub drops: usize,
+    /// Oldest first, each with when the file was unmapped.
+    watches: VecDeque<(Arc<Watch>, Option<Instant>)>,
+}
+
+impl Suspects {
+    pub fn new(now: Instant) -> Self {
+        let (twin, pages, references, reread, turn, drops, watches) = Default::default();
+        Self { twin, pages, references, reread, tested: now, turn, drops, watches }
+    }
+
+    pub fn count(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pages.is_empty() && self.watches.is_empty() && self.drops == 0
+    }
+
+    /// Gives the pages that need a reference.
+    pub fn note_write_back(&mut self, first: Page, data: &[u8]) -> Vec<Page> {
+        let mut wanted = Vec::new();
+        for (page, bytes) in (first..).zip(data.chunks_exact(page_size() as usize)) {
+            let before = self.pages.get(&page);
+            let hold = if before.is_some_and(|it| it.hold == Hold::Held) { Hold::Held } else { Hold::Coming };
+            let is_doubted = before.is_some_and(|it| it.is_doubted);
+            self.pages.insert(page, Suspect { base: bytes.into(), hold, is_doubted });
+            wanted.extend((hold == Hold::Coming).then_some(page));
+        }
+        wanted
+    }
+
+    pub fn note_overwritten(&mut self, offset: u64, data: &[u8]) {
+        let end = offset + data.len() as u64;
+        for (page, suspect) in self.pages.range_mut(super::references::pages_of(offset..end)) {
+            let start = page * page_size();
+            let (from, to) = (offset.max(start), end.min(start + page_size()));
+            let new = &data[(from - offset) as usize..(to - offset) as usize];
+            Arc::make_mut(&mut suspect.base)[(from - start) as usize..][..new.len()].copy_from_slice(new);
+        }
+    }
+
+    /// Takes in the references to those of the `wanted` pages that are still in this state. Gives those that it lacks.
+    fn hold(&mut self, wanted: &[Page], state: Hold, taken: References) -> io::Result<Vec<Page>> {
+        let mut got = Vec::new();
+        let outcome = taken.deal(&mut [&mut self.references], |page| {
+            self.pages.get(&page).filter(|it| it.hold == state).inspect(|_| got.push(page)).map(|_| 0)
+        });
+        for page in got {
+            self.pages.entry(page).and_modify(|it| it.hold = Hold::Held);
+        }
+        let lacking = self.forget(wanted.iter().copied(), state);
+        outcome.map(|()| lacking)
+    }
+
+    /// Gives those that were in this state.
+    fn forget(&mut self, pages: impl Iterator<Item = Page>, state: Hold) -> Vec<Page> {
+        let found =
+            Vec::from_iter(pages.filter(|page| self.pages.get(page).is_some_and(|it| it.hold == state)));
+        found.iter().for_each(|page| _ = self.pages.remove(page));
+        found
+    }
+
+    /// For a write-back. A page that had gone already was reclaimed, and so wasn't pinned.
+    pub fn hold_written(&mut self, wanted: &[Page], taken: References) -> io::Result<()> {
+        self.hold(wanted, Hold::Coming, taken).map(drop)
+    }
+
+    fn in_state(&self, state: Hold) -> impl Iterator<Item = Page> {
+        self.pages.iter().filter(move |(_, it)| it.hold == state).map(|(page, _)| *page)
+    }
+
+    pub fn doubt_all(&mut self) {
+        self.pages.values_mut().for_each(|it| it.is_doubted = true);
+    }
+
+    /// Lets go of every reference.
+    pub fn begin_test(&mut self) -> RangeSet<Page> {
+        self.references = References::default();
+        self.reread.clear();
+        self.pages.values_mut().filter(|it| it.hold == Hold::Held).for_each(|it| it.hold = Hold::InTest);
+        runs(self.in_state(Hold::InTest))
+    }
+
+    /// Gives the pages that need a reference again.
+    pub fn note_verdict(&mut self, tested: &RangeSet<Page>, verdict: &Verdict) -> Vec<Page> {
+        let is_free = |page: &Page| !verdict.refused.contains(page) && !verdict.absent.contains(page);
+        let (free, others): (Vec<_>, Vec<_>) = tested.iter().cloned().flatten().partition(is_free);
+        for page in tested.iter().cloned().flatten() {
+            self.pages.entry(page).and_modify(|it| it.is_doubted = !is_free(&page));
+        }
+        self.forget(free.into_iter(), Hold::InTest);
+        others
+            .into_iter()
+            .filter(|page| self.pages.get(page).is_some_and(|it| it.hold == Hold::InTest))
+            .collect()
+    }
+
+    /// Says whether a page that wasn't cleared has left the cache while we had no reference.
+    pub fn end_test(&mut self, wanted: &[Page], verdict: &Verdict, taken: References) -> io::Result<bool> {
+        let lacking = self.hold(wanted, Hold::InTest, taken)?;
+        let is_uncleared = |page: &Page| verdict.refused.contains(page) || verdict.absent.contains(page);
+        Ok(!lacking.is_empty() || self.reread.iter().any(is_uncleared))
+    }
+
+    /// Watches the suspects that have left the cache, of which the kernel is asking for these. Says how many there were.
+    pub fn find_orphans(&mut self, asked: Range<Page>, now: Instant) -> io::Result<usize> {
+        let Some(twin) = &self.twin else { return Ok(0) };
+        let mut gone = BTreeSet::new();
+        for run in runs(self.in_state(Hold::Held)) {
+            gone.extend(absent(twin, run)?);
+        }
+        let asked = Vec::from_iter(self.pages.range(asked).map(|(page, it)| (*page, it.hold)));
+        gone.extend(asked.iter().filter(|(_, hold)| *hold == Hold::Held).map(|(page, _)| page));
+        let reread = self.forget(asked.into_iter().map(|(page, _)| page), Hold::InTest);
+        self.reread.extend(reread);
+        if gone.is_empty() {
+            return Ok(0);
+        }
+        let orphans = Vec::from_iter(gone.iter().filter_map(|page| self.pages.remove_entry(page)));
+        // Whoever else invalidates has made no test.
+        let is_raced = self.drops > 0 && orphans.iter().all(|(_, it)| !it.is_doubted);
+        let mut theirs = References::default();
+        let choose = |page| Some(gone.contains(&page).into());
+        std::mem::take(&mut self.references).deal(&mut [&mut self.references, &mut theirs], choose)?;
+        let bases = orphans.into_iter().map(|(page, it)| (page, it.base)).collect();
+        self.watches.push_back((Arc::new(Watch::new(theirs, bases, now, is_raced)), None));
+        Ok(gone.len())
+    }
+
+    pub fn suspects_any(&self, pages: &Range<Page>) -> bool {
+        self.pages.range(pages.clone()).next().is_some()
+    }
+
+    /// After a failure that may have cost references.
+    pub fn forget_held(&mut self) {
+        self.references = References::default();
+        self.pages.retain(|_, it| it.hold != Hold::Held);
+    }
+
+    pub fn forget_from(&mut self, first: Page) -> io::Result<()> {
+        self.watches().for_each(|watch| watch.forget_from(first));
+        self.watches.retain(|(watch, _)| watch.page_count() > 0);
+        if self.pages.split_off(&first).is_empty() {
+            return Ok(());
+        }
+        std::mem::take(&mut self.references)
+            .deal(&mut [&mut self.references], |page| (page < first).then_some(0))
+    }
+
+    pub fn note_unmapped(&mut self, now: Instant) {
+        (self.twin, self.references, self.pages) = Default::default();
+        self.watches.iter_mut().for_each(|(_, unmapped)| _ = unmapped.get_or_insert(now));
+    }
+
+    pub fn watches(&self) -> impl DoubleEndedIterator<Item = &Arc<Watch>> {
+        self.watches.iter().map(|(watch, _)| watch)
+    }
+
+    /// In pages.
+    pub fn weight(&self) -> usize {
+        self.watches().map(|watch| watch.page_count() + PIPE_WEIGHT).sum()
+    }
+
+    /// Ends the watches that have had their time, if they were merged at `now`.
+    pub fn expire(&mut self, now: Instant) {
+        let mut raced = self.watches().filter(|watch| watch.is_raced).count();
+        self.watches.retain(|(watch, unmapped)| {
+            let is_surplus = watch.is_raced && raced > MOST_RACED && watch.since + RACED_AT_LEAST < now;
+            raced -= usize::from(watch.is_raced);
+            !is_surplus && unmapped.is_none_or(|unmapped| now < unmapped + AFTER_UNMAPPING)
+        });
+    }
+
+    /// Ends a watch to save memory, and says whether a read may be unfinished there.
+    pub fn shed(&mut self, now: Instant) -> bool {
+        let spent = self.watches().position(|watch| watch.is_raced && watch.since + RACED_AT_LEAST < now);
+        self.watches.remove(spent.unwrap_or(0)).is_some() && spent.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::references::tests::{numbered, put};
+    use super::*;
+
+    /// All three pages have been written back.
+    fn written() -> (Suspects, Arc<File>) {
+        let (mut suspects, file) = (Suspects::new(Instant::default()), Arc::new(numbered(3)));
+        suspects.twin = Some(file.clone());
+        let data = Vec::from_iter((0..3 * page_size()).map(|at| (at / page_size()) as u8));
+        let wanted = suspects.note_write_back(0, &data);
+        suspects.hold_written(&wanted, References::take(&file, wanted.clone()).unwrap()).unwrap();
+        (suspects, file)
+    }
+
+    fn late(suspects: &Suspects) -> Vec<u64> {
+        let found = suspects.watches().flat_map(|watch| watch.look(&(0..Page::MAX)).unwrap());
+        found.map(|late| late.offset / page_size()).collect()
+    }
+
+    #[test]
+    fn whoever_invalidates_a_suspect_it_is_watched_while_the_file_is_mapped() {
+        let ((mut suspects, file), began) = (written(), Instant::default());
+        put(&file, 1, 5, b"written");
+        suspects.note_overwritten(page_size() + 5, b"written");
+        put(&file, 2, 5, b"landed");
+        file.set_len(page_size()).unwrap();
+        assert_eq!(suspects.find_orphans(0..0, began).unwrap(), 2);
+
+        let later = began + 100 * AFTER_UNMAPPING;
+        suspects.expire(later);
+        assert_eq!((suspects.count(), late(&suspects)), (1, vec![2]));
+        suspects.note_unmapped(later);
+        suspects.expire(later + AFTER_UNMAPPING / 2);
+        assert_eq!(late(&suspects), [2]);
+        suspects.expire(later + AFTER_UNMAPPING);
+        assert!(suspects.is_idle());
+    }
+
+    #[test]
+    fn a_page_that_goes_during_its_test_is_reported_unless_it_was_cleared() {
+        for (refused, is_reported) in [(1, false), (2, true)] {
+            let (mut suspects, file) = written();
+            let verdict = Verdict { refused: runs([refused]), ..Verdict::default() };
+            let tested = suspects.begin_test();
+            file.set_len(2 * page_size()).unwrap();
+            let wanted = suspects.note_verdict(&tested, &verdict);
+            let taken = References::take(&file, wanted.clone()).unwrap();
+            assert_eq!(suspects.end_test(&wanted, &verdict, taken).unwrap(), is_reported);
+            assert_eq!(suspects.count(), usize::from(!is_reported));
+        }
+    }
+
+    #[test]
+    fn shedding_a_watch_of_untested_pages_is_a_loss() {
+        for drops in [0, 1] {
+            let ((mut suspects, _file), now) = (written(), Instant::default());
+            suspects.drops = drops;
+            assert_eq!(suspects.find_orphans(1..2, now).unwrap(), 1);
+            assert_eq!(suspects.shed(now + 2 * RACED_AT_LEAST), drops == 0);
+            assert_eq!(suspects.weight(), 0);
+        }
+    }
+}

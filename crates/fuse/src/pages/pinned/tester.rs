@@ -1,0 +1,228 @@
+//! Finds out which pages are pinned, by asking the kernel to migrate them. It refuses while anything but a mapping holds one.
+//!
+//! That takes a mapping, and so runs in another process. `munmap` waits for the file's write-backs with its address
+//! space locked, and the node must be able to take them.
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use memmap2::{Advice, Mmap, MmapOptions};
+use rangemap::RangeSet;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+use shoal_format::codec;
+
+use super::references::{Page, References, absent, page_size, runs};
+
+/// Runs of pages share a mapping while it is no longer than this many pages.
+const MOST_MAPPED: u64 = 1 << 18;
+/// A refusal doesn't say which page it is for. So many more tries may be spent on finding out, and each can take a millisecond.
+const MOST_HALVINGS: usize = 24;
+const MPOL_MF_STRICT: u32 = 1;
+const MPOL_MF_MOVE_ALL: u32 = 4;
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub struct Verdict {
+    /// These may be pinned.
+    pub refused: RangeSet<Page>,
+    /// The kernel hadn't got these.
+    pub absent: RangeSet<Page>,
+}
+
+/// The node's end. The process ends when this is dropped.
+pub struct Tester {
+    line: UnixStream,
+    pub process: u32,
+}
+
+impl Tester {
+    /// No answer is awaited for longer than `patience`.
+    pub fn start(patience: Duration) -> io::Result<Self> {
+        let ((mut line, theirs), mut tester) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
+        tester.arg0("shoal").arg("page-tester").current_dir("/");
+        tester.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+        // There is nothing to wait for if whoever started us had `SIGCHLD` ignored.
+        let _ = tester.spawn()?.wait();
+        drop(tester);
+        let process = receive(&mut line)?;
+        line.set_read_timeout(Some(patience))?;
+        Ok(Self { line, process })
+    }
+
+    /// Comes before each test. Until then the last one may be causing write-backs, which take references.
+    pub fn wait_until_idle(&mut self) -> io::Result<()> {
+        self.line.read_exact(&mut [0])
+    }
+
+    pub fn test(&mut self, file: &File, pages: &RangeSet<Page>) -> io::Result<Verdict> {
+        let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        sendmsg(&self.line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
+        send(&mut self.line, pages)?;
+        receive(&mut self.line)
+    }
+
+    /// Fails unless a page that is held can be told from one that isn't.
+    pub fn probe(&mut self) -> io::Result<()> {
+        let mut file = File::from(memfd_create("probe", MemfdFlags::CLOEXEC)?);
+        file.write_all(&vec![1; page_size() as usize])?;
+        absent(&file, 0..1).map_err(|error| io::Error::other(format!("`cachestat` fails: {error}")))?;
+        let mut is_refused = || {
+            self.wait_until_idle()?;
+            self.test(&file, &runs([0])).map(|verdict| !verdict.refused.is_empty())
+        };
+        let held = References::take(&file, [0])?;
+        if !is_refused()? {
+            return Err(io::Error::other("`mbind` doesn't report pages that it can't move"));
+        }
+        drop(held);
+        // The kernel may hold any page for a moment.
+        for _ in 0..20 {
+            if !is_refused()? {
+                return Ok(());
+            }
+        }
+        Err(io::Error::other("`mbind` can't move pages; that takes CAP_SYS_NICE, and a kernel with NUMA"))
+    }
+}
+
+fn send(line: &mut UnixStream, message: &impl serde::Serialize) -> io::Result<()> {
+    let bytes = codec::encode(message);
+    line.write_all(&[&bytes.len().to_ne_bytes(), &bytes[..]].concat())
+}
+
+fn receive<T: serde::de::DeserializeOwned>(line: &mut UnixStream) -> io::Result<T> {
+    let mut len = [0; size_of::<usize>()];
+    line.read_exact(&mut len)?;
+    let mut bytes = vec![0; usize::from_ne_bytes(len)];
+    line.read_exact(&mut bytes)?;
+    codec::decode(&bytes, "test of pages").map_err(io::Error::other)
+}
+
+/// The tester's whole life. The process that calls this, which must have one thread, returns at once.
+pub fn run() -> io::Result<()> {
+    if crate::peeker::detach()? {
+        return Ok(());
+    }
+    let mut line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    send(&mut line, &std::process::id())?;
+    loop {
+        line.write_all(&[0])?;
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let next = || recvmsg(&line, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty());
+        rustix::io::retry_on_intr(next)?;
+        let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return Ok(()) };
+        let Some(file) = files.next().map(File::from) else { return Ok(()) };
+        // Unmapping writes the file back, so it comes last.
+        let (mut verdict, mut views) = (Verdict::default(), Vec::new());
+        for group in groups(receive(&mut line)?) {
+            let view = View::new(&file, group[0].start..group[group.len() - 1].end)?;
+            view.test(&file, group, &mut verdict)?;
+            views.push(view);
+        }
+        send(&mut line, &verdict)?;
+    }
+}
+
+fn groups(pages: RangeSet<Page>) -> Vec<Vec<Range<Page>>> {
+    let mut groups = Vec::<Vec<Range<Page>>>::new();
+    for run in pages {
+        match groups.last_mut().filter(|group| run.end - group[0].start <= MOST_MAPPED) {
+            Some(group) => group.push(run),
+            None => groups.push(vec![run]),
+        }
+    }
+    groups
+}
+
+/// A mapping that is never read.
+struct View {
+    mapping: Mmap,
+    first: Page,
+}
+
+impl View {
+    fn new(file: &File, pages: Range<Page>) -> io::Result<Self> {
+        let len = ((pages.end - pages.start) * page_size()) as usize;
+        // SAFETY: only the kernel looks at its bytes.
+        let mapping = unsafe { MmapOptions::new().offset(pages.start * page_size()).len(len).map(file) }?;
+        mapping.advise(Advice::Random)?;
+        Ok(Self { mapping, first: pages.start })
+    }
+
+    /// As an offset and a length.
+    fn place(&self, pages: &Range<Page>) -> (usize, usize) {
+        let bytes = |pages| (pages * page_size()) as usize;
+        (bytes(pages.start - self.first), bytes(pages.end - pages.start))
+    }
+
+    fn test(&self, file: &File, group: Vec<Range<Page>>, verdict: &mut Verdict) -> io::Result<()> {
+        let mut mapped = Vec::new();
+        for run in group {
+            if self.populate(&run) {
+                mapped.extend(run);
+            } else {
+                for page in run {
+                    match self.populate(&(page..page + 1)) {
+                        true => mapped.push(page),
+                        false => verdict.absent.insert(page..page + 1),
+                    }
+                }
+            }
+        }
+        let mut parts =
+            std::collections::VecDeque::from_iter([&mapped[..]].into_iter().filter(|it| !it.is_empty()));
+        let mut halvings = 0;
+        while let Some(part) = parts.pop_front() {
+            if self.migrate(&(part[0]..part[part.len() - 1] + 1)) {
+                continue;
+            }
+            if part.len() > 1 && halvings < MOST_HALVINGS {
+                halvings += 2;
+                parts.extend(<[_; 2]>::from(part.split_at(part.len() / 2)));
+            } else {
+                verdict.refused.extend(runs(part.iter().copied()));
+            }
+        }
+        // `mbind` passes over a page that was invalidated after we had mapped it.
+        for run in runs(mapped) {
+            verdict.absent.extend(runs(absent(file, run)?));
+        }
+        Ok(())
+    }
+
+    fn populate(&self, pages: &Range<Page>) -> bool {
+        let (offset, len) = self.place(pages);
+        self.mapping.advise_range(Advice::PopulateRead, offset, len).is_ok()
+    }
+
+    fn migrate(&self, pages: &Range<Page>) -> bool {
+        let (offset, len) = self.place(pages);
+        let (start, flags) = (self.mapping.as_ptr().wrapping_add(offset), MPOL_MF_MOVE_ALL | MPOL_MF_STRICT);
+        // SAFETY: this moves pages of our own mapping, and changes none of their bytes.
+        unsafe { libc::syscall(libc::SYS_mbind, start, len, libc::MPOL_LOCAL, 0usize, 0usize, flags) == 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distant_runs_get_mappings_of_their_own() {
+        let far = 3 * MOST_MAPPED;
+        assert_eq!(groups(runs([0, 1, 9, far, far + 2])), [[0..2, 9..10], [far..far + 1, far + 2..far + 3]]);
+    }
+}

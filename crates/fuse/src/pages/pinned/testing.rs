@@ -1,0 +1,202 @@
+//! When a file's suspects are tested, and for how long a drop waits for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use shoal_env::{Instant, Mark};
+use shoal_format::Ino;
+use tracing::warn;
+
+use super::Pins;
+use super::tester::{Tester, Verdict};
+
+const MOST_TESTERS: usize = 8;
+/// A test waits for pages that are locked or being written back. After this it counts as refused.
+const TEST_PATIENCE: Duration = Duration::from_secs(2);
+/// Between the tests of a drop that waits. It doubles.
+const FIRST_NAP: Duration = Duration::from_micros(100);
+const LONGEST_NAP: Duration = Duration::from_millis(20);
+/// A read of our own that takes longer may be waiting for another node, whose drop may be waiting for this one.
+const STUCK_READ: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Testing {
+    testers: Mutex<Testers>,
+    one_is_free: Condvar,
+    /// The threads and processes whose reads of twins must fail, since they want only what is cached.
+    own: Mutex<BTreeSet<u32>>,
+    /// How many of the reads that this mount is answering began at each time.
+    reads: Mutex<BTreeMap<Instant, usize>>,
+}
+
+#[derive(Default)]
+struct Testers {
+    idle: Vec<Tester>,
+    busy: usize,
+}
+
+impl Testing {
+    pub fn is_own(&self, thread: u32) -> bool {
+        self.own.lock().contains(&thread)
+    }
+
+    pub fn as_own_thread<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.as_own(nix::unistd::gettid().as_raw() as u32, call)
+    }
+
+    fn as_own<T>(&self, thread: u32, call: impl FnOnce() -> T) -> T {
+        self.own.lock().insert(thread);
+        let outcome = call();
+        self.own.lock().remove(&thread);
+        outcome
+    }
+
+    /// A tester with which `call` fails isn't used again.
+    fn with_tester<T>(&self, call: impl FnOnce(&mut Tester) -> io::Result<T>) -> io::Result<T> {
+        let mut testers = self.testers.lock();
+        self.one_is_free.wait_while(&mut testers, |testers| testers.busy == MOST_TESTERS);
+        testers.busy += 1;
+        let idle = testers.idle.pop();
+        drop(testers);
+        let ready = |mut tester: Tester| tester.wait_until_idle().map(|()| tester);
+        let tester =
+            idle.and_then(|it| ready(it).ok()).map_or_else(|| ready(Tester::start(TEST_PATIENCE)?), Ok);
+        let outcome = tester.and_then(|mut it| Ok((self.as_own(it.process, || call(&mut it))?, it)));
+        let mut testers = self.testers.lock();
+        testers.busy -= 1;
+        self.one_is_free.notify_one();
+        outcome.map(|(found, tester)| {
+            testers.idle.push(tester);
+            found
+        })
+    }
+}
+
+/// Lasts until an invalidation has returned.
+pub struct Dropping {
+    pins: Arc<Pins>,
+    ino: Ino,
+}
+
+impl Drop for Dropping {
+    fn drop(&mut self) {
+        self.pins.find_orphans(self.ino, 0..0);
+        self.pins.with(self.ino, |it| it.drops -= 1);
+    }
+}
+
+/// Lasts until a read has been answered.
+pub struct OwnRead {
+    pins: Arc<Pins>,
+    began: Instant,
+}
+
+impl Drop for OwnRead {
+    fn drop(&mut self) {
+        let mut reads = self.pins.testing.reads.lock();
+        let count = reads.remove(&self.began).expect("it was counted");
+        reads.extend((count > 1).then_some((self.began, count - 1)));
+    }
+}
+
+impl Pins {
+    /// Fails, and says why, if pinned pages can't be told from others here. It blocks.
+    pub fn probe() -> io::Result<()> {
+        Tester::start(30 * TEST_PATIENCE)?.probe()
+    }
+
+    /// For a direct read from this mount, which may be into a mapping.
+    pub fn own_read(self: &Arc<Self>) -> OwnRead {
+        let began = self.now();
+        *self.testing.reads.lock().entry(began).or_default() += 1;
+        OwnRead { pins: self.clone(), began }
+    }
+
+    /// Writes a twin back, and waits for its pages to be unpinned. Its faults must be answered meanwhile, since a read
+    /// may have pinned some pages and be waiting for others.
+    ///
+    /// It waits for a lease at most: any program can keep a page for ever, as by `vmsplice`.
+    pub async fn before_drop(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+        let (pins, twin) = (self.clone(), twin.clone());
+        let wait = move || {
+            let (until, mut nap) = (pins.now() + pins.node.lease().1, FIRST_NAP);
+            loop {
+                write_back(&twin);
+                let turn = pins.enter(ino, &twin, |it| it.turn.clone());
+                let _turn = turn.lock();
+                let is_clear = pins.test(ino);
+                let oldest_read = pins.testing.reads.lock().keys().next().copied();
+                let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
+                if is_clear != Some(false) || is_stuck || pins.now() >= until {
+                    pins.enter(ino, &twin, |it| {
+                        it.drops += 1;
+                        is_clear.is_none().then(|| it.doubt_all());
+                    });
+                    return Dropping { pins, ino };
+                }
+                drop(_turn);
+                pins.node.env().mark(Mark::PinAwaited);
+                std::thread::sleep(nap);
+                nap = LONGEST_NAP.min(2 * nap);
+            }
+        };
+        self.node.env().blocking(wait).await
+    }
+
+    /// It blocks.
+    pub(super) fn test_unless_busy(&self, ino: Ino) {
+        if let Some(turn) = self.with(ino, |it| it.turn.clone())
+            && let Some(_turn) = turn.try_lock()
+        {
+            self.test(ino);
+        }
+    }
+
+    /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
+    fn test(&self, ino: Ino) -> Option<bool> {
+        let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
+        let Some((Some(twin), drops)) = state else { return Some(true) };
+        let (mut tested, mut safe_until) = (None, Instant::default());
+        let verdict = self.testing.with_tester(|tester| {
+            self.find_orphans(ino, 0..0);
+            let (end, lease) = self.node.lease();
+            // From then on the warden may be invalidating.
+            safe_until = Instant::default() + (end - Instant::default()).saturating_sub(lease / 4);
+            if drops == 0 && self.now() + lease / 16 < safe_until {
+                tested = self.with(ino, |it| it.begin_test());
+            }
+            match &tested {
+                Some(pages) => tester.test(&twin, pages),
+                // This keeps the tester in step.
+                None => tester.test(&twin, &Default::default()),
+            }
+        });
+        let verdict =
+            verdict.inspect_err(|error| warn!(%error, "can't test whether mapped pages are pinned"));
+        self.with(ino, |it| it.tested = self.now());
+        let tested = tested?;
+        let verdict = verdict.unwrap_or_else(|_| Verdict { refused: tested.clone(), ..Verdict::default() });
+        let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
+        let taken = self.take_references(ino, &twin, &wanted);
+        // Under a lease only reclaim takes a page away, and that takes none which is pinned.
+        if self.try_with(ino, |it| it.end_test(&wanted, &verdict, taken)) == Some(true)
+            && self.now() >= safe_until
+        {
+            self.lose(ino, "the lease ran out while its pages were being tested");
+        }
+        Some(verdict.refused.is_empty())
+    }
+}
+
+/// Afterwards a new pin needs a write fault, and so causes another write-back. `fsync` would commit, too.
+fn write_back(twin: &File) {
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes only numbers. A write-back that fails is reported by whoever fails it.
+    unsafe { libc::sync_file_range(twin.as_raw_fd(), 0, 0, flags) };
+}

@@ -1,0 +1,113 @@
+//! Pages that were invalidated while they may have been pinned, and the bytes that land in them afterwards.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_env::Instant;
+
+use super::references::{Page, References, page_size};
+
+/// What the file was given of a page. Whatever differs from it has landed since.
+pub type Base = Arc<[u8]>;
+
+/// The pages that were found gone at one time.
+pub struct Watch {
+    references: References,
+    bases: Mutex<BTreeMap<Page, Base>>,
+    pub since: Instant,
+    /// If so, they were stored to in the instant between a test that found no pin and their invalidation.
+    pub is_raced: bool,
+}
+
+impl Watch {
+    pub fn new(references: References, bases: BTreeMap<Page, Base>, since: Instant, is_raced: bool) -> Self {
+        Self { references, bases: Mutex::new(bases), since, is_raced }
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.bases.lock().len()
+    }
+
+    pub fn overlaps(&self, pages: &Range<Page>) -> bool {
+        self.bases.lock().range(pages.clone()).next().is_some()
+    }
+
+    pub fn forget_from(&self, page: Page) {
+        self.bases.lock().split_off(&page);
+    }
+
+    /// Those of these pages in which bytes have landed.
+    pub fn look(self: &Arc<Self>, pages: &Range<Page>) -> io::Result<Vec<Late>> {
+        // In this order. Bytes that are older than their base would undo a merge.
+        let bases =
+            BTreeMap::from_iter(self.bases.lock().range(pages.clone()).map(|(at, it)| (*at, it.clone())));
+        let mut found = Vec::new();
+        self.references.look(pages, |page, bytes| {
+            if let Some(base) = bases.get(&page).filter(|base| ***base != *bytes) {
+                let (offset, watch) = (page * page_size(), self.clone());
+                found.push(Late { offset, base: base.clone(), bytes: bytes.into(), watch });
+            }
+        })?;
+        Ok(found)
+    }
+}
+
+/// A page in which bytes have landed since it was invalidated.
+#[derive(Clone)]
+pub struct Late {
+    pub offset: u64,
+    base: Base,
+    bytes: Base,
+    watch: Arc<Watch>,
+}
+
+impl Late {
+    /// What must be written, and where in the file, given the page as the file has it `now`.
+    ///
+    /// A byte that has changed in the file is left alone, since that store may have come after the read.
+    pub fn stretches(&self, now: &[u8]) -> Vec<(u64, &[u8])> {
+        if self.is_overtaken(&self.watch.bases.lock()) {
+            return Vec::new();
+        }
+        let is_late = |at: &usize| self.base[*at] != self.bytes[*at] && self.base[*at] == now[*at];
+        let late = Vec::from_iter((0..now.len().min(self.base.len())).filter(is_late));
+        let stretch = |run: &[usize]| (self.offset + run[0] as u64, &self.bytes[run[0]..][..run.len()]);
+        late.chunk_by(|a, b| a + 1 == *b).map(stretch).collect()
+    }
+
+    fn is_overtaken(&self, bases: &BTreeMap<Page, Base>) -> bool {
+        bases.get(&(self.offset / page_size())).is_none_or(|base| !Arc::ptr_eq(base, &self.base))
+    }
+
+    /// These bytes are not to be merged again. False if another merge came first, which may have had fewer of them.
+    pub(super) fn note_merged(&self) -> bool {
+        let mut bases = self.watch.bases.lock();
+        !self.is_overtaken(&bases) && bases.insert(self.offset / page_size(), self.bytes.clone()).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::references::tests::{numbered, put};
+    use super::*;
+
+    #[test]
+    fn late_bytes_are_merged_once_and_undo_no_store() {
+        let (file, size, all) = (numbered(2), page_size(), 0..Page::MAX);
+        let (bases, mut now) = (BTreeMap::from([(1, vec![1; size as usize].into())]), vec![1; 15]);
+        let watch =
+            Arc::new(Watch::new(References::take(&file, [1]).unwrap(), bases, Instant::default(), false));
+        assert!(watch.look(&all).unwrap().is_empty());
+
+        put(&file, 1, 10, b"abcdefg");
+        now[12] = b'!';
+        let (first, second) = (watch.look(&all).unwrap().remove(0), watch.look(&all).unwrap().remove(0));
+        assert_eq!(first.stretches(&now), [(size + 10, &b"ab"[..]), (size + 13, b"de")]);
+        assert!(first.note_merged());
+        assert!(second.stretches(&now).is_empty() && !second.note_merged());
+        assert!(watch.look(&all).unwrap().is_empty());
+    }
+}
