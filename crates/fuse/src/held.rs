@@ -21,8 +21,6 @@ use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 
-use crate::direct_reads::Mapped;
-use crate::fillers::Fillers;
 use crate::losses::Losses;
 use crate::warden::Lease;
 
@@ -35,7 +33,6 @@ pub struct Held {
     /// The kernel hasn't heard of these. Each stays until it forgets the file.
     failures: Mutex<BTreeMap<Ino, Error>>,
     pub losses: Losses,
-    pub fillers: Fillers,
 }
 
 impl Held {
@@ -46,24 +43,21 @@ impl Held {
         last.clone()
     }
 
-    /// [`Node::write_back`], except that it returns as soon as the lease closes.
+    /// [`Node::write_back`], except that it returns as soon as the lease closes. Its place is from [`crate::pages::Lent::queue_write`].
     pub async fn write_back(
         self: &Arc<Self>,
         node: &Node,
-        file: Mapped,
-        offset: u64,
-        mut data: Bytes,
-        is_dropping: bool,
+        (ino, offset): (Ino, u64),
+        data: Bytes,
+        (before, making): (Option<oneshot::Receiver<()>>, oneshot::Sender<()>),
     ) -> Result<()> {
-        let ino = file.ino;
         let accepted = node.accept_write_back(ino).inspect_err(|why| self.losses.note(why))?;
         let (earlier, writer, held) = (self.last(), node.clone(), self.clone());
         let writing = async move {
             OptionFuture::from(earlier).await;
-            let checked = held.fillers.check(&writer, file, offset, &mut data, is_dropping).await;
-            writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))?;
-            // Any user can bring this about, so it isn't told to everybody.
-            checked
+            OptionFuture::from(before).await;
+            let _making = making;
+            writer.write_back(accepted, offset, data).await.inspect_err(|why| held.losses.note(why))
         };
         let writing = match select(writing.boxed(), pin!(Lease::closing(node))).await {
             Either::Left((written, _)) => return written,

@@ -3,29 +3,24 @@
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
 //! The kernel checks permissions, and asks for names and attributes each time that it needs them.
-//! It caches no file data except for mappings (`revoker`), so reads and writes are coherent across
-//! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
+//! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
+//! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
 
 mod accounts;
-mod anchors;
 mod apart;
 mod appenders;
 mod attach;
 mod background;
-mod bell;
 mod budget;
 mod callers;
 mod claims;
 mod clearers;
 mod control;
 mod convert;
-mod copiers;
 mod credentials;
-mod direct_reads;
 mod droppers;
 mod endless;
 mod entrance;
-mod fillers;
 mod former_ends;
 mod fusermount;
 mod gates;
@@ -36,7 +31,6 @@ mod kept_sizes;
 mod known;
 mod last_requests;
 mod last_setters;
-mod late_reads;
 mod linger;
 mod listing;
 mod locks;
@@ -52,11 +46,9 @@ mod outbox;
 mod outside;
 mod own_lookup;
 mod owners;
-mod page_copies;
 mod page_readers;
 mod pages;
 mod peeker;
-mod pinned;
 mod port;
 mod probe;
 mod raising;
@@ -85,14 +77,14 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, mpsc};
 
 use fuser::{Config, Filesystem, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use shoal_node::Node;
-use tracing::{debug, error, warn};
+use tracing::{error, warn};
 
 pub use crate::attach::{force_unmount, open_abort, remount, resolve};
 pub use crate::control::{counts, query, query_after, retag, search, status};
@@ -168,17 +160,15 @@ impl Mount {
         let terms = Terms::new(options, placed.on_block_device);
         let mounted =
             Mounted::new(node.clone(), revoker.clone(), warden.clone(), linger.clone(), rings.clone(), terms);
-        let session = serve(Requests::new(mounted), connection)?;
+        let requests = Requests::new(mounted);
+        let session = serve(requests.clone(), connection)?;
+        requests.offer_mappings(session.as_fd());
         revoker.start(&session)?;
         linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
         revoker.entrance.device.get_or_init(|| identity.device);
-        if let Err(error) = attach::limit_dirty_pages(identity) {
-            debug!(%error, "can't limit the mount's dirty pages");
-        }
-        revoker.mounted.get().and_then(Weak::upgrade).inspect(|it| it.keep_way_to_bell());
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let outcome = warden.start(program, &node, session.as_fd(), identity.device, &revoker);

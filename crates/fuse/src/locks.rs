@@ -7,6 +7,7 @@
 //!
 //! A `RELEASE` comes after its `close` has returned, and the kernel may by then have given the description's
 //! number to a new one. So no call on a file's locks is made until the closes before it have taken effect.
+//! A description that is mapped ends only with its twin's `RELEASE` (`pages/twins.rs`).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -26,6 +27,7 @@ use shoal_node::{Error, Family, FileLock, LockOwner, Node, Result};
 use crate::background::Background;
 use crate::entrance::Entrance;
 use crate::outside;
+use crate::pages::Twins;
 
 const NAP: Duration = Duration::from_millis(5);
 
@@ -36,6 +38,7 @@ pub struct Locks {
     pub background: Arc<Background>,
     env: Env,
     entrance: Arc<Entrance>,
+    twins: Arc<Twins>,
     /// The thread that reads requests, once there has been a lock.
     reader: OnceLock<i32>,
     handles: Mutex<BTreeMap<LockOwner, FileHandle>>,
@@ -83,10 +86,11 @@ fn is_busy(thread: i32) -> bool {
 }
 
 impl Locks {
-    pub fn attach(node: &Node, entrance: Arc<Entrance>) -> Arc<Self> {
+    pub fn attach(node: &Node, entrance: Arc<Entrance>, twins: Arc<Twins>) -> Arc<Self> {
         let (background, reader, handles, ending, waits, probing) = Default::default();
         let env = node.env().clone();
-        let locks = Arc::new(Self { background, env, entrance, reader, handles, ending, waits, probing });
+        let locks =
+            Arc::new(Self { background, env, entrance, twins, reader, handles, ending, waits, probing });
         let ours = locks.clone();
         node.attach_lock_owners(move |ino| {
             let locks = ours.clone();
@@ -111,14 +115,15 @@ impl Locks {
         self.background.catch_up(probe).await;
     }
 
-    /// Waits for the closes of a file that have been read.
+    /// Waits for the closes of a file that the visible mount has read.
     async fn ended(&self, ino: Ino) {
+        self.twins.lingers(&self.env, ino, |_| true).await;
         let ending = self.ending.lock().range((ino, 0)..=(ino, u64::MAX)).map(|it| it.1.clone()).collect();
         join_all::<Vec<_>>(ending).await;
     }
 
     /// For a request that has been read. Waits until the file's closes that came before it have taken effect.
-    async fn settle(&self, ino: Ino) {
+    pub async fn settle(&self, ino: Ino) {
         if self.background.may_be_overtaken() {
             let _turn = self.probing.lock().await;
             if self.background.may_be_overtaken() {
@@ -184,7 +189,7 @@ impl Locks {
         node.unlock(process, FileLock::WHOLE_FILE).await
     }
 
-    /// For the thread that reads requests. Gives the work of ending the handle's locks, if it has any.
+    /// For a thread that reads requests. Gives the work of ending the handle's locks, if it has any.
     pub fn release(
         self: &Arc<Self>,
         node: &Node,

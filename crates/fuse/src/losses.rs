@@ -64,6 +64,11 @@ impl Losses {
         loss.tell_if(is_due)
     }
 
+    /// For a call that has seen a write-back fail. It spares no sync.
+    pub fn last(&self) -> Result<()> {
+        self.0.lock().last.as_ref().map_or(Ok(()), |loss| loss.tell_if(true))
+    }
+
     pub fn close(&self, serial: u64) {
         self.0.lock().last.as_mut().map(|loss| loss.told.remove(&serial));
     }

@@ -22,7 +22,8 @@ use crate::open_files::ENDLESS;
 pub enum Shape {
     Attributes,
     Entry,
-    Created(FileHandle, FopenFlags),
+    /// With the backing id of the file's twin.
+    Created(FileHandle, Option<u32>),
 }
 
 const HEADER: usize = 16;
@@ -56,8 +57,13 @@ impl Outbox {
         let (before, after) = match shape {
             Shape::Attributes => (longs(&[0; 2]), vec![]),
             Shape::Entry => (longs(&[attr.ino.0, 0, 0, 0, 0]), vec![]),
-            Shape::Created(handle, how) => {
-                (longs(&[attr.ino.0, 0, 0, 0, 0]), [longs(&[handle.0]), words(&[how.bits(), 0])].concat())
+            Shape::Created(handle, backing) => {
+                let mut how = FopenFlags::FOPEN_DIRECT_IO;
+                how.set(FopenFlags::FOPEN_PASSTHROUGH, backing.is_some());
+                (
+                    longs(&[attr.ino.0, 0, 0, 0, 0]),
+                    [longs(&[handle.0]), words(&[how.bits(), backing.unwrap_or(0)])].concat(),
+                )
             }
         };
         let size_at = HEADER + before.len() + size_of::<u64>();

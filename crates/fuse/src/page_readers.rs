@@ -4,14 +4,13 @@
 //! none for minutes, and other nodes are waiting for the file. So while a drop lasts, the file's readers are hurried.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
+use shoal_node::Side;
 
 use crate::{callers, hurry};
 
@@ -25,64 +24,43 @@ pub struct PageReaders(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    threads: BTreeMap<Ino, BTreeSet<u32>>,
-    /// The drops that are under way, by their serials, each with the bytes that it keeps within.
-    drops: BTreeMap<u64, (Ino, RangeSet<u64>)>,
-    /// The kernel may still have pages of these that nobody keeps up to date. Each stays until it forgets the file.
-    closed_with_pages: BTreeSet<Ino>,
+    threads: BTreeMap<(Ino, Side), BTreeSet<u32>>,
+    /// The drops that are under way, by their serials.
+    drops: BTreeMap<u64, (Ino, Side)>,
     next_serial: u64,
     is_watching: bool,
 }
 
 impl PageReaders {
-    pub fn note(&self, ino: Ino, thread: u32) {
+    pub fn note(&self, pages: (Ino, Side), thread: u32) {
         let table = &mut *self.0.lock();
-        let threads = table.threads.entry(ino).or_default();
+        let threads = table.threads.entry(pages).or_default();
         if threads.insert(thread) && threads.len().is_multiple_of(CROWD) {
             threads.retain(|thread| callers::exists(*thread));
         }
     }
 
-    /// Whether any page of this open file has been read.
+    /// Whether any visible page of this open file has been read.
     pub fn has_any(&self, ino: Ino) -> bool {
-        self.0.lock().threads.contains_key(&ino)
+        self.0.lock().threads.contains_key(&(ino, Side::Visible))
     }
 
-    /// The file is no longer open for reading. This comes before the node stops keeping its pages up to date.
-    pub fn forget(&self, ino: Ino) {
-        let table = &mut *self.0.lock();
-        if table.threads.remove(&ino).is_some() {
-            table.closed_with_pages.insert(ino);
-        }
-    }
-
-    pub fn was_closed_with_pages(&self, ino: Ino) -> bool {
-        self.0.lock().closed_with_pages.contains(&ino)
-    }
-
-    /// The kernel no longer has these files.
-    pub fn note_gone(&self, inos: &[Ino]) {
-        let table = &mut *self.0.lock();
-        inos.iter().for_each(|ino| _ = table.closed_with_pages.remove(ino));
-    }
-
-    pub fn may_be_dropping(&self, ino: Ino, bytes: &Range<u64>) -> bool {
-        let pages = bytes.start..bytes.end.next_multiple_of(rustix::param::page_size() as u64);
-        self.0.lock().drops.values().any(|(dropped, within)| *dropped == ino && within.overlaps(&pages))
+    /// Nothing can read these any more.
+    pub fn forget(&self, pages: (Ino, Side)) {
+        self.0.lock().threads.remove(&pages);
     }
 
     /// Makes the call `dropping`, which blocks.
     pub fn while_dropping<T>(
         self: &Arc<Self>,
         env: &Env,
-        ino: Ino,
-        within: RangeSet<u64>,
+        pages: (Ino, Side),
         dropping: impl FnOnce() -> T,
     ) -> T {
         let mut table = self.0.lock();
         let serial = table.next_serial;
         table.next_serial += 1;
-        table.drops.insert(serial, (ino, within));
+        table.drops.insert(serial, pages);
         if !std::mem::replace(&mut table.is_watching, true) {
             env.detach(Lane::Prompt, self.clone().watch(env.clone()));
         }
@@ -107,8 +85,8 @@ impl PageReaders {
     fn in_the_way_of_drops(&self, first_new: u64) -> Option<Vec<u32>> {
         let table = &mut *self.0.lock();
         table.is_watching = !table.drops.is_empty();
-        let slow = BTreeSet::from_iter(table.drops.range(..first_new).map(|(_, (ino, _))| ino));
-        let threads = slow.into_iter().filter_map(|ino| table.threads.get(ino)).flatten();
+        let slow = BTreeSet::from_iter(table.drops.range(..first_new).map(|(_, pages)| pages));
+        let threads = slow.into_iter().filter_map(|pages| table.threads.get(pages)).flatten();
         table.is_watching.then(|| threads.copied().collect())
     }
 }

@@ -14,10 +14,10 @@ use fuser::{
     Config, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr,
     ReplyData, ReplyOpen, Request, Session, SessionACL,
 };
-use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use tracing::debug;
 
 use crate::outside;
+use crate::pages::hidden::mount_apart;
 
 /// For a user who can't mount outside the tree: the series, and its first release that we know to be mended.
 const MENDED: [((u32, u32), u32); 1] = [((6, 12), 124)];
@@ -36,16 +36,8 @@ fn is_known_to_be_mended(release: &str) -> bool {
 }
 
 fn splices_past_the_cache() -> io::Result<bool> {
-    let context = mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    let connection = File::options().read(true).write(true).open("/dev/fuse")?;
-    let fd = connection.as_raw_fd().to_string();
-    for (name, value) in [("fd", &*fd), ("rootmode", "100000"), ("user_id", "0"), ("group_id", "0")] {
-        mount::fsconfig_set_string(&context, name, value)?;
-    }
-    mount::fsconfig_set_flag(&context, "allow_other")?;
-    mount::fsconfig_create(&context)?;
-    let root = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-    let session = Session::from_fd(OneByte, connection.into(), SessionACL::All, Config::default())?;
+    let (connection, root) = mount_apart("100000")?;
+    let session = Session::from_fd(OneByte, connection, SessionACL::All, Config::default())?;
     // It ends with the mount, when we return.
     std::thread::Builder::new().name("probe".into()).spawn(move || session.run())?;
     let path = format!("/proc/self/fd/{}", root.as_raw_fd());

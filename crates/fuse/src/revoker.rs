@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 use shoal_env::{Env, Lane};
 use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
-use shoal_node::{Cached, OuterCache, Revocation};
+use shoal_node::{Cached, OuterCache, Revocation, Side};
 
 use crate::endless::Endless;
 use crate::entrance::Entrance;
@@ -27,6 +27,7 @@ use crate::kept_sizes::KeptSizes;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 use crate::page_readers::PageReaders;
+use crate::pages::Twins;
 use crate::reach::Target;
 use crate::requests::Requests;
 use crate::seekers::Seekers;
@@ -47,8 +48,9 @@ pub struct Revoker {
     pub seekers: Arc<Seekers>,
     pub setters: Arc<Setters>,
     pub page_readers: Arc<PageReaders>,
-    drops: Arc<Staggered>,
-    starting: Arc<Mutex<()>>,
+    pub twins: Arc<Twins>,
+    /// For each side.
+    drops: [Arc<Staggered>; 2],
     looks: Arc<Staggered>,
     pub mounted: Arc<OnceLock<Weak<Mounted>>>,
     connection: Arc<Mutex<Option<Arc<File>>>>,
@@ -69,8 +71,8 @@ impl Revoker {
             entrance,
             open_files,
             page_readers: Arc::default(),
-            drops: Arc::default(),
-            starting: Arc::default(),
+            twins: Arc::default(),
+            drops: Default::default(),
             looks: Arc::default(),
             mounted: Arc::default(),
             connection: Arc::default(),
@@ -121,29 +123,32 @@ impl Revoker {
     }
 
     /// A call that drops the pages which hold these bytes if that `is_wanted` still, and says whether it has. It blocks.
-    fn dropping(&self, ino: Ino, parts: Vec<Range<u64>>) -> impl FnOnce(&dyn Fn() -> bool) -> bool + use<> {
-        let mounted = self.mounted.clone();
-        let (env, readers, notifier) =
-            (self.env.clone(), self.page_readers.clone(), self.notifier.lock().clone());
-        let drop_part = move |bytes: &Range<u64>| {
-            let (from, len) = (bytes.start as i64, (bytes.end - bytes.start) as i64);
-            notifier.as_ref().is_some_and(|notifier| notifier.inval_inode(INodeNo(ino.0), from, len).is_ok())
-        };
+    fn dropping(
+        &self,
+        (ino, side): (Ino, Side),
+        parts: Vec<Range<u64>>,
+    ) -> impl FnOnce(&dyn Fn() -> bool) -> bool + use<> {
+        let (env, readers, twins) = (self.env.clone(), self.page_readers.clone(), self.twins.clone());
+        let visible = self.connection.lock().clone();
         move |is_wanted| {
-            let filled = mounted.get().and_then(Weak::upgrade).filter(|it| it.held.fillers.has_had_any(ino));
-            let everything = || RangeSet::from_iter(std::iter::once(0..u64::MAX));
-            let given = filled.map_or_else(everything, |mounted| mounted.node.pages_given(ino));
-            let parts = Vec::from_iter(
-                parts
-                    .iter()
-                    .flat_map(|part| {
-                        given.overlapping(part).map(|it| part.start.max(it.start)..part.end.min(it.end))
-                    })
-                    .filter(|part| !part.is_empty()),
-            );
-            let (within, drop_all) = (RangeSet::from_iter(parts.clone()), || parts.iter().all(drop_part));
-            // In this order, lest those be later pages.
-            is_wanted() && readers.while_dropping(&env, ino, within, drop_all)
+            let (connection, inode) = match (side, twins.of_file(ino)) {
+                (Side::Visible, _) => (visible, ino),
+                (Side::Twin, Some(lent)) => {
+                    (twins.hidden().map(|it| it.connection.clone()), Ino(lent.number()))
+                }
+                (Side::Twin, None) => return true,
+            };
+            let Some(connection) = connection else { return false };
+            let drop_part = |bytes: &Range<u64>| match invalidate(
+                &connection,
+                inode,
+                bytes.start as i64,
+                (bytes.end - bytes.start) as i64,
+            ) {
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+                Ok(()) => true,
+            };
+            is_wanted() && readers.while_dropping(&env, (ino, side), || parts.iter().all(drop_part))
         }
     }
 
@@ -170,47 +175,32 @@ impl Revoker {
                     }),
                 }
             }
-            Cached::Pages { ino, except } => match self.mounted.get().and_then(Weak::upgrade) {
-                Some(mounted) if mounted.node.has_writable_pages(Some(ino)) => {
-                    let revoker = self.clone();
-                    self.env.detach(Lane::Prompt, async move {
-                        let (fillers, node, into) =
-                            (&mounted.held.fillers, &mounted.node, mounted.mapped(ino));
-                        if revocation.is_for_holes() {
-                            return match fillers.gate_if_being_filled(node, into).await {
-                                None => revoker.drop_all_but(ino, except, revocation),
-                                Some(gate) => revocation.spare_holes(gate.wait_until_filled(node)).await,
-                            };
-                        }
-                        match fillers.gate_if_pinned(node, into).await {
-                            None => revoker.drop_all_but(ino, except, revocation),
-                            Some(gate) => revocation.put_off(gate.wait_until_unpinned(node)).await,
-                        }
-                    });
+            Cached::Pins(ino) => {
+                if let Some(mounted) = self.mounted.get().and_then(Weak::upgrade) {
+                    self.env.detach(Lane::Prompt, async move { mounted.outwait_pins(ino, revocation).await });
                 }
-                _ => self.drop_all_but(ino, except, revocation),
-            },
+            }
+            Cached::Pages { ino, side, except } => self.drop_all_but((ino, side), except, revocation),
         }
     }
 
-    fn drop_all_but(&self, ino: Ino, except: Vec<Range<u64>>, revocation: Revocation) {
+    fn drop_all_but(&self, (ino, side): (Ino, Side), except: Vec<Range<u64>>, revocation: Revocation) {
         // Only a file's latest revocation counts, so an earlier one must not take its place in the queue.
-        let _in_order = self.starting.lock();
         if !revocation.is_current() {
             return;
         }
         let except = RangeSet::from_iter(except.into_iter().filter(|bytes| !bytes.is_empty()));
-        let dropping = self.dropping(ino, except.gaps(&(0..MAX_FILE_SIZE)).collect());
-        let mounted = self.mounted.clone();
+        let dropping = self.dropping((ino, side), except.gaps(&(0..MAX_FILE_SIZE)).collect());
+        let lent = self.twins.of_file(ino).filter(|_| side == Side::Twin);
         let call = move || {
             let is_dropped = dropping(&|| revocation.is_current());
-            if is_dropped {
-                mounted.get().and_then(Weak::upgrade).inspect(|it| it.held.fillers.note_dropped(ino));
+            if is_dropped && revocation.is_current() {
+                lent.inspect(|lent| drop(lent.dropping.lock().take()));
                 revocation.done();
             }
             is_dropped
         };
-        drop(self.drops.run(&self.env, ino, Box::new(call)));
+        drop(self.drops[side as usize].run(&self.env, ino, Box::new(call)));
     }
 }
 
@@ -321,8 +311,8 @@ impl OuterCache for Revoker {
         self.open_files.has_readers(ino)
     }
 
-    fn drop_pages(&self, ino: Ino, parts: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
-        let (env, dropping) = (self.env.clone(), self.dropping(ino, parts));
+    fn drop_pages(&self, pages: (Ino, Side), parts: Vec<Range<u64>>) -> BoxFuture<'static, ()> {
+        let (env, dropping) = (self.env.clone(), self.dropping(pages, parts));
         async move { _ = env.blocking(|| dropping(&|| true)).await }.boxed()
     }
 }

@@ -49,12 +49,14 @@ pub fn hold(pipe: PipeWriter) -> io::Result<()> {
 pub struct Sentinel(Child);
 
 impl Sentinel {
-    /// For the warden, whose standard output aborts the connection, and which has no descriptor beyond `last` to hand down.
+    /// For the warden, whose standard output aborts the connection, and whose `last` descriptor to hand down aborts the hidden mount's.
     pub fn start(pipe: OwnedFd, last: RawFd) -> io::Result<Self> {
         // This very program, even if its file is replaced.
         let program = rustix::fs::open("/proc/self/exe", ONLY_PATH, Mode::empty())?;
         let (program, place) = (rustix::io::fcntl_dupfd_cloexec(program, last + 2)?, last + 1);
-        let script = format!("trap '' HUP INT TERM; read _; /proc/self/fd/{place} last-warden; echo 1");
+        let script = format!(
+            "trap '' HUP INT TERM; read _; /proc/self/fd/{place} last-warden; echo 1; echo 1 >/proc/self/fd/{last}"
+        );
         let mut shell = Command::new("/bin/sh");
         // In its arguments the script would make it pass for a warden, with `pkill -f`.
         shell.args(["-c", "eval \"$WORK\"", "sentinel"]).stdin(pipe).env_clear().env("WORK", script);

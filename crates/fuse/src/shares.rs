@@ -52,10 +52,6 @@ impl Shares {
         }
     }
 
-    pub fn has_handles(&self) -> bool {
-        !self.0.lock().of_handles.is_empty()
-    }
-
     /// Only the opens that are under way can overstep the bound.
     pub fn may_open(&self, uid: u32) -> bool {
         uid == 0 || self.0.lock().of_users.get(&uid).is_none_or(|share| share.handles < MOST_HANDLES)

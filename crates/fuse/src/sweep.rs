@@ -20,10 +20,13 @@ use std::time::Duration;
 use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 use shoal_env::{Instant, RealHost};
 use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
+use shoal_node::Side;
 
+use crate::pages::hidden::FIRST_TWIN;
 use crate::revoker::{NO_PAGES, invalidate};
 
 const PARTS: u64 = 8;
@@ -37,13 +40,54 @@ const LOOK: Duration = Duration::from_micros(400);
 /// The first drops no longer advance if none has woken in so many looks.
 const QUIET_LOOKS: usize = 32;
 
-type Pages = (Ino, Range<u64>);
+/// One of the kernel's.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Inode {
+    File(Ino),
+    /// By its number on the hidden mount.
+    Twin(u64),
+}
+
+impl Inode {
+    pub fn side(self) -> Side {
+        if let Inode::Twin(_) = self { Side::Twin } else { Side::Visible }
+    }
+}
+
+#[derive(Clone)]
+pub struct Connections {
+    pub visible: Arc<File>,
+    pub hidden: Option<Arc<File>>,
+}
+
+impl Connections {
+    /// False if the kernel lacks the inode.
+    fn invalidate(&self, inode: Inode, from: i64, len: i64) -> bool {
+        let (connection, ino) = match inode {
+            Inode::File(ino) => (Some(&self.visible), ino),
+            Inode::Twin(number) => (self.hidden.as_ref(), Ino(number)),
+        };
+        connection.is_some_and(|connection| invalidate(connection, ino, from, len).is_ok())
+    }
+
+    /// Every twin that there is. One that couldn't be made leaves a gap in their numbers.
+    pub fn twins(&self) -> Vec<Inode> {
+        const BATCH: u64 = 1024;
+        let found = |first| {
+            let twins = (first..first + BATCH).map(Inode::Twin);
+            Vec::from_iter(twins.filter(|twin| self.invalidate(*twin, NO_PAGES, 0)))
+        };
+        (FIRST_TWIN..).step_by(BATCH as usize).map(found).take_while(|it| !it.is_empty()).flatten().collect()
+    }
+}
+
+type Pages = (Inode, Range<u64>);
 
 /// Bytes whose pages are empty, and stay so under this lease.
-pub type Unfilled = BTreeMap<Ino, RangeSet<u64>>;
+pub type Unfilled = BTreeMap<Inode, RangeSet<u64>>;
 
 pub struct Sweep {
-    connection: Arc<File>,
+    connections: Connections,
     deadline: Instant,
     left: Vec<Pages>,
     /// What the drops that have gone to sleep were given, until it is cut into parts.
@@ -62,7 +106,7 @@ struct Patience {
 }
 
 impl Patience {
-    /// Once false, it stays so until there are new drops.
+    /// Once false, it stays so.
     fn lasts(&mut self) -> bool {
         if self.quiet_looks >= QUIET_LOOKS || RealHost::now() >= self.until {
             return false;
@@ -91,25 +135,15 @@ struct Shift {
 
 impl Sweep {
     /// Starts a drop for each of these files, below these offsets.
-    pub fn begin(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>, deadline: Instant) -> Self {
+    pub fn begin(connections: &Connections, watched: &BTreeMap<Inode, u64>, deadline: Instant) -> Self {
         let left = watched.iter().map(|(ino, end)| (*ino, 0..*end)).collect();
-        let (connection, stuck, sleepers) = (connection.clone(), Vec::new(), Vec::new());
+        let (connections, stuck, sleepers) = (connections.clone(), Vec::new(), Vec::new());
         let now = RealHost::now();
         let patience = Patience { until: now + (deadline.max(now) - now) / 2, sleeps: 0, quiet_looks: 0 };
-        let mut sweep = Self { connection, deadline, left, stuck, sleepers, steps: 0, patience };
+        let mut sweep = Self { connections, deadline, left, stuck, sleepers, steps: 0, patience };
         while !sweep.left.is_empty() && sweep.drop_until_stuck() {}
         sweep.sleepers.clear();
         sweep
-    }
-
-    /// Starts more drops that the node will keep going. They are left alone like the first.
-    pub fn go_on(&mut self, drops: Vec<Pages>) {
-        if !drops.is_empty() {
-            let left = std::mem::replace(&mut self.left, drops);
-            while !self.left.is_empty() && self.drop_until_stuck() {}
-            self.left.extend(left);
-            self.patience.quiet_looks = 0;
-        }
     }
 
     /// Goes round one more drop that is stuck.
@@ -136,7 +170,7 @@ impl Sweep {
     /// Works through what is left on a new thread, until that goes to sleep. False if there is no thread to be had.
     fn drop_until_stuck(&mut self) -> bool {
         let shift = Arc::new(Mutex::new(Shift { left: std::mem::take(&mut self.left), ..Shift::default() }));
-        let (theirs, connection) = (shift.clone(), self.connection.clone());
+        let (theirs, connections) = (shift.clone(), self.connections.clone());
         let thread = std::thread::Builder::new().spawn(move || {
             RealHost::put_first(1);
             let next = || {
@@ -147,7 +181,7 @@ impl Sweep {
             };
             while let Some((ino, bytes)) = next() {
                 let from = if bytes.is_empty() { NO_PAGES } else { bytes.start as i64 };
-                let _ = invalidate(&connection, ino, from, (bytes.end - bytes.start) as i64);
+                connections.invalidate(ino, from, (bytes.end - bytes.start) as i64);
             }
         });
         let Ok(thread) = thread else {

@@ -1,6 +1,6 @@
 //! A small process beside each mount, for what a node can't do while it is paused or once it is dead.
 //!
-//! - **Mapped pages and ACLs** have no timeout in the kernel. The node says which files have any, and
+//! - **Pages and ACLs** have no timeout in the kernel. The node says which files and twins (`pages`) have any, and
 //!   until when its lease lasts. In a lease's last quarter the node gives the kernel no more of them, and
 //!   the warden drops them all (`sweep`). If it can't in time, it ends the mount's connection, and then they go.
 //!   The node gives no more than can go in that time (`node/locks/promises/load.rs`).
@@ -51,7 +51,7 @@ use crate::outbox::send_copy;
 use crate::port::Port;
 use crate::revoker::Revoker;
 use crate::sentinel::{self, Sentinel};
-use crate::sweep::{Progress, Sweep, Unfilled};
+use crate::sweep::{Connections, Inode, Progress, Sweep, Unfilled};
 use crate::vouching::{Introduction, Voucher};
 use crate::{callers, last_setters, outside};
 
@@ -63,8 +63,10 @@ const OUTBOX: RawFd = 5;
 /// A `pidfd` of the node.
 const NODE: RawFd = 6;
 const PORT: [RawFd; 2] = [7, 8];
+/// The hidden mount's connection, and what aborts that. Both are `/dev/null` if there is none.
+const HIDDEN: [RawFd; 2] = [9, 10];
 /// The two ends of the sentinel's pipe. The warden only holds the second.
-const LIFELINE: [RawFd; 2] = [9, 10];
+const LIFELINE: [RawFd; 2] = [11, 12];
 /// Until the lease is renewed, files are made endless this often. An answer that was on its way can undo it.
 const AGAIN: Duration = Duration::from_millis(100);
 /// For callers to run, as a lease ends. If the node dies earlier they get the rest of it, up to a second.
@@ -135,16 +137,14 @@ impl Lease {
 
 #[derive(Serialize, Deserialize)]
 enum Order {
-    /// The kernel may have this file's ACLs, and its pages below this offset.
-    Watch(Ino, u64),
-    Forget(Ino),
+    /// The kernel may have this inode's ACLs, and its pages below this offset.
+    Watch(Inode, u64),
+    Forget(Inode),
     /// Each is later than the last.
     Renew(Lease),
     /// The kernel is waiting for these bytes, and won't get them under this lease.
-    Unfilled(Ino, Range<u64>),
+    Unfilled(Inode, Range<u64>),
     Call(Introduction),
-    /// A write-back that ends here won't be answered under this lease, but the file's others will.
-    GoOnBehind(Ino, u64),
 }
 
 /// The node's end. The signal is raised once the warden has died.
@@ -154,7 +154,7 @@ pub struct Warden(Mutex<Option<Post>>, shoal_env::Signal);
 struct Post {
     process: Child,
     _port: Port,
-    watched: BTreeMap<Ino, u64>,
+    watched: BTreeMap<Inode, u64>,
     /// As last reported.
     lease: Lease,
     /// The report before this one ran out first, so files may be endless. Until that is put right, the kernel gets no pages.
@@ -185,8 +185,9 @@ impl Post {
     }
 
     /// Also has it pass over what the node has taken back, which keeps its work within the node's bound.
-    fn watch(&mut self, node: &Node, ino: Ino, end: u64) {
+    fn watch(&mut self, node: &Node, ino: Inode, end: u64) {
         for (ino, has_acls) in node.take_unpromised() {
+            let ino = Inode::File(ino);
             match self.watched.get_mut(&ino) {
                 Some(end) if has_acls => {
                     *end = 0;
@@ -202,7 +203,7 @@ impl Post {
         }
     }
 
-    fn forget(&mut self, ino: Ino) {
+    fn forget(&mut self, ino: Inode) {
         self.watched.remove(&ino).inspect(|_| self.send(Order::Forget(ino)));
     }
 
@@ -229,6 +230,8 @@ impl Warden {
     ) -> io::Result<()> {
         let open_files = revoker.open_files.clone();
         let above = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, LIFELINE[1] + 1);
+        let nothing = File::options().write(true).open("/dev/null")?;
+        let hidden = revoker.twins.hidden().map_or([&nothing; 2], |it| [&it.connection, &it.abort]);
         let (watched_end, held_end) = io::pipe()?;
         let own = pidfd_open(getpid(), PidfdFlags::empty())?;
         let port = Port::new()?;
@@ -241,6 +244,8 @@ impl Warden {
             (above(port.0[1].as_fd())?, PORT[1]),
             (above(watched_end.as_fd())?, LIFELINE[0]),
             (above(held_end.as_fd())?, LIFELINE[1]),
+            (above(hidden[0].as_fd())?, HIDDEN[0]),
+            (above(hidden[1].as_fd())?, HIDDEN[1]),
         ];
         sentinel::hold(held_end)?;
         let (moves, died) =
@@ -357,14 +362,15 @@ impl Warden {
         });
     }
 
-    /// Reads a file's ACLs, or these bytes of its pages, for the kernel to keep.
+    /// Reads a file's ACLs, or these bytes of its pages, for the kernel to keep in the `inode`.
     ///
     /// They are given only while a lease is open, and once the warden has heard of the file and of that lease.
     /// So its sweep finds them, or waits for them.
     pub async fn guard<T, F: Future<Output = Result<T>>>(
         &self,
         node: &Node,
-        (ino, bytes): (Ino, Range<u64>),
+        (ino, inode): (Ino, Inode),
+        bytes: Range<u64>,
         read: impl Fn() -> F,
     ) -> Result<T> {
         let serving = async {
@@ -376,7 +382,7 @@ impl Warden {
                     return read;
                 }
                 let is_late = self.0.lock().as_mut().is_some_and(|post| {
-                    post.watch(node, ino, bytes.end);
+                    post.watch(node, inode, bytes.end);
                     post.report(lease);
                     post.renewed_late.is_some()
                 });
@@ -384,7 +390,7 @@ impl Warden {
                     return read;
                 }
                 let pause = node.env().sleep(node.settings().heartbeat / 2);
-                node.before_reading_pages(ino, bytes.clone(), pause).await;
+                node.before_reading_pages((ino, inode.side()), bytes.clone(), pause).await;
             }
         };
         let warning = async {
@@ -396,7 +402,7 @@ impl Warden {
                     // It may have been renewed this very moment.
                     if post.lease.time_open(node).is_zero() && warned.replace(post.lease) != Some(post.lease)
                     {
-                        post.send(Order::Unfilled(ino, bytes.clone()));
+                        post.send(Order::Unfilled(inode, bytes.clone()));
                     }
                 }
                 node.env().sleep(node.settings().heartbeat).await;
@@ -405,16 +411,8 @@ impl Warden {
         select(pin!(serving), pin!(warning)).map(|first| first.factor_first().0).await
     }
 
-    /// For a write-back that stays unanswered while the lease is closed (`anchors`).
-    pub fn go_on_behind(&self, node: &Node, ino: Ino, end: u64) {
-        if let Some(post) = &mut *self.0.lock() {
-            post.report(Lease::of(node));
-            post.send(Order::GoOnBehind(ino, end));
-        }
-    }
-
-    /// The kernel no longer has these files.
-    pub fn forget(&self, inos: impl Iterator<Item = Ino>) {
+    /// The kernel has nothing of these any more.
+    pub fn forget(&self, inos: impl Iterator<Item = Inode>) {
         if let Some(post) = &mut *self.0.lock() {
             inos.for_each(|ino| post.forget(ino));
         }
@@ -431,7 +429,8 @@ impl Warden {
 
 /// What the node has handed down to its warden, and that to its sentinel.
 struct Handed {
-    connection: Arc<File>,
+    connections: Connections,
+    hidden_abort: File,
     open_files: Arc<OpenFiles>,
     outbox: File,
     last_requests: LastRequests,
@@ -446,8 +445,11 @@ impl Handed {
             let file = unsafe { File::from_raw_fd(fd) };
             rustix::io::fcntl_getfd(&file).map(|_| file)
         };
+        let (visible, hidden) = (take(CONNECTION)?.into(), take(HIDDEN[0])?);
+        let is_there = rustix::fs::fcntl_getfl(&hidden)?.contains(rustix::fs::OFlags::RDWR);
         Ok(Self {
-            connection: Arc::new(take(CONNECTION)?),
+            connections: Connections { visible, hidden: is_there.then(|| hidden.into()) },
+            hidden_abort: take(HIDDEN[1])?,
             open_files: Arc::new(take(OPEN_FILES)?.into()),
             outbox: take(OUTBOX)?,
             last_requests: LastRequests::of(take(NODE)?.into()),
@@ -457,10 +459,15 @@ impl Handed {
 }
 
 /// For a node that is dead. False if only an abort can do the rest.
-fn sweep_for_good(connection: &Arc<File>, watched: &BTreeMap<Ino, u64>) -> bool {
-    let mut sweep = Sweep::begin(connection, watched, RealHost::now());
+fn sweep_for_good(connections: &Connections, watched: &BTreeMap<Inode, u64>) -> bool {
+    let mut sweep = Sweep::begin(connections, watched, RealHost::now());
     let mut steps = std::iter::repeat_with(|| sweep.step(&Unfilled::new()));
     matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
+}
+
+/// Ends both connections.
+fn abort(mut hidden: File) -> io::Result<()> {
+    hidden.write_all(b"1").and(io::stdout().write_all(b"1\n"))
 }
 
 /// Comes just before the abort. `is_patient` must be false if the node is there to answer requests.
@@ -482,12 +489,15 @@ fn make_endless_for_good(
 
 /// The whole life of the warden that a sentinel starts, once the node and the first warden are both dead.
 ///
-/// It has had no orders. But only a file that is open for reading can be mapped, and no ACL is of use on a dead mount.
+/// It has had no orders. But only twins and files that are open for reading have pages in use, and no ACL is of use on a dead mount.
 /// The leader waits for it, since the port stays open until it and the sentinel have ended.
 pub fn run_last() -> io::Result<()> {
-    let Handed { connection, open_files, outbox, last_requests, port: _port } = Handed::take()?;
+    let Handed { connections, hidden_abort, open_files, outbox, last_requests, port: _port } =
+        Handed::take()?;
+    let connection = connections.visible.clone();
     RealHost::put_first(1);
-    sweep_for_good(&connection, &open_files.inodes().into_iter().map(|ino| (ino, i64::MAX as u64)).collect());
+    let inodes = open_files.inodes().into_iter().map(Inode::File).chain(connections.twins());
+    sweep_for_good(&connections, &inodes.map(|inode| (inode, i64::MAX as u64)).collect());
     send_copy(&outbox, &connection, Instant::default());
     let (began, mut starved) = (RealHost::now(), hurry(&open_files.setters(), PATIENCE));
     while !starved.is_empty() && RealHost::now() - began < LAST_PATIENCE {
@@ -496,7 +506,7 @@ pub fn run_last() -> io::Result<()> {
     make_endless_for_good(&connection, &open_files, &mut Endless::default(), || {
         RealHost::now() - began < LAST_PATIENCE
     });
-    let aborted = io::stdout().write_all(b"1\n");
+    let aborted = abort(hidden_abort);
     // That is the sentinel's pipe, which has ended.
     last_requests.fail(&connection, io::stdin().as_fd());
     aborted
@@ -504,9 +514,10 @@ pub fn run_last() -> io::Result<()> {
 
 /// The warden's whole life. Only for the program that [`crate::Mount::new`] is given.
 pub fn run(keys: Option<&Path>) -> io::Result<()> {
-    let Handed { connection, open_files, outbox, last_requests, port } = Handed::take()?;
+    let Handed { connections, hidden_abort, open_files, outbox, last_requests, port } = Handed::take()?;
+    let connection = connections.visible.clone();
     // SAFETY: `Warden::start` put it there, and nothing else in this process knows of it.
-    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, PORT[1]);
+    let _sentinel = Sentinel::start(unsafe { OwnedFd::from_raw_fd(LIFELINE[0]) }, HIDDEN[1]);
     // SAFETY: likewise. Our threads can be stuck in the kernel too, when we are killed.
     sentinel::hold(unsafe { io::PipeWriter::from_raw_fd(LIFELINE[1]) })?;
     let mut last_hurry = Instant::default();
@@ -522,7 +533,6 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     let (mut watched, mut unfilled) = (BTreeMap::new(), Unfilled::new());
     // The lease whose sweep hasn't begun, and the sweep that hasn't ended.
     let (mut lease, mut sweep) = (None::<Lease>, None::<Sweep>);
-    let mut behind_anchors = Vec::new();
     // When files are next to be made endless.
     let mut lapse = None::<Duration>;
     // The setters that have yet to run, once they have been hurried. Without a lease the node answers no more.
@@ -544,10 +554,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
                     appenders
                         .iter()
                         .for_each(|it| it.hold_back(&open_files, Instant::default() + lease.ends));
-                    sweep = Some(Sweep::begin(&connection, &watched, lease.sweep_until(RealHost::now())));
-                }
-                if let Some(sweep) = &mut sweep {
-                    sweep.go_on(std::mem::take(&mut behind_anchors));
+                    sweep = Some(Sweep::begin(&connections, &watched, lease.sweep_until(RealHost::now())));
                 }
                 match sweep.as_mut().map(|sweep| sweep.step(&unfilled)) {
                     Some(Progress::TooLate) => break,
@@ -583,19 +590,16 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
             Some(Order::Renew(renewed)) => {
                 (lease, sweep, unfilled) = (Some(renewed), None, Unfilled::new());
                 (lapse, starved) = (Some(renewed.ends), None);
-                behind_anchors.clear();
                 open_files.acknowledge(renewed.word());
                 voucher.note_lease(renewed.began());
             }
-            Some(Order::GoOnBehind(ino, from)) => behind_anchors
-                .extend(watched.get(&ino).filter(|end| from < **end).map(|end| (ino, from..*end))),
             Some(Order::Unfilled(ino, bytes)) => unfilled.entry(ino).or_default().insert(bytes),
             Some(Order::Call(introduction)) => {
                 absence_timeout = introduction.absence_timeout;
                 voucher.call(introduction);
             }
             None => {
-                is_swept = sweep_for_good(&connection, &watched);
+                is_swept = sweep_for_good(&connections, &watched);
                 break;
             }
         }
@@ -619,7 +623,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         std::mem::forget(voucher);
     }
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
-    let aborted = io::stdout().write_all(b"1\n");
+    let aborted = abort(hidden_abort);
     last_requests.fail(&connection, death.as_fd());
     aborted
 }

@@ -4,7 +4,6 @@
 //! from its remains (`known`).
 
 use fuser::FileHandle;
-use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_format::inode::ACCESS_ACL;
 use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, SetTime};
@@ -14,8 +13,10 @@ use crate::clearers::Clearing;
 use crate::outside;
 use crate::own_lookup::NO_ATTRIBUTE;
 use crate::owners::Asker;
+use crate::pages::EVERYTHING;
 use crate::rings::{Rings, is_ticket};
 use crate::seekers::Seek;
+use crate::sweep::Inode;
 
 impl Mounted {
     /// The kernel asks this of every directory that a path goes through, and doesn't say whether it
@@ -78,7 +79,7 @@ impl Mounted {
             return self.node.stat(ino).await;
         }
         if set.size.is_some() {
-            Box::pin(self.held.fillers.settle(&self.node, self.mapped(ino), asker.thread)).await;
+            self.pins.settle(ino, EVERYTHING).await;
         }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {
             self.use_handle(ino, by);
@@ -87,10 +88,9 @@ impl Mounted {
                 return Ok(unchanged);
             }
         }
-        // A later write-back of earlier stores would replace this time. During a truncation the kernel writes nothing back.
-        if matches!((set.mtime, set.size), (Some(SetTime::To(_)), None)) && self.node.may_have_stores(ino) {
-            Box::pin(self.held.fillers.write_back_in_place(&self.node, ino, Some(asker.thread))).await?;
-            OptionFuture::from(self.held.last()).await;
+        // A later write-back of earlier stores would replace this time.
+        if matches!(set.mtime, Some(SetTime::To(_))) {
+            Box::pin(self.collect(ino, EVERYTHING)).await;
         }
         let setting = self.set_and_tell(asker, ino, set);
         let outcome = if set.size.is_some() {
@@ -109,7 +109,8 @@ impl Mounted {
     async fn set_and_tell(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
         let (node, is_given, is_resized) =
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
-        let attr = node.set_attr_as(&self.actor(asker, [ino]), ino, set).await?;
+        let actor = self.actor(asker, [ino]);
+        let attr = self.resize_by(ino, set.size, || node.set_attr_as(&actor, ino, set)).await?;
         if is_resized {
             // With a reader that is left to `keep_size`, which lets reads of pages through meanwhile.
             if !self.revoker.open_files.has_readers(ino) {
@@ -139,7 +140,9 @@ impl Mounted {
             return self.rings.address().map_err(|_| Error::NoAttribute);
         }
         let value = if name.starts_with(b"system.posix_acl_") {
-            let reading = self.warden.guard(&self.node, (ino, 0..0), || self.node.get_xattr(ino, name));
+            let reading = self
+                .warden
+                .guard(&self.node, (ino, Inode::File(ino)), 0..0, || self.node.get_xattr(ino, name));
             Box::pin(reading).await.inspect(|_| self.kept_modes.offer_acl(ino))
         } else {
             self.node.get_xattr(ino, name).await

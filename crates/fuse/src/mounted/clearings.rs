@@ -1,7 +1,7 @@
 //! Keeps a file from growing while the kernel clears its pages beyond a size that it has been given.
 //!
 //! Any answer with attributes can change the kernel's size. Its caller takes that in at once, but may be held up for any time
-//! before it clears the pages beyond. What had been appended and read by then would become zeros, and be written back so.
+//! before it clears the pages beyond. What had been appended and read by then would become zeros to `sendfile`.
 //!
 //! Nothing says when a program's thread is through. So **only a look of our own changes the kernel's size.** An answer to a program
 //! has the size that the kernel surely has (`sure_size`), or comes after such a look, which makes the kernel disregard it.
@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, FileType, Result};
+use shoal_node::{Attr, Error, FileType, Reader, Result, Side};
 
 use super::Mounted;
 use crate::clearers::{Clearing, Stage};
@@ -131,16 +131,10 @@ impl Mounted {
 
     /// Reads pages, but gives no data that a look may yet clear. There is none unless that has lost the file's lock.
     /// If it sleeps at a page the read fails: it can't go on before the answer, and would clear the page after it.
-    pub(super) async fn read_uncleared(
-        &self,
-        ino: Ino,
-        offset: u64,
-        len: usize,
-        may_store: bool,
-    ) -> Result<Vec<Bytes>> {
+    pub(super) async fn read_uncleared(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         let (env, mut stages) = (self.node.env(), Vec::new());
         loop {
-            let parts = self.node.read_parts_as(ino, offset, len, true, may_store).await?;
+            let parts = self.node.read_parts(ino, offset, len, Reader::Cache).await?;
             let mut looks = self.clearers.threatening(ino, offset, &parts);
             looks.retain(|look| !stages.contains(&(*look, Stage::Through)));
             if looks.is_empty() {
@@ -153,7 +147,9 @@ impl Mounted {
                 env.sleep(4 * NAP).await;
                 stages = env.blocking(|| Vec::from_iter(looks.into_iter().map(|it| (it, it.stage())))).await;
             };
-            self.node.before_reading_pages(ino, offset..offset + len as u64, Box::pin(finding)).await;
+            self.node
+                .before_reading_pages((ino, Side::Visible), offset..offset + len as u64, Box::pin(finding))
+                .await;
         }
     }
 
@@ -178,7 +174,7 @@ impl Mounted {
     /// After an outage every node looks at all its open files. They mustn't queue for the exclusive locks of those that they share.
     /// Otherwise a read of pages may need that lock, if only to lower the size.
     fn needs_exclusive(&self, attr: &Attr) -> bool {
-        !self.is_sure(0, attr) || self.node.is_writable(attr.ino)
+        !self.is_sure(0, attr)
     }
 
     fn has_readers(&self, ino: Ino) -> bool {

@@ -15,7 +15,7 @@ use futures::channel::oneshot;
 use futures::future::select;
 use shoal_env::Lane;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, Node, Place, Result, Written};
+use shoal_node::{Attr, Error, Node, Place, Result, Side, Written};
 
 use super::Mounted;
 use crate::former_ends::UnderLock;
@@ -45,11 +45,10 @@ impl Mounted {
         ino: Ino,
         offset: u64,
         len: usize,
-        may_store: bool,
     ) -> Result<Vec<Bytes>> {
         let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
-            let parts = self.read_uncleared(ino, offset, len, may_store).await?;
+            let parts = self.read_uncleared(ino, offset, len).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
                 self.kept_sizes.offer(ino, offset + found as u64);
@@ -70,7 +69,7 @@ impl Mounted {
                 }
                 self.lower_size(self.target(asker, ino), tries, turn.clone()).await
             };
-            node.before_reading_pages(ino, offset..offset + len as u64, lowering).await;
+            node.before_reading_pages((ino, Side::Visible), offset..offset + len as u64, lowering).await;
         }
         Err(Error::Retry)
     }
@@ -126,9 +125,8 @@ impl Mounted {
         if !self.revoker.open_files.has_readers(ino) {
             return None;
         }
-        // Reads would hold the call up until the warden had made the file endless. But dirty pages must go before that,
-        // and the kernel writes none back during a truncation.
-        while self.is_lease_closing() && !self.node.has_writable_pages(Some(ino)) {
+        // Reads would hold the call up until the warden had made the file endless.
+        while self.is_lease_closing() {
             self.node.check_running().ok()?;
             self.node.env().sleep(self.node.settings().heartbeat / 16).await;
         }
@@ -327,7 +325,7 @@ impl Mounted {
     }
 
     /// `offset` is the kernel's, and `appends` is how the file is open.
-    pub(super) async fn write_in_place(
+    pub(super) async fn write_as_meant(
         &self,
         asker: Asker,
         ino: Ino,
@@ -340,7 +338,7 @@ impl Mounted {
         // The kernel's idea of where the file ends may be another node's append behind. If we found
         // that out only with the lock in hand, we might lose the lock while we asked the caller.
         let (is_elsewhere, may_be_end) = (node.is_end_elsewhere(ino), self.kept_sizes.may_be(ino, offset));
-        let write = async |place| node.write_once(ino, place, data.clone(), drop_privileges).await;
+        let write = |place| self.write_once(ino, place, data.clone(), drop_privileges);
         let at_once = match (appends || may_be_end, is_elsewhere) {
             (false, _) => write(Place::At(offset)).await?,
             (true, false) => write(Place::Guessed(offset)).await?,
@@ -385,7 +383,7 @@ impl Mounted {
         }
         // The kernel drops it too, but only after it has raised the size.
         if is_tail_kept {
-            Box::pin(node.drop_tail(ino, landed)).await;
+            Box::pin(node.drop_tail((ino, Side::Visible), landed)).await;
         }
         // An appender's kernel is set right only if nodes aren't taking turns, to spare it our asking.
         if landed > offset && (!is_elsewhere || node.follows(ino)) {

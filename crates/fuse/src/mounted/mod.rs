@@ -25,12 +25,9 @@ use self::clearings::Unguarded;
 use self::opens::OpenDir;
 pub use self::opens::writes;
 pub use self::replies::{send_open, send_parts, send_usage, send_xattr};
-use crate::anchors::Anchors;
-use crate::bell::Bell;
 use crate::budget::Budgets;
 use crate::clearers::Clearers;
 use crate::control::Seats;
-use crate::copiers::Copiers;
 use crate::droppers::Droppers;
 use crate::gates::Gates;
 use crate::held::Held;
@@ -42,6 +39,8 @@ use crate::locks::Locks;
 use crate::moves::Moves;
 use crate::own_lookup::OwnLookup;
 use crate::owners::Asker;
+use crate::pages::pinned::Pins;
+use crate::pages::{Merger, Twins};
 use crate::requests::Terms;
 use crate::resizers::Resizers;
 use crate::retries::Retries;
@@ -59,10 +58,10 @@ pub struct Mounted {
     pub revoker: Revoker,
     kept_sizes: Arc<KeptSizes>,
     kept_modes: KeptModes,
-    warden: Arc<Warden>,
+    pub warden: Arc<Warden>,
     pub held: Arc<Held>,
-    anchors: Anchors,
-    pub bell: Arc<Bell>,
+    pub twins: Arc<Twins>,
+    pub pins: Arc<Pins>,
     pub linger: Arc<Linger>,
     pub rings: Arc<Rings>,
     pub terms: Terms,
@@ -83,7 +82,6 @@ pub struct Mounted {
     pub retries: Retries,
     pub locks: Arc<Locks>,
     pub seats: Seats,
-    copiers: Copiers,
     resizers: Arc<Resizers>,
     /// Whoever has this is watching for the next lease.
     watching_lease: futures::lock::Mutex<()>,
@@ -102,16 +100,16 @@ impl Mounted {
         terms: Terms,
     ) -> Self {
         let (held, dirs, known, moves, retries, seats, measuring) = Default::default();
-        let locks = Locks::attach(&node, revoker.entrance.clone());
+        let locks = Locks::attach(&node, revoker.entrance.clone(), revoker.twins.clone());
         Self {
-            bell: Arc::new(Bell::new(node.env())),
+            twins: revoker.twins.clone(),
+            pins: Pins::new(node.clone(), Merger(revoker.mounted.clone())),
             node,
             kept_sizes: revoker.kept_sizes.clone(),
             kept_modes: KeptModes::default(),
             revoker,
             warden,
             held,
-            anchors: Anchors::default(),
             linger,
             rings,
             terms,
@@ -131,7 +129,6 @@ impl Mounted {
             retries,
             locks,
             seats,
-            copiers: Copiers::default(),
             resizers: Arc::default(),
             watching_lease: Default::default(),
             measuring,
@@ -143,15 +140,6 @@ impl Mounted {
     /// After a change, and before its answer.
     pub async fn commit_if_due(&self) -> shoal_node::Result<()> {
         if self.terms.commits_each_change() { Box::pin(self.node.commit_now()).await } else { Ok(()) }
-    }
-
-    /// Comes once the mount is in the tree, and has its terms.
-    pub fn keep_way_to_bell(self: &Arc<Self>) {
-        if self.terms.commits_each_change() {
-            let ours = Arc::downgrade(self);
-            let has_handles = move || ours.upgrade().is_some_and(|it| it.shares.has_handles());
-            self.bell.spare.keep(self.revoker.entrance.clone(), has_handles);
-        }
     }
 
     pub fn share(self) -> Arc<Self> {

@@ -316,7 +316,7 @@ impl Mounted {
     /// The node has counted a lookup that the kernel won't hear of, and so will never forget.
     pub(super) fn withhold(&self, ino: Ino) {
         let gone = self.let_go([(ino, 1)].into_iter());
-        self.warden.forget(gone.into_iter());
+        self.warden.forget(gone.into_iter().map(crate::sweep::Inode::File));
     }
 
     /// Gives the files that the kernel no longer has.
@@ -328,12 +328,9 @@ impl Mounted {
         forgotten.clone().for_each(|(ino, count)| self.known.forget(ino, count));
         let gone = self.let_go(forgotten);
         self.held.forget(&gone);
-        gone.iter().for_each(|ino| self.held.fillers.forget(*ino));
-        self.copiers.forget(&gone);
-        self.revoker.page_readers.note_gone(&gone);
         self.unlinkers.forget(&gone);
         self.revoker.setters.forget(&gone);
         self.revoker.seekers.forget(&gone);
-        self.warden.forget(gone.into_iter());
+        self.warden.forget(gone.into_iter().map(crate::sweep::Inode::File));
     }
 }

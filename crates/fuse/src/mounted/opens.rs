@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, New, Result, SetAttr, Use, Using};
+use shoal_node::{Attr, Error, New, Result, SetAttr, Side, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -26,8 +26,6 @@ const MAY_HIDE: u64 = 1 << 58;
 const LIMITED: u64 = 1 << 57;
 /// Among the flags of an `open` that the kernel makes in order to run a program.
 const FOR_RUNNING: i32 = 0x20;
-/// In a handle: its `open` left the file's pages alone. They are up to date, and a direct read may have them pinned.
-pub(super) const KEEPS_PAGES: u64 = 1 << 56;
 
 fn has(handle: FileHandle, bit: u64) -> bool {
     handle.0 & bit != 0
@@ -91,10 +89,6 @@ impl Mounted {
         } else if needs_no_size(handle) {
             self.node.add_appender(ino);
         }
-        if reads && writes {
-            self.node.add_writable(ino);
-            self.bell.spare.add_writable(&self.revoker.entrance);
-        }
         if reads {
             self.kept_sizes.note_reader(ino, self.warden.lapses());
             self.revoker.setters.add_reader(ino);
@@ -119,24 +113,20 @@ impl Mounted {
         self.node.create_unnamed_as(&maker, dir, new).await
     }
 
-    pub async fn open(&self, asker: Asker, ino: Ino, flags: i32) -> Result<FileHandle> {
+    /// Also gives the backing id of the file's twin.
+    pub async fn open(
+        self: &Arc<Self>,
+        asker: Asker,
+        ino: Ino,
+        flags: i32,
+    ) -> Result<(FileHandle, Option<u32>)> {
         let account = asker.account();
         self.check_room(account, Some(ino), flags)?;
         let _using = self.begin_use(ino, flags).await?;
         self.node.open(ino).await?;
-        // Its pages will need the exclusive lock, and a clearing that has only the shared one may be waiting for them.
-        if flags & libc::O_ACCMODE == libc::O_RDWR && !self.node.is_writable(ino) {
-            self.node.outwait_clearings(ino).await;
-        }
         self.before_opening(ino, flags).await;
-        // A read of pages may be waiting for the bell, and that for this `open`, which would wait for those pages.
         let is_ours = flags & libc::O_ACCMODE == libc::O_RDONLY && outside::is_calling(asker.thread);
-        let keeps = if is_ours || self.may_keep_pages(ino) { KEEPS_PAGES } else { 0 };
-        let (FileHandle(handle), needs_recount) = self.new_handle(account, asker.thread, ino, flags);
-        let handle = FileHandle(handle | keeps);
-        if has(handle, READS) && has(handle, WRITES) {
-            self.copiers.wait_for(self.node.env(), ino).await;
-        }
+        let (handle, needs_recount) = self.new_handle(account, asker.thread, ino, flags);
         if has(handle, READS) && !is_ours {
             self.outwait_unguarded(ino).await;
         }
@@ -148,14 +138,32 @@ impl Mounted {
         if needs_recount && let Ok(attr) = self.node.glance(ino).await {
             Box::pin(self.recount(ino, attr.size, None)).await;
         }
-        Ok(handle)
+        Ok((handle, self.lend_twin(ino, handle, asker.thread).await?))
     }
 
-    /// For an `open`, after the node has counted it. The kernel's drop comes some time after our answer, and would take the pages
-    /// of a first fault that came in between. So where there may be such a fault, it is left out unless old pages need it.
-    fn may_keep_pages(&self, ino: Ino) -> bool {
-        self.node.has_writable_pages(Some(ino))
-            || self.node.is_writable(ino) && !self.revoker.page_readers.was_closed_with_pages(ino)
+    /// If this fails, the handle is closed.
+    pub(super) async fn lend_twin(
+        self: &Arc<Self>,
+        ino: Ino,
+        handle: FileHandle,
+        thread: u32,
+    ) -> Result<Option<u32>> {
+        self.twins.lend(self.node.env(), ino, handle, thread).await.inspect_err(|_| self.abandon(ino, handle))
+    }
+
+    /// For a handle that the kernel won't get.
+    pub(super) fn abandon(self: &Arc<Self>, ino: Ino, handle: FileHandle) {
+        self.close(ino, handle);
+        self.end_description(ino, handle);
+    }
+
+    /// For an `open` of the twin that could be mapped for writing.
+    pub async fn open_for_stores(&self, ino: Ino) -> Result<()> {
+        self.node.add_writable(ino);
+        if !self.node.has_twin_pages(ino) {
+            return Ok(());
+        }
+        Box::pin(self.node.drop_clean_twin(ino)).await.inspect_err(|_| self.node.remove_writable(ino))
     }
 
     /// The result must be kept until the handle has been made.
@@ -165,24 +173,23 @@ impl Mounted {
             libc::O_RDONLY => return Ok(None),
             _ => Use::Writing,
         };
+        // The kernel stops counting a writer as it is closed, though it may be mapped.
+        if wanted == Use::Running && Box::pin(self.twins.lingers(self.node.env(), ino, writes)).await {
+            return Err(Error::TextBusy);
+        }
         Box::pin(self.node.begin_use(ino, wanted)).await.map(Some)
     }
 
-    pub fn close(&self, ino: Ino, handle: FileHandle) {
+    /// For a description's last `close`. True if it may still be mapped. Otherwise it is to be ended.
+    pub fn close(&self, ino: Ino, handle: FileHandle) -> bool {
         let [appends, reads, writes] = [APPENDS, READS, WRITES].map(|bit| has(handle, bit));
         if appends {
             self.revoker.open_files.remove_appender(ino);
         }
-        use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
         if has(handle, MAY_HIDE) {
             self.revoker.former_ends.remove_handle(ino);
         } else if needs_no_size(handle) {
             self.node.remove_appender(ino);
-        }
-        if reads && writes {
-            self.bell.spare.remove_writable();
-            self.node.remove_writable(ino);
-            self.bell.release_unless(ino, || self.node.is_writable(ino));
         }
         if writes {
             self.kept_sizes.remove_writer(ino);
@@ -192,10 +199,16 @@ impl Mounted {
             self.revoker.open_files.remove_reader(ino);
         }
         if !self.revoker.open_files.has_readers(ino) {
-            self.revoker.page_readers.forget(ino);
-            self.held.fillers.forget(ino);
+            self.revoker.page_readers.forget((ino, Side::Visible));
         }
-        self.shares.remove(handle.0 & !KEEPS_PAGES);
+        self.twins.note_close(ino, handle, reads)
+    }
+
+    /// Once it is neither open nor mapped.
+    pub fn end_description(self: &Arc<Self>, ino: Ino, handle: FileHandle) {
+        use_of(handle).inspect(|how| self.node.remove_use(ino, *how));
+        self.shares.remove(handle.0);
+        self.let_twin_go(ino, handle);
         self.held.losses.close(serial_of(handle));
         self.node.close(ino);
     }
@@ -207,13 +220,14 @@ impl Mounted {
     }
 
     /// For a change that isn't a write. The kernel neither syncs after it nor passes the file's flags.
-    pub(super) async fn sync_if_asked(&self, asker: Asker, by: FileHandle) -> Result<()> {
-        if has(by, SYNCS) { self.sync(asker, by).await } else { Ok(()) }
+    pub(super) async fn sync_if_asked(&self, by: FileHandle) -> Result<()> {
+        if has(by, SYNCS) { self.sync(by).await } else { Ok(()) }
     }
 
-    pub async fn sync(&self, asker: Asker, by: FileHandle) -> Result<()> {
+    pub async fn sync(&self, by: FileHandle) -> Result<()> {
+        self.pins.settle_all().await;
         self.node.sync().await?;
-        self.report_losses(by).and(self.held.fillers.check_program(asker.thread))
+        self.report_losses(by)
     }
 
     pub(super) fn report_losses(&self, to: FileHandle) -> Result<()> {
@@ -264,7 +278,11 @@ impl Mounted {
         let set = SetAttr { size: Some(0), drop_privileges, ..SetAttr::default() };
         let finishing = async {
             let using = self.begin_use(found.ino, flags).await?;
-            Ok((if truncates { self.node.set_attr(found.ino, set).await? } else { found.clone() }, using))
+            let truncate = || self.node.set_attr(found.ino, set.clone());
+            Ok((
+                if truncates { self.resize_by(found.ino, set.size, truncate).await? } else { found.clone() },
+                using,
+            ))
         };
         finishing.await.inspect_err(|_: &Error| {
             self.node.close(found.ino);

@@ -4,6 +4,7 @@
 //! has gone, and it answers from its cache even while the node is paused.
 
 use std::io::IoSlice;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,13 +18,14 @@ use shoal_node::{Attr, FileType, Usage};
 
 use super::Mounted;
 use crate::convert;
+use crate::owners::Asker;
 
 /// For how long the kernel may go by a name or attributes without asking again.
 const NO_TIME: &Duration = &Duration::ZERO;
 /// Inode numbers are never reused.
 const GENERATION: Generation = Generation(0);
-/// Reads and writes pass by the kernel's cache.
-pub(super) const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+/// Reads and writes pass by the kernel's cache, and come to us even if the file has a twin.
+const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// Inodes are limited only by space, of which one takes about this much.
 const INODE_BYTES: u64 = 128;
 
@@ -65,16 +67,22 @@ impl Mounted {
         reply.entry(NO_TIME, &convert::unknown_file(ino), GENERATION);
     }
 
-    /// Likewise, for `page_copies`.
-    pub fn attr_for_probe(&self, reply: ReplyAttr, ino: Ino) {
-        self.revoker.drop_attributes(ino);
-        reply.attr(NO_TIME, &convert::unknown_file(ino));
-    }
-
     /// No other node can change such a file yet.
-    pub fn created_unnamed(&self, reply: ReplyCreate, account: u32, attr: &Attr, flags: i32) {
-        let (handle, _) = self.new_handle(account, 0, attr.ino, flags);
-        self.created_as(reply, attr, &convert::attr(attr), (handle, flags));
+    pub async fn created_unnamed(
+        self: &Arc<Self>,
+        reply: ReplyCreate,
+        asker: Asker,
+        attr: &Attr,
+        flags: i32,
+    ) {
+        let (handle, _) = self.new_handle(asker.account(), 0, attr.ino, flags);
+        match self.lend_twin(attr.ino, handle, asker.thread).await {
+            Ok(backing) => self.created_as(reply, attr, &convert::attr(attr), (handle, backing, flags)),
+            Err(error) => {
+                self.withhold(attr.ino);
+                reply.error(convert::errno(&error));
+            }
+        }
     }
 
     pub(super) fn created_as(
@@ -82,20 +90,28 @@ impl Mounted {
         reply: ReplyCreate,
         attr: &Attr,
         shown: &FileAttr,
-        (handle, flags): (FileHandle, i32),
+        (handle, backing, flags): (FileHandle, Option<u32>, i32),
     ) {
         if flags & libc::O_EXCL == 0 {
             self.kept_sizes.offer_until_used(attr.ino, attr.size, handle);
         }
         self.offer(attr);
-        reply.created(NO_TIME, shown, GENERATION, handle, UNCACHED);
+        let Some(backing) = backing else {
+            return reply.created(NO_TIME, shown, GENERATION, handle, UNCACHED);
+        };
+        // SAFETY: it is this connection's, and is never closed.
+        let backing = unsafe { reply.wrap_backing(backing) };
+        reply.created_passthrough(NO_TIME, shown, GENERATION, handle, UNCACHED, &backing);
+        backing.into_raw();
     }
 }
 
-pub fn send_open(reply: ReplyOpen, handle: FileHandle) {
-    let mut how = UNCACHED;
-    how.set(FopenFlags::FOPEN_KEEP_CACHE, handle.0 & super::opens::KEEPS_PAGES != 0);
-    reply.opened(handle, how);
+pub fn send_open(reply: ReplyOpen, handle: FileHandle, backing: Option<u32>) {
+    let Some(backing) = backing else { return reply.opened(handle, UNCACHED) };
+    // SAFETY: it is this connection's, and is never closed.
+    let backing = unsafe { reply.wrap_backing(backing) };
+    reply.opened_passthrough(handle, UNCACHED, &backing);
+    backing.into_raw();
 }
 
 pub fn send_parts(reply: ReplyData, parts: &[Bytes]) {

@@ -1,12 +1,13 @@
 //! The answers that the kernel takes in whatever it has heard meanwhile (`setters`).
 
+use std::sync::Arc;
+
 use fuser::{Errno, FileAttr, ReplyAttr, ReplyCreate, ReplyEntry};
 use futures::future::OptionFuture;
 use shoal_format::Ino;
 use shoal_node::{Attr, Error, FileType, Result};
 
 use super::Mounted;
-use super::replies::UNCACHED;
 use crate::marks::{KeptInode, Mark};
 use crate::outbox::Shape;
 use crate::setters::{Proof, Setter, Turn};
@@ -109,20 +110,34 @@ impl Mounted {
         }
     }
 
-    pub async fn created(&self, reply: ReplyCreate, setter: Setter, uid: u32, attr: Attr, flags: i32) {
+    pub async fn created(
+        self: &Arc<Self>,
+        reply: ReplyCreate,
+        setter: Setter,
+        uid: u32,
+        attr: Attr,
+        flags: i32,
+    ) {
         self.before_opening(attr.ino, flags).await;
         let (ino, (handle, _)) = (attr.ino, self.new_handle(uid, setter.thread, attr.ino, flags));
         self.revoker.open_files.note_appender(ino, setter.thread);
         self.outwait_unguarded(ino).await;
+        let backing = match self.lend_twin(ino, handle, setter.thread).await {
+            Ok(backing) => backing,
+            Err(error) => {
+                self.withhold(ino);
+                return reply.error(convert::errno(&error));
+            }
+        };
         let mut turn = self.take_turn(ino, setter, Proof::Handle(handle));
         // The file's number wasn't known before its attributes were read.
         if self.node.has_shared(ino) {
             turn.spoil();
         }
-        let send = |reply, attr: &Attr, shown| self.created_as(reply, attr, &shown, (handle, flags));
-        let reply = (reply, Shape::Created(handle, UNCACHED));
+        let send = |reply, attr: &Attr, shown| self.created_as(reply, attr, &shown, (handle, backing, flags));
+        let reply = (reply, Shape::Created(handle, backing));
         if let Err((reply, errno)) = self.send_in_turn(turn, attr, false, reply, send).await {
-            self.close(ino, handle);
+            self.abandon(ino, handle);
             self.withhold(ino);
             reply.error(errno);
         }

@@ -3,18 +3,30 @@
 //! A call is polled once on the thread that read the request. Most finish there, which saves waking
 //! another thread twice; one that must wait moves to the node's own threads (`parked`).
 
+mod hidden;
 mod parked;
 mod table;
 mod terms;
 
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Waker};
 
+use fuser::FileHandle;
 use futures::FutureExt;
 use shoal_env::Lane;
+use shoal_format::Ino;
+use tracing::{debug, warn};
 
+pub use self::hidden::HiddenRequests;
 pub use self::terms::{Terms, largest_read, negotiate};
 use crate::mounted::Mounted;
+use crate::pages::hidden::Hidden;
+use crate::pages::pinned::Pins;
+
+/// Verifying more than this would hold up recalls.
+const SMALL_IO: usize = 32 << 10;
 
 #[derive(Clone)]
 pub struct Requests {
@@ -23,15 +35,57 @@ pub struct Requests {
     lane: Lane,
     /// It doesn't wait here for write-backs that are held.
     goes_ahead: bool,
+    /// It has come by the hidden mount.
+    is_hidden: bool,
 }
 
 impl Requests {
     pub fn new(mounted: Mounted) -> Self {
-        Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false }
+        Self { mounted: mounted.share(), lane: Lane::Prompt, goes_ahead: false, is_hidden: false }
+    }
+
+    /// Finds out which shared mappings the mount can keep, and says which it can't. It comes before any request but the first.
+    pub fn offer_mappings(&self, connection: BorrowedFd) {
+        let Mounted { twins, terms, .. } = &*self.mounted;
+        match Hidden::start(self, connection) {
+            Ok((hidden, backing)) => twins.start(hidden, backing),
+            Err(error) => {
+                debug!(%error, "can't pass mappings through to a hidden mount");
+                return warn!(
+                    "this mount refuses shared mappings (`MAP_SHARED`) with ENODEV. They need one that root makes, outside any user namespace, on Linux 6.9 or later"
+                );
+            }
+        }
+        let lack = if terms.commits_each_change() {
+            "`syncfs` to reach the mount, or else --only-fsync-saves".into()
+        } else if let Err(error) = Pins::probe() {
+            format!("`mbind`, which takes CAP_SYS_NICE ({error})")
+        } else {
+            return terms.keeps_stores.store(true, Ordering::Relaxed);
+        };
+        warn!(
+            "this mount refuses shared mappings (`MAP_SHARED`) of files that are open with O_RDWR, with ENODEV. They need {lack}"
+        );
+    }
+
+    /// For a description that is neither open nor mapped any more. Nothing waits for the leader here, or later closes would queue behind it, unseen.
+    fn end_description(&self, ino: Ino, handle: FileHandle) {
+        if let Some(unlocking) = self.mounted.locks.release(&self.mounted.node, ino, handle) {
+            let mounted = self.mounted.clone();
+            self.clone().ahead_if(false).run(async move {
+                mounted.pins.settle_all().await;
+                unlocking.await
+            });
+        }
+        self.mounted.end_description(ino, handle);
+    }
+
+    fn for_read(&self, len: usize) -> Self {
+        self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt })
     }
 
     fn in_lane(&self, lane: Lane) -> Self {
-        Self { mounted: self.mounted.clone(), lane, goes_ahead: false }
+        Self { lane, goes_ahead: false, ..self.clone() }
     }
 
     /// For pages, which the kernel keeps locked meanwhile, and for a wait that must hear of an interrupt.
@@ -46,10 +100,10 @@ impl Requests {
         }
         if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
             let (env, lane) = (self.mounted.node.env().clone(), self.lane);
-            let waiting = self.mounted.revoker.seekers.note_waiting();
+            let waiting = (!self.is_hidden).then(|| self.mounted.revoker.seekers.note_waiting());
             let request = request.map(move |()| drop(waiting)).boxed();
             parked::park(request, move |request| env.spawn(lane, request));
-        } else {
+        } else if !self.is_hidden {
             self.mounted.linger.wait(&self.mounted.node);
         }
     }

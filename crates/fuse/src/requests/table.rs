@@ -23,15 +23,12 @@ use shoal_node::{Attr, Error, New};
 use super::{Requests, answer, change, terms};
 use crate::convert::{self, ino};
 use crate::former_ends::is_probing;
-use crate::mounted::{send_open, send_parts, send_usage, send_xattr, writes};
+use crate::mounted::{send_open, send_parts, send_usage, send_xattr};
 use crate::outside::unless_given_up;
 use crate::owners::Asker;
 use crate::rings::{blank, is_ticket};
 use crate::setters::{Proof, Setter};
-use crate::{bell, control, locks, outside, page_copies, reach};
-
-/// Verifying more than this would hold up recalls.
-const SMALL_IO: usize = 32 << 10;
+use crate::{control, locks, reach};
 
 /// A copy that can outlive the request's buffer.
 type Name = smallvec::SmallVec<[u8; 48]>;
@@ -41,22 +38,6 @@ fn own(name: &OsStr) -> Name {
 }
 
 impl Requests {
-    /// Closing the bell sends the same request.
-    fn ring(&self, request: &Request, file: INodeNo, reply: ReplyAttr) {
-        if outside::is_calling(request.pid()) {
-            return bell::send_attr(reply, file);
-        }
-        answer!(
-            self,
-            reply,
-            |fs| {
-                fs.ring(file).await;
-                Ok(())
-            },
-            |()| bell::send_attr(reply, file)
-        );
-    }
-
     fn make(&self, request: &Request, dir: INodeNo, name: &OsStr, new: New<'static>, reply: ReplyEntry) {
         let (asker, dir, name) = (Asker::of(request), ino(dir), own(name));
         let setter = Setter::of(request, dir);
@@ -87,19 +68,17 @@ impl Filesystem for Requests {
 
     /// On a block device `umount` waits for this, and whoever ran it may turn the machine off next.
     fn destroy(&self) {
+        block_on(self.mounted.collect_all());
         self.mounted.held.last().map(block_on);
         let _ = block_on(self.mounted.node.sync());
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if let Some(bell) = bell::named(request.pid(), dir, name.as_bytes()) {
-            return bell::send_entry(reply, bell);
-        }
         if blank::is_name(name) && !is_ticket(ino(dir)) {
             return blank::send_entry(reply, dir);
         }
         if let Some(file) = reach::by_private_name(request.pid(), name.as_bytes())
-            && (is_probing(request.pid()) || page_copies::is_reading(request.pid(), file))
+            && is_probing(request.pid())
         {
             return self.mounted.entry_for_probe(reply, file);
         }
@@ -131,12 +110,6 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, file: INodeNo, by: Option<FileHandle>, reply: ReplyAttr) {
-        if bell::is(file) {
-            return bell::show_attr(reply, request.pid(), file);
-        }
-        if page_copies::is_reading(request.pid(), ino(file)) {
-            return self.mounted.attr_for_probe(reply, ino(file));
-        }
         let asker = Asker::of(request);
         if blank::is(file) {
             let may_pass = self.mounted.rings.is_reopening(asker);
@@ -161,9 +134,6 @@ impl Filesystem for Requests {
         &self, request: &Request, file: INodeNo, set: SetAttr, by: Option<FileHandle>, drop_privileges: bool,
         reply: ReplyAttr,
     ) {
-        if bell::is(file) {
-            return self.ring(request, file, reply);
-        }
         if blank::is(file) {
             return reply.error(Errno::EPERM);
         }
@@ -223,7 +193,7 @@ impl Filesystem for Requests {
         let (asker, new) = (Asker::of(request), convert::new(FileType::RegularFile, mode, umask, owner));
         // The kernel expects one link, and takes it away itself.
         answer!(self, reply, |fs| fs.create_unnamed(asker, ino(dir), new, flags).await,
-            |attr| fs.created_unnamed(reply, asker.account(), &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)));
+            |attr| fs.created_unnamed(reply, asker, &Attr { nlink: 1, ..attr }, flags & (libc::O_DSYNC | libc::O_ACCMODE)).await);
     }
 
     fn link(&self, request: &Request, file: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -256,43 +226,29 @@ impl Filesystem for Requests {
     }
 
     fn open(&self, request: &Request, file: INodeNo, OpenFlags(flags): OpenFlags, _: bool, reply: ReplyOpen) {
-        if bell::is(file) {
-            return reply.opened(FileHandle(0), FopenFlags::empty());
-        }
-        if page_copies::is_reading(request.pid(), ino(file)) {
-            return reply.opened(page_copies::HANDLE, page_copies::HOW);
-        }
         let asker = Asker::of(request);
-        answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |handle| send_open(reply, handle));
+        answer!(self, reply, asker, |fs| fs.open(asker, ino(file), flags).await, |(handle, backing)| send_open(reply, handle, backing));
     }
 
     fn release(
         &self, _: &Request, file: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        if bell::is(file) || handle == page_copies::HANDLE {
-            return reply.ok();
+        let _under_way = self.mounted.locks.background.begin();
+        if !self.mounted.close(ino(file), handle) {
+            self.end_description(ino(file), handle);
         }
-        // The answer doesn't wait for the leader, or later closes would queue behind this one, unseen.
-        if let Some(unlocking) = self.mounted.locks.release(&self.mounted.node, ino(file), handle) {
-            self.run(unlocking);
-        }
-        let under_way = self.mounted.locks.background.begin();
-        answer!(self, reply, |fs| { fs.close(ino(file), handle); Ok(()) }, |()| { reply.ok(); drop(under_way) });
+        reply.ok();
     }
 
-    fn flush(&self, request: &Request, file: INodeNo, by: FileHandle, process: LockOwner, reply: ReplyEmpty) {
-        if bell::is(file) || by == page_copies::HANDLE {
-            return reply.ok();
-        }
+    fn flush(&self, request: &Request, file: INodeNo, _: FileHandle, process: LockOwner, reply: ReplyEmpty) {
         if self.mounted.rings.is_own_close(Asker::of(request), ino(file)) {
             return reply.ok();
         }
         let process = locks::fcntl_owner(file, process);
-        // The write-backs before it may not have waited for their commit.
         change!(self, reply, |fs| {
-            Box::pin(fs.held.fillers.review(&fs.node, fs.mapped(ino(file)), writes(by))).await;
-            fs.locks.flush(&fs.node, process).await.and(fs.held.check(ino(file)))
+            let collected = fs.collect_for_close(ino(file)).await;
+            fs.locks.flush(&fs.node, process).await.and(collected)
         }, |()| reply.ok());
     }
 
@@ -318,7 +274,7 @@ impl Filesystem for Requests {
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let (requests, thread) = (self.clone().ahead_if(kind != LockType::Unlock), request.pid());
         answer!(requests, reply,
-            |fs| fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock), kind, by, wait).await,
+            |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, fs.lock_as_meant(thread, by.1, lock), kind, by, wait).await },
             |()| reply.ok());
     }
 
@@ -329,7 +285,7 @@ impl Filesystem for Requests {
         let lock = locks::lock(locks::flock_owner(file, by), pid, 0..=i64::MAX as u64, kind);
         let (by, wait) = ((Asker::of(request).account(), by), wait.then(|| request.request_id()));
         let requests = self.clone().ahead_if(kind != LockType::Unlock);
-        answer!(requests, reply, |fs| fs.locks.set(&fs.node, async { Ok(lock) }, kind, by, wait).await,
+        answer!(requests, reply, |fs| { fs.before_locking(kind).await; fs.locks.set(&fs.node, async { Ok(lock) }, kind, by, wait).await },
             |()| reply.ok());
     }
 
@@ -340,43 +296,25 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, request: &Request, file: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
-        if bell::is(file) {
-            let ahead = self.clone().ahead_if(true);
-            return answer!(ahead, reply, |fs| fs.bell.read(file, offset).await, |()| reply.data(&[]));
-        }
-        if handle == page_copies::HANDLE {
-            return reply.error(Errno::EIO);
-        }
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
-        let requests = self.in_lane(if len > SMALL_IO { Lane::Bulk } else { Lane::Prompt }).ahead_if(for_pages);
-        answer!(requests, reply, |fs| fs.read(asker, ino(file), handle, offset, len, for_pages).await,
-            |parts| send_parts(reply, &parts));
+        let requests = self.for_read(len).ahead_if(for_pages);
+        let reading = (!for_pages).then(|| self.mounted.pins.own_read());
+        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
+            |parts| { send_parts(reply, &parts); drop(reading) });
     }
 
     fn write(
         &self, request: &Request, file: INodeNo, by: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        if bell::is(file) {
-            let (ahead, len) = (self.clone().ahead_if(true), data.len() as u32);
-            return answer!(ahead, reply, |fs| fs.bell.write(file).await, |()| reply.written(len));
-        }
         self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
-        let is_write_back = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let (requests, fs) = (self.clone().ahead_if(is_write_back), self.mounted.clone());
-        let under_way = is_write_back.then(|| fs.locks.background.begin());
-        requests.run(async move {
-            match fs.write(asker, (ino(file), by), offset, data, how, flags).await {
-                Ok(()) => reply.written(len),
-                Err(error) => reply.error(convert::errno(&error)),
-            }
-            drop(under_way);
-        });
+        answer!(self, reply, |fs| fs.write(asker, (ino(file), by), offset, data, how, flags).await,
+            |()| reply.written(len));
     }
 
     fn copy_file_range(
@@ -386,7 +324,7 @@ impl Filesystem for Requests {
         let (asker, requests) = (Asker::of(request), self.in_lane(Lane::Bulk));
         let (from, to) = ((ino(from), from_offset), (ino(to), to_offset));
         change!(requests, reply, |fs| fs.node.while_truncating(to.0, fs.copy(asker, from, to, len, by)).await,
-            |(copied, _copying, _resizer)| reply.copied(copied));
+            |(copied, _resizer)| reply.copied(copied));
     }
 
     fn fallocate(
@@ -403,7 +341,7 @@ impl Filesystem for Requests {
         &self, _: &Request, file: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
     ) {
         let whence = convert::whence(whence);
-        answer!(self, reply, |fs| fs.node.seek(ino(file), offset, whence).await, |found| reply.offset(found));
+        answer!(self, reply, |fs| { fs.pins.settle(ino(file), offset..u64::MAX).await; fs.node.seek(ino(file), offset, whence).await }, |found| reply.offset(found));
     }
 
     fn fsync(&self, request: &Request, file: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -411,9 +349,8 @@ impl Filesystem for Requests {
         answer!(self, reply, |fs| fs.sync_file(asker, ino(file), by).await, |()| reply.ok());
     }
 
-    fn fsyncdir(&self, request: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
-        let asker = Asker::of(request);
-        answer!(self, reply, |fs| fs.sync(asker, by).await, |()| reply.ok());
+    fn fsyncdir(&self, _: &Request, _: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
+        answer!(self, reply, |fs| fs.sync(by).await, |()| reply.ok());
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -467,13 +404,6 @@ impl Filesystem for Requests {
     }
 
     fn getxattr(&self, request: &Request, file: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        if bell::is(file) {
-            return reply.error(Errno::ENODATA);
-        }
-        // The kernel would keep the lack of an ACL. This it doesn't keep, and root passes all the same.
-        if page_copies::is_reading(request.pid(), ino(file)) {
-            return reply.error(Errno::EACCES);
-        }
         let (asker, name) = (Asker::of(request), own(name));
         answer!(self, reply, asker, |fs| {
             let read = || unless_given_up(asker.thread, fs.get_xattr(asker, ino(file), &name));

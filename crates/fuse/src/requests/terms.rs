@@ -27,7 +27,6 @@ pub fn largest_read() -> usize {
 
 /// What we ask of the kernel, which decides what it will ask of us.
 pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
-    largest_read();
     let wanted = InitFlags::FUSE_DONT_MASK
         | InitFlags::FUSE_POSIX_ACL
         | InitFlags::FUSE_POSIX_LOCKS
@@ -36,8 +35,17 @@ pub fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
         | InitFlags::FUSE_PARALLEL_DIROPS
         | InitFlags::FUSE_HAS_IOCTL_DIR
         | InitFlags::FUSE_CACHE_SYMLINKS
-        | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
         | InitFlags::FUSE_HAS_SYNCFS;
+    // We don't ask for `DIRECT_IO_ALLOW_MMAP`, so a shared mapping that isn't passed through gets `ENODEV`.
+    if crate::is_root() && config.set_max_stack_depth(1).is_ok() {
+        return negotiate_for(config, wanted | InitFlags::FUSE_PASSTHROUGH);
+    }
+    negotiate_for(config, wanted)
+}
+
+/// What the visible mount and the hidden one have in common.
+pub(super) fn negotiate_for(config: &mut KernelConfig, wanted: InitFlags) -> io::Result<()> {
+    largest_read();
     let refused = |flags| io::Error::other(format!("the kernel refuses {flags:?}"));
     config.add_capabilities(wanted & config.capabilities()).map_err(refused)?;
     // Reads in the background could queue in the kernel with their pages locked. A revocation would stick
@@ -57,16 +65,21 @@ pub struct Terms {
     pub options: Options,
     on_block_device: bool,
     commits_each_change: AtomicBool,
+    awaits_write_backs: AtomicBool,
+    pub(super) keeps_stores: AtomicBool,
 }
 
 impl Terms {
     pub fn new(options: Options, on_block_device: bool) -> Self {
-        Self { options, on_block_device, commits_each_change: AtomicBool::new(false) }
+        let (commits_each_change, awaits_write_backs, keeps_stores) = Default::default();
+        Self { options, on_block_device, commits_each_change, awaits_write_backs, keeps_stores }
     }
 
     /// Where the kernel passes on neither `syncfs` nor the sync before unmounting, they are true only if nothing is ever unsaved.
     pub(super) fn settle(&self, config: &KernelConfig) {
-        let as_block_device = self.on_block_device && config.kernel_abi() >= BLOCK_DEVICES_SYNC;
+        let is_recent = config.kernel_abi() >= BLOCK_DEVICES_SYNC;
+        self.awaits_write_backs.store(is_recent, Ordering::Relaxed);
+        let as_block_device = self.on_block_device && is_recent;
         if as_block_device || config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
             return;
         }
@@ -79,6 +92,16 @@ impl Terms {
         warn!(
             "`sync` and `syncfs` can't reach this mount, {so}. They reach one that root makes, with loop devices, on Linux 6.18 or later"
         );
+    }
+
+    /// Whether `sync_file_range` waits for our answers. An older kernel is content once it has copied the pages.
+    pub fn awaits_write_backs(&self) -> bool {
+        self.awaits_write_backs.load(Ordering::Relaxed)
+    }
+
+    /// Whether a file that is open with `O_RDWR` may have shared mappings.
+    pub fn keeps_stores(&self) -> bool {
+        self.keeps_stores.load(Ordering::Relaxed)
     }
 
     pub fn commits_each_change(&self) -> bool {

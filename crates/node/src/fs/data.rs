@@ -4,10 +4,10 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
 use bytes::Bytes;
+use shoal_format::Ino;
 use shoal_format::limits::SECTOR;
 use shoal_format::lock::Intent;
 use shoal_format::wire::Call;
-use shoal_format::Ino;
 
 use super::contents::{WRITE_STEP, end_of};
 use super::{File, streak};
@@ -306,7 +306,8 @@ impl Node {
     ) -> Result<u64> {
         let mut copied = 0;
         while copied < len.min(COPY_STEP) {
-            let data = self.read(from, offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
+            let data =
+                self.read(from, offset + copied, (len - copied).min(WRITE_STEP as u64) as usize).await?;
             let count = data.len() as u64;
             if count == 0 {
                 break;
@@ -326,6 +327,20 @@ impl Node {
         while let Some(from) = next {
             next = self.punch_step(ino, from..end, false, false).await?;
         }
+        Ok(())
+    }
+
+    /// The same, for pages that the kernel is about to clear in the file's twin. A recall may be waiting for that.
+    pub async fn punch_beneath_twin(&self, ino: Ino, bytes: Range<u64>) -> Result<()> {
+        let mut next = Some(bytes.start);
+        while let Some(from) = next {
+            let punching = self.change_file_for(Some(ino), ino, Effect::Deletes, |txn, file| {
+                file.touch_contents(txn)?;
+                file.punch(txn, from..bytes.end)
+            });
+            next = punching.await?;
+        }
+        self.core.drop_pages((ino, Side::Visible), bytes).await;
         Ok(())
     }
 

@@ -6,12 +6,14 @@
 
 use std::ops::Range;
 
-use shoal_format::Ino;
+use shoal_format::inode::Inode;
 use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
 use shoal_format::lock::Intent;
+use shoal_format::{Ino, Key};
 
 use super::File;
 use crate::locks::{BusyPages, PageUse, Side, Spared};
+use crate::state::State;
 use crate::txn::{Effect, Step, Txn};
 use crate::{Error, Node, Result};
 
@@ -24,7 +26,7 @@ pub enum Change {
     Other,
 }
 
-/// A file may have only one at a time.
+/// A file has one at a time.
 pub struct InPlace {
     node: Node,
     ino: Ino,
@@ -55,16 +57,21 @@ impl Node {
     /// Whatever would refuse the change, or make it wait for long, does so here.
     pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
         let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
+        let is_free = |State { promises, .. }: &mut State| {
+            !promises.is_dropping(ino, Side::Twin) && !promises.pages.has(ino, &PageUse::Changing)
+        };
         loop {
             let pages_of = (change == Change::Truncation).then_some(ino);
             let beginning = self.core.transact_for(pages_of, effect, |txn| {
+                // A turn may be waiting for a fault, and that for a merge.
+                txn.passes_queue = true;
                 txn.join_turn(ino);
                 let size = File::load(txn, ino, Intent::Write)?.size;
                 txn.wait_for_onlookers(ino)?;
                 if let Change::Write(len) = change {
                     txn.reserve_sectors(len.div_ceil(SECTOR) + 1)?;
                 }
-                if txn.state.promises.is_dropping(ino, Side::Twin) {
+                if !is_free(txn.state) {
                     return Ok(None);
                 }
                 // A fault may be queueing for the lock, or for room.
@@ -74,7 +81,7 @@ impl Node {
             if let Some((size, _uses)) = beginning.await? {
                 return Ok(InPlace { node: self.clone(), ino, size, _uses });
             }
-            self.core.poll_until(|state| !state.promises.is_dropping(ino, Side::Twin)).await?;
+            self.core.poll_until(is_free).await?;
         }
     }
 }
@@ -83,6 +90,12 @@ impl InPlace {
     /// The first stretch of `bytes` whose pages the twin may have.
     pub fn first_given(&self, bytes: Range<u64>) -> Option<Range<u64>> {
         self.node.core.with(|state| state.promises.first_given(self.ino, &bytes))
+    }
+
+    /// Whether the file still has the size that it began with.
+    pub fn is_at_old_end(&self) -> bool {
+        let inode = self.node.core.with(|state| state.items.get(&Key::inode(self.ino)).ok().flatten());
+        inode.and_then(|inode| Inode::decode(&inode).ok()).is_some_and(|inode| inode.size == self.size)
     }
 
     /// These bytes are about to be put into the twin. The file may then get them, unless a fault has come in between.

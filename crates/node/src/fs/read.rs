@@ -40,7 +40,10 @@ pub enum Reader {
     Cache,
     /// Likewise its twin's. None of the pages, which have this size, may lie wholly beyond the end.
     /// `may_store` says that they are asked for through a handle that could be mapped for writing.
-    Twin { page: u64, may_store: bool },
+    Twin {
+        page: u64,
+        may_store: bool,
+    },
 }
 
 /// What a read found under the lock.

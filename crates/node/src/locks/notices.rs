@@ -111,11 +111,14 @@ impl State {
     fn take_shorter(&self, ino: Ino) -> impl Future<Output = ()> + use<> {
         let (env, core, looking) = (self.env.clone(), self.core.clone(), self.look_at_size(ino).shared());
         let is_behind_own = move |State { promises, .. }: &mut State| {
-            promises.pages.has(ino, &PageUse::Truncating) && !promises.pages.being_read(ino, Side::Visible).is_empty()
+            promises.pages.has(ino, &PageUse::Truncating)
+                && !promises.pages.being_read(ino, Side::Visible).is_empty()
         };
         let look_past = move |state: &mut State| {
-            let cache =
-                state.promises.cache().filter(|_| !state.promises.pages.being_read(ino, Side::Visible).is_empty())?;
+            let cache = state
+                .promises
+                .cache()
+                .filter(|_| !state.promises.pages.being_read(ino, Side::Visible).is_empty())?;
             let looking = state.look_by(ino, Some(cache.refresh_size(ino))).shared();
             state.env.detach(Lane::Prompt, looking.clone().map(drop));
             Some(looking)

@@ -132,8 +132,7 @@ impl State {
 pub(super) async fn take_size(core: Weak<Core>, ino: Ino, mut size: u64) {
     let Some(core) = core.upgrade() else { return };
     OptionFuture::from(core.with(|state| state.promises.cache().map(|cache| cache.settle(vec![ino])))).await;
-    let is_locked =
-        |state: &State| state.promises.has_pages(ino, Side::Visible) || state.has_turn(ino);
+    let is_locked = |state: &State| state.promises.has_pages(ino, Side::Visible) || state.has_turn(ino);
     let raising = loop {
         if let Some(raising) = core.with(|state| (!is_locked(state)).then(|| state.raise_size(ino, size))) {
             break raising;

@@ -66,12 +66,13 @@ fn a_page_that_the_disk_was_slow_to_give_is_not_filled_with_what_has_since_chang
             // Its items, but none of its data.
             reader.node.seek(ino, 0, shoal_node::Whence::Data).await.unwrap();
             cluster.world.cut(Machine::Store(0), reader.process.machine, 6 * SECOND);
-            let (page, ()) = futures::join!(reader.node.read_parts(ino, 0, 4096, shoal_node::Reader::Cache), async {
-                cluster.world.sleep(SECOND / 10).await;
-                if after != before {
-                    writer.write(ino, 0, noise(after, 4096)).await.unwrap();
-                }
-            });
+            let (page, ()) =
+                futures::join!(reader.node.read_parts(ino, 0, 4096, shoal_node::Reader::Cache), async {
+                    cluster.world.sleep(SECOND / 10).await;
+                    if after != before {
+                        writer.write(ino, 0, noise(after, 4096)).await.unwrap();
+                    }
+                });
             assert!(page.unwrap().concat() == noise(after, 4096).0);
         }
     });

@@ -63,7 +63,8 @@ impl Load {
 impl Promises {
     fn stop_counting_what_has_gone(&mut self) {
         let Load { files, total, unpromised, .. } = &mut self.load;
-        let is_gone = |(ino, side): &(Ino, Side), _: &mut Counted| !self.made.contains_key(&key_of(*ino, *side));
+        let is_gone =
+            |(ino, side): &(Ino, Side), _: &mut Counted| !self.made.contains_key(&key_of(*ino, *side));
         for ((ino, side), file) in files.extract_if(.., is_gone) {
             *total -= file.bytes;
             unpromised.extend((side == Side::Visible).then_some(ino));
@@ -79,7 +80,10 @@ impl State {
         if is_awaited && side == Side::Twin {
             return true;
         }
-        if self.promises.is_attached() && self.promises.needs_exclusive(ino, side) && !self.make_room_for_holes() {
+        if self.promises.is_attached()
+            && self.promises.needs_exclusive(ino, side)
+            && !self.make_room_for_holes()
+        {
             return false;
         }
         let bound = LEAST_BYTES.max((self.lease().as_secs_f64() * BYTES_PER_SECOND) as u64);

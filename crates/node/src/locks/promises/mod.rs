@@ -141,7 +141,9 @@ impl State {
         if promises.cache.is_some() {
             promises.load.add_acls(ino);
             let before = promises.made.insert(Key::first(ino, Kind::Xattr), Promise::new());
-            promises.acls.extend(before.is_none_or(|before| before.stage != Stage::Kept).then_some((now, ino)));
+            promises
+                .acls
+                .extend(before.is_none_or(|before| before.stage != Stage::Kept).then_some((now, ino)));
         }
     }
 }

@@ -150,7 +150,8 @@ impl Promises {
 
     /// Whether somebody is waiting for any file's pages to go, that may be dirty.
     pub fn are_draining(&self) -> bool {
-        let is_draining = |ino: &Ino| self.may_be_dirty(*ino) && self.made[&key_of(*ino, Side::Twin)].stage != Stage::Kept;
+        let is_draining =
+            |ino: &Ino| self.may_be_dirty(*ino) && self.made[&key_of(*ino, Side::Twin)].stage != Stage::Kept;
         self.pages.draining.iter().any(is_draining)
     }
 

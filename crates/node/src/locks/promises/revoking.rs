@@ -96,7 +96,8 @@ impl State {
         let side = side_of(key);
         let may_be_dirty = side == Some(Side::Twin) && promise.outdated != Outdated::No;
         // Without a lease that change can't end before the pages have gone.
-        let is_changing = side == Some(Side::Twin) && has_lease && promises.pages.has(ino, &PageUse::Changing);
+        let is_changing =
+            side == Some(Side::Twin) && has_lease && promises.pages.has(ino, &PageUse::Changing);
         promise.stage = match promise.stage {
             Stage::Unpinning | Stage::Dropping(_) => return,
             Stage::Kept if may_be_dirty => Stage::Unpinning,

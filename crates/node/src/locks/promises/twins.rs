@@ -77,7 +77,8 @@ impl State {
     ) -> bool {
         let promises = &self.promises;
         let holds = |spared: &Spared| spared.holds_faults && overlap(&spared.bytes, read);
-        if promises.is_dropping(ino, side) || side == Side::Twin && promises.pages.spared.get(&ino).is_some_and(holds)
+        if promises.is_dropping(ino, side)
+            || side == Side::Twin && promises.pages.spared.get(&ino).is_some_and(holds)
         {
             return false;
         }
@@ -103,7 +104,8 @@ impl State {
 
     pub fn takes_write_backs(&self, ino: Ino) -> bool {
         let promises = &self.promises;
-        promises.may_be_dirty(ino) || promises.has_pages(ino, Side::Twin) && promises.pages.has(ino, &PageUse::Changing)
+        promises.may_be_dirty(ino)
+            || promises.has_pages(ino, Side::Twin) && promises.pages.has(ino, &PageUse::Changing)
     }
 
     /// For a bound on what the pages of this file's twin hold back.

@@ -1,0 +1,144 @@
+//! A twin's pages, from their first fault until the twin is taken back.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::FileHandle;
+use futures::future::{OptionFuture, join, join_all};
+use shoal_env::Lane;
+use shoal_format::Ino;
+use shoal_node::{Error, Reader, Result, Revocation, Side};
+
+use super::Lent;
+use crate::mounted::Mounted;
+use crate::sweep::Inode;
+
+pub const EVERYTHING: Range<u64> = 0..u64::MAX;
+
+/// Returns once the dirty pages among these have been written back.
+fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
+    let how =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // A length of 0 has no end.
+    let len = if bytes.end < i64::MAX as u64 { bytes.end - bytes.start } else { 0 };
+    // SAFETY: it takes only numbers.
+    let failed = unsafe { libc::sync_file_range(twin.as_raw_fd(), bytes.start as i64, len as i64, how) };
+    if failed == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+impl Mounted {
+    /// Gives whole pages, since after a short read the kernel would truncate the twin.
+    ///
+    /// An error is a `SIGBUS`, as beyond the file's end. But if the kernel was reading ahead, it asks again for the page that it needs.
+    pub async fn fault(
+        &self,
+        lent: &Lent,
+        thread: u32,
+        bytes: Range<u64>,
+        may_store: bool,
+    ) -> Result<Vec<Bytes>> {
+        let (node, ino, len) = (&self.node, lent.ino, (bytes.end - bytes.start) as usize);
+        if !self.pins.admit_read(ino, bytes.clone(), thread) {
+            return Err(Error::Retry);
+        }
+        // A merge would wait for that change.
+        let may_merge = node.note_fault(ino, bytes.clone());
+        self.twins.open_own(node.env(), lent).await?;
+        let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
+        let read = || async {
+            if may_merge {
+                let merging = Box::pin(self.pins.settle(ino, bytes.clone()));
+                node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
+            }
+            node.read_parts(ino, bytes.start, len, reader).await
+        };
+        let mut parts =
+            self.give_pages((ino, Inode::Twin(lent.number())), thread, bytes.clone(), read).await?;
+        let lacking = len - parts.iter().map(Bytes::len).sum::<usize>();
+        parts.extend((lacking > 0).then(|| vec![0; lacking].into()));
+        Ok(parts)
+    }
+
+    /// For a write-back, or else a change of our own that has been put into the twin. They are made in the order of their
+    /// arrival, in which the kernel has copied their bytes.
+    pub async fn take_pages(&self, lent: &Lent, offset: u64, data: Bytes, is_write_back: bool) -> Result<()> {
+        let (ino, twin) = (lent.ino, lent.file().ok_or(Error::Stale)?);
+        let holding = is_write_back.then(|| self.pins.written_back(ino, &twin, offset, &data));
+        if !is_write_back {
+            self.pins.overwritten(ino, offset, &data);
+        }
+        let writing = self.held.write_back(&self.node, (ino, offset), data, lent.queue_write());
+        join(writing, OptionFuture::from(holding)).await.0
+    }
+
+    /// Returns once the file has the stores that were made to these bytes. A failure is for the next sync to report.
+    pub async fn collect_stores(&self, ino: Ino, bytes: Range<u64>) -> bool {
+        if !self.node.may_have_stores(ino) || bytes.is_empty() {
+            return true;
+        }
+        let Some(twin) = self.twins.of_file(ino).and_then(|lent| lent.file()) else { return true };
+        let is_awaited = self.terms.awaits_write_backs();
+        let writing = move || if is_awaited { write_back(&twin, bytes) } else { twin.sync_data() };
+        let written = Box::pin(self.node.env().blocking(writing)).await;
+        OptionFuture::from(self.held.last()).await;
+        written.is_ok()
+    }
+
+    /// The same, and also the late bytes of direct reads.
+    pub async fn collect(&self, ino: Ino, bytes: Range<u64>) -> bool {
+        let is_written = self.collect_stores(ino, bytes.clone()).await;
+        self.pins.settle(ino, bytes).await;
+        is_written
+    }
+
+    pub async fn collect_all(&self) {
+        let files = self.node.files_with_stores();
+        join_all(files.into_iter().map(|ino| self.collect_stores(ino, EVERYTHING))).await;
+        self.pins.settle_all().await;
+    }
+
+    /// For [`shoal_node::Cached::Pins`].
+    pub async fn outwait_pins(&self, ino: Ino, revocation: Revocation) {
+        if let Some(lent) = self.twins.of_file(ino)
+            && let Some(twin) = lent.file()
+        {
+            let dropping = self.pins.before_drop(ino, &twin).await;
+            *lent.dropping.lock() = Some(dropping);
+        }
+        revocation.done();
+    }
+
+    /// Comes after a description has ended, and before the node closes it.
+    pub fn let_twin_go(self: &Arc<Self>, ino: Ino, handle: FileHandle) {
+        let Some(lent) = self.twins.note_end(ino, handle) else { return };
+        if !self.take_twin_back(&lent) {
+            self.node.keep_open(ino);
+            let mounted = self.clone();
+            self.node.env().detach(Lane::Prompt, async move {
+                while mounted.node.drop_twin(ino, || !lent.is_unused()).await.is_ok()
+                    && !mounted.take_twin_back(&lent)
+                {}
+                mounted.node.close(ino);
+            });
+        }
+    }
+
+    fn take_twin_back(&self, lent: &Arc<Lent>) -> bool {
+        self.twins.take_back(lent, || {
+            if lent.file().is_none() {
+                return true;
+            }
+            let is_empty = !self.node.has_twin_pages(lent.ino);
+            if is_empty {
+                self.pins.unmapped(lent.ino);
+                self.revoker.page_readers.forget((lent.ino, Side::Twin));
+                self.warden.forget([Inode::Twin(lent.number())].into_iter());
+            }
+            is_empty
+        })
+    }
+}

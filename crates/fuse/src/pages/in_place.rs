@@ -1,0 +1,301 @@
+//! The node's own changes to a file's contents. Each is first tried on the file alone, which nearly always will do.
+//!
+//! If it would touch a page that the twin has, it is made in pieces (`node/fs/in_place.rs`). Such a page is changed by a
+//! write to the twin, which comes back to us and is made in the file. So each byte changes once in the page, and a
+//! store that follows can't be undone. Only whole pages that lose all their contents are dropped.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use shoal_format::Ino;
+use shoal_format::limits::MAX_FILE_SIZE;
+use shoal_node::{Attr, Change, Error, InPlace, Place, Reader, Result, Side, Written};
+
+use super::pinned::{Host, Late};
+use crate::mounted::Mounted;
+use crate::warden::Lease;
+
+fn page_size() -> u64 {
+    rustix::param::page_size() as u64
+}
+
+fn zeros(bytes: &Range<u64>) -> Bytes {
+    vec![0; (bytes.end - bytes.start) as usize].into()
+}
+
+/// A change that is being made in place.
+struct Changing<'a> {
+    mounted: &'a Mounted,
+    ino: Ino,
+    held: InPlace,
+}
+
+impl Changing<'_> {
+    /// What lies beyond the file's end stays in the twin alone.
+    async fn put_in_twin(&self, offset: u64, data: Bytes) -> Result<()> {
+        let Mounted { node, twins, held, .. } = self.mounted;
+        let twin = twins.of_file(self.ino).and_then(|lent| lent.file()).ok_or(Error::Stale)?;
+        let written = node.env().blocking(move || twin.write_all_at(&data, offset)).await;
+        // That can make a page, and the warden may have passed already.
+        if written.is_err() || Lease::is_closed(node) {
+            node.drop_tail((self.ino, Side::Twin), offset).await;
+        }
+        OptionFuture::from(held.last()).await;
+        written.map_err(|error| match error.raw_os_error() {
+            Some(libc::ENOSPC) => Error::NoSpace,
+            _ => Error::StoreLost(Error::Stale.into()),
+        })
+    }
+
+    /// Changes these bytes, which lie within the file. `in_file` changes some that the twin lacks, and `part` gives what some are to be.
+    async fn in_pieces<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut bytes: Range<u64>,
+        part: impl Fn(&Range<u64>) -> Bytes,
+        in_file: impl Fn(Range<u64>) -> F,
+    ) -> Result<()> {
+        while !bytes.is_empty() {
+            let given = self.held.first_given(bytes.clone()).unwrap_or(bytes.end..bytes.end);
+            if given.start == bytes.start {
+                self.put_in_twin(given.start, part(&given)).await?;
+                bytes.start = given.end;
+                continue;
+            }
+            match in_file(bytes.start..given.start).await {
+                // A fault has come in between.
+                Err(Error::Mapped) => {}
+                changed => bytes.start = changed.map(|_| given.start)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The same, with these bytes.
+    async fn overwrite(&self, offset: u64, data: Bytes) -> Result<()> {
+        let part = |it: &Range<u64>| data.slice((it.start - offset) as usize..(it.end - offset) as usize);
+        let in_file =
+            |it: Range<u64>| self.mounted.node.write_once(self.ino, Place::At(it.start), part(&it), false);
+        self.in_pieces(offset..offset + data.len() as u64, part, in_file).await
+    }
+
+    /// What the twin has of the last page of a file of this size, beyond its end.
+    fn tail(&self, size: u64) -> Option<Range<u64>> {
+        self.held.first_given(size..size.next_multiple_of(page_size()))
+    }
+
+    async fn zero_tail(&self, size: u64) -> Result<()> {
+        let Some(tail) = self.tail(size) else { return Ok(()) };
+        self.put_in_twin(tail.start, zeros(&tail)).await
+    }
+
+    /// For a change that may put zeros behind the file, and then `data` at `offset`. The twin gets them first, where they are nobody's yet.
+    async fn grow<T, F: Future<Output = Result<T>>>(
+        &self,
+        (offset, data): (u64, &[u8]),
+        in_file: impl Fn() -> F,
+    ) -> Result<T> {
+        loop {
+            if let Some(tail) = self.tail(self.held.size) {
+                let mut bytes = vec![0; (offset.min(tail.end) - tail.start) as usize];
+                bytes.extend(data.iter().take(page_size() as usize));
+                bytes.resize((tail.end - tail.start) as usize, 0);
+                self.held.expect_copy(tail.clone());
+                self.put_in_twin(tail.start, bytes.into()).await?;
+            }
+            match in_file().await {
+                // Its lock has gone and come back, and the file is no longer as it was.
+                Err(Error::Mapped) if self.tail(self.held.size).is_none() || !self.held.is_at_old_end() => {
+                    return Err(Error::Mapped);
+                }
+                Err(Error::Mapped) => {}
+                Err(error) => return self.zero_tail(self.held.size).await.and(Err(error)),
+                grown => return grown,
+            }
+        }
+    }
+
+    async fn extend(&self, end: u64, drop_privileges: bool) -> Result<()> {
+        let extend = || self.mounted.node.extend(self.ino, end, drop_privileges);
+        if end > self.held.size { self.grow((end, &[]), extend).await } else { extend().await }
+    }
+
+    /// Comes before the file changes beneath these pages, or after it has been cut off before them.
+    async fn clear(&self, pages: Range<u64>) {
+        self.held.clear(pages).await;
+        OptionFuture::from(self.mounted.held.last()).await;
+    }
+
+    async fn write(&self, place: Place, data: &Bytes, drop_privileges: bool) -> Result<Option<Written>> {
+        let (node, ino, size) = (&self.mounted.node, self.ino, self.held.size);
+        let offset = match place {
+            Place::At(offset) if offset < size => offset,
+            Place::Guessed(offset) if offset != size => return Ok(None),
+            _ => {
+                let offset = if let Place::At(offset) = place { offset } else { size };
+                let write = || node.write_once(ino, place, data.clone(), drop_privileges);
+                return self.grow((offset, data), write).await;
+            }
+        };
+        // A write of nothing makes the checks, and clears the set-ID bits.
+        node.write_once(ino, Place::At(0), Bytes::new(), drop_privileges).await?;
+        let (mut beyond, mut is_tail_kept) = (data.clone(), false);
+        self.overwrite(offset, beyond.split_to((size - offset).min(data.len() as u64) as usize)).await?;
+        if !beyond.is_empty() {
+            let write = || node.write_once(ino, Place::At(size), beyond.clone(), drop_privileges);
+            is_tail_kept = self.grow((size, &beyond), write).await?.is_some_and(|it| it.is_tail_kept);
+        }
+        Ok(Some(Written { offset, is_tail_kept }))
+    }
+
+    async fn punch(&self, bytes: Range<u64>, extend: bool, drop_privileges: bool) -> Result<()> {
+        let (node, ino, size) = (&self.mounted.node, self.ino, self.held.size);
+        node.punch_step(ino, 0..0, false, drop_privileges).await?;
+        let first = bytes.start.next_multiple_of(page_size()).min(bytes.end);
+        let whole = first..(bytes.end / page_size() * page_size()).max(first);
+        let in_file = |it: Range<u64>| node.punch_hole(ino, it.start, it.end - it.start);
+        for edge in [bytes.start..whole.start, whole.end..bytes.end] {
+            self.in_pieces(edge.start..edge.end.min(size), zeros, in_file).await?;
+        }
+        self.clear(whole.clone()).await;
+        in_file(whole).await?;
+        if extend && bytes.end > size { self.extend(bytes.end, drop_privileges).await } else { Ok(()) }
+    }
+
+    async fn truncate<F: Future<Output = Result<Attr>>>(
+        &self,
+        size: u64,
+        in_file: impl Fn() -> F,
+    ) -> Result<Attr> {
+        if size > self.held.size {
+            return self.grow((size, &[]), in_file).await;
+        }
+        let attr = in_file().await?;
+        self.mounted.pins.truncated(self.ino, size);
+        self.clear(size.next_multiple_of(page_size())..MAX_FILE_SIZE).await;
+        self.zero_tail(size).await.map(|()| attr)
+    }
+}
+
+impl Mounted {
+    async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<Changing<'_>> {
+        Ok(Changing { mounted: self, ino, held: self.node.begin_in_place(ino, change).await? })
+    }
+
+    /// `outcome` is that of the change on the file alone.
+    async fn or_in_place<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        mut outcome: Result<T>,
+        (ino, change): (Ino, Change),
+        in_place: impl Fn(Changing<'a>) -> F,
+    ) -> Result<T> {
+        while matches!(outcome, Err(Error::Mapped)) {
+            outcome = Box::pin(async { in_place(self.begin_in_place(ino, change).await?).await }).await;
+        }
+        outcome
+    }
+
+    /// As [`shoal_node::Node::write_once`].
+    pub async fn write_once<'a>(
+        &'a self,
+        ino: Ino,
+        place: Place,
+        data: Bytes,
+        drop_privileges: bool,
+    ) -> Result<Option<Written>> {
+        let (written, data) = (self.node.write_once(ino, place, data.clone(), drop_privileges).await, &data);
+        let in_place = |it: Changing<'a>| async move { it.write(place, data, drop_privileges).await };
+        self.or_in_place(written, (ino, Change::Write(data.len() as u64)), in_place).await
+    }
+
+    /// With `extend`, it also makes the file reach the range's end.
+    pub async fn punch<'a>(
+        &'a self,
+        ino: Ino,
+        bytes: Range<u64>,
+        extend: bool,
+        drop_privileges: bool,
+    ) -> Result<()> {
+        let mut next = Some(bytes.start);
+        while let Some(from) = next {
+            let stepped = self.node.punch_step(ino, from..bytes.end, extend, drop_privileges).await;
+            let in_place = |it: Changing<'a>| async move {
+                it.punch(from..bytes.end, extend, drop_privileges).await.map(|()| None)
+            };
+            next = self.or_in_place(stepped, (ino, Change::Other), in_place).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`shoal_node::Node::allocate`].
+    pub async fn make_room<'a>(
+        &'a self,
+        ino: Ino,
+        offset: u64,
+        len: u64,
+        extend: bool,
+        drop_privileges: bool,
+    ) -> Result<()> {
+        let allocated = self.node.allocate(ino, offset, len, extend, drop_privileges).await;
+        let in_place = |it: Changing<'a>| async move { it.extend(offset + len, drop_privileges).await };
+        self.or_in_place(allocated, (ino, Change::Other), in_place).await
+    }
+
+    /// `set` sets a file's attributes, among which may be a `size`.
+    pub async fn resize_by<'a, F: Future<Output = Result<Attr>>>(
+        &'a self,
+        ino: Ino,
+        size: Option<u64>,
+        set: impl Fn() -> F,
+    ) -> Result<Attr> {
+        let (Some(size), set) = (size, &set) else { return set().await };
+        let in_place = |it: Changing<'a>| async move { it.truncate(size, set).await };
+        self.or_in_place(set().await, (ino, Change::Truncation), in_place).await
+    }
+
+    /// For `MADV_REMOVE`. The kernel clears the twin's pages itself afterwards, and nothing can be put into them until then.
+    pub async fn remove_pages(&self, ino: Ino, bytes: Range<u64>) -> Result<()> {
+        OptionFuture::from(self.held.last()).await;
+        self.node.punch_beneath_twin(ino, bytes).await
+    }
+
+    async fn merge(&self, ino: Ino, late: Vec<Late>) -> Result<()> {
+        let changing = self.begin_in_place(ino, Change::Other).await?;
+        for late in late {
+            self.collect_stores(ino, late.offset..late.offset + page_size()).await;
+            let page =
+                self.node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge).await?.concat();
+            for (offset, bytes) in late.stretches(&page) {
+                changing.overwrite(offset, Bytes::copy_from_slice(bytes)).await?;
+            }
+            self.node.drop_tail((ino, Side::Visible), late.offset).await;
+        }
+        Ok(())
+    }
+}
+
+/// The mount, as `pinned` needs it.
+pub struct Merger(pub Arc<OnceLock<Weak<Mounted>>>);
+
+impl Host for Merger {
+    fn merge(&self, ino: Ino, late: Vec<Late>) -> BoxFuture<'static, Result<()>> {
+        let mounted = self.0.get().and_then(Weak::upgrade);
+        let merging = async move {
+            match mounted.ok_or(Error::Left)?.merge(ino, late).await {
+                Err(Error::Stale) => Ok(()),
+                merged => merged,
+            }
+        };
+        merging.boxed()
+    }
+
+    fn lose(&self, ino: Ino, why: Error) {
+        if let Some(mounted) = self.0.get().and_then(Weak::upgrade) {
+            mounted.node.note_lost_store(ino, &why);
+            mounted.held.losses.note(&why);
+        }
+    }
+}
