@@ -1,4 +1,4 @@
-"""Reads and writes by Linux's AIO, one at a time. A node can't see the flags of these."""
+"""Reads and writes by Linux's AIO. A node can't see the flags of these."""
 
 import ctypes
 import os
@@ -37,3 +37,16 @@ def read(file, length, offset):
     into = ctypes.create_string_buffer(length)
     count = call(0, file, ctypes.addressof(into), length, offset, 0)
     return into.raw[:count]
+
+
+def read_all(file, reads):
+    """Each is an address, a length and an offset. All are submitted before any is waited for."""
+    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * len(reads))
+    if (own := (os.getpid(), threading.get_ident(), len(reads))) not in contexts:
+        assert libc.syscall(SETUP, len(reads), ctypes.byref(contexts.setdefault(own, context))) == 0
+    context, count = contexts[own], ctypes.c_long(len(reads))
+    for address, length, offset in reads:
+        request = struct.pack("QIiHhIQQqQII", length, 0, 0, 0, 0, file, address, length, offset, 0, 0, 0)
+        assert libc.syscall(SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
+    assert libc.syscall(GET_EVENTS, context, count, count, events, None) == len(reads)
+    assert all(length == result for length, _, result, _ in struct.iter_unpack("QQqq", events))

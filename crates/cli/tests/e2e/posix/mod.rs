@@ -10,8 +10,8 @@ use crate::harness::Scratch;
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
-        "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "preload", "setters",
-        "sizes", "space", "timeouts", "untold", "wardens",
+        "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "pins", "preload", "setters",
+        "sizes", "space", "timeouts", "twins", "untold", "wardens",
     ]
     .contains(&module);
     if ["pages", "wardens"].contains(&module) {
@@ -144,6 +144,32 @@ scenarios! {
         a_store_to_bytes_that_were_punched_is_kept: "--nodes 2 --servers 1",
         a_read_into_a_mapping_outlasts_an_open: "--nodes 2 --servers 1 --set lease=60s",
         reads_into_a_mapping_outlast_another_nodes_reads: "--nodes 2 --servers 1",
+    }
+    pins {
+        no_call_on_either_node_loses_a_read_that_is_under_way: "--nodes 2 --servers 1 --set lease=1h",
+        another_node_waits_for_a_pinned_page_and_sees_the_read: "--nodes 2 --servers 1 --set lease=1h",
+        a_read_that_outlasts_that_wait_is_merged_before_anybody_here_can_look: "--nodes 2 --servers 1 --set lease=2s",
+        late_bytes_undo_no_store_of_another_nodes: "--nodes 2 --servers 1 --set lease=2s",
+        a_read_is_kept_though_the_warden_drops_its_page: "--nodes 2 --servers 1 --set lease=2s --set lock_idle_time=1h",
+        a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
+        a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
+        asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
+        one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
+        two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",
+        two_nodes_read_asynchronously_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",
+        two_nodes_read_each_others_mapped_files_into_their_own: "--nodes 2 --servers 1 --set lease=1h",
+    }
+    twins {
+        random_calls_on_two_nodes_with_lasting_mappings_match_a_copy_in_memory: "--nodes 2 --servers 1",
+        atomic_additions_from_two_nodes_all_count: "--nodes 2 --servers 1",
+        stores_and_writes_are_kept_while_their_page_is_cut_punched_and_appended_to: "--nodes 2 --servers 1",
+        a_twin_that_changes_hands_shows_no_other_files_bytes_and_loses_no_store: "--nodes 2 --servers 1",
+        every_call_sees_another_nodes_append_beside_a_mapping: "--nodes 2 --servers 1",
+        a_syncfs_waits_for_stores_that_the_node_has_not_seen: "--nodes 2 --servers 1 --set commit_interval=1h",
+        a_time_that_is_set_after_a_store_stays_and_breaks_no_lease: "--nodes 2 --servers 1",
+        a_program_that_runs_is_known_by_its_own_path: "--nodes 2 --servers 1",
+        a_mapping_keeps_what_its_descriptor_had_until_it_is_unmapped: "--nodes 2 --servers 1",
+        a_mount_refuses_just_the_mappings_that_it_cannot_keep: "--nodes 2 --servers 1",
     }
     sizes {
         an_open_file_ends_where_other_nodes_left_it: "--nodes 2",

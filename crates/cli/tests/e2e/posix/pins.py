@@ -1,0 +1,250 @@
+"""A direct read into a shared mapping pins its pages. Its bytes are kept, whatever happens to the file meanwhile."""
+
+import mmap
+import random
+import re
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import aio
+from cluster import *
+from held_reads import HeldReads
+from memory import *
+from pages import paused
+
+A, B = M[:2]
+READ = b"x" * 512
+METRICS = next(f"http://{process['metrics']}/metrics" for process in processes() if process["name"] == "node-0")
+
+
+def events(name):
+    """Node 0's count of a mark."""
+    with urllib.request.urlopen(METRICS) as page:
+        found = re.search(rb'shoal_events_total{.*event="%s".*} (\d+)' % name.encode(), page.read())
+    return int(found[1]) if found else 0
+
+
+def pinned(source, name, then=lambda view: None, size=PAGE):
+    os.write(file := rw(f"{A}/{name}"), b"o" * size)
+    view = mapped(file, PAGE)
+    source.begin(view, lambda: then(view))
+    return file, view
+
+
+def no_call_on_either_node_loses_a_read_that_is_under_way():
+    aligned, sink, source = mmap.mmap(-1, PAGE), os.memfd_create("sink"), HeldReads()
+    calls = {
+        "mmap": lambda path: mapped(rw(path), MiB),
+        "read": lambda path: os.pread(rw(path), 9, 0),
+        "stat": os.stat,
+        "fsync": lambda path: os.fsync(rw(path)),
+        "write": lambda path: os.pwrite(rw(path), b"w", 3000),
+        "append": lambda path: os.write(rw(path, os.O_APPEND), b"a"),
+        "grow": lambda path: os.truncate(path, 2 * MiB),
+        "shrink": lambda path: os.truncate(path, 9000),
+        "punch": lambda path: fallocate(rw(path), PUNCH_HOLE | KEEP_SIZE, 8192, 8192),
+        "utime": lambda path: os.utime(path, (9, 9)),
+        "direct-write": lambda path: os.pwrite(rw(path, os.O_DIRECT), memoryview(aligned)[:512], 3072),
+        "sendfile": lambda path: os.sendfile(sink, os.open(path, os.O_RDONLY), 0, 9),
+        "load-elsewhere": lambda path: load(mapped(os.open(path, os.O_RDONLY), MiB, mmap.PROT_READ), 900_000),
+        "load-there": lambda path: load(mapped(os.open(path, os.O_RDONLY), PAGE, mmap.PROT_READ), 3000),
+    }
+    with ThreadPoolExecutor(1) as pool:
+        for node, (how, call) in [(node, call) for node in (0, 1) for call in calls.items()]:
+            (file, _), waits = pinned(source, name := f"{how}-{node}", size=MiB), events("pin_awaited")
+            calling = pool.submit(call, f"{M[node]}/{name}")
+            eventually(lambda: calling.done() or events("pin_awaited") > waits)
+            source.finish(), calling.result(), os.fsync(file)
+            same((name, read(f"{B}/{name}")[:512]), (name, READ))
+
+
+def another_node_waits_for_a_pinned_page_and_sees_the_read():
+    pinned(source := HeldReads(), "file")
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(read, f"{B}/file")
+        eventually(lambda: events("pin_awaited") > 10)
+        assert not reading.done()
+        source.finish()
+    same((reading.result()[:513], events("late_bytes_merged")), (READ + b"o", 0))
+
+
+def a_read_that_outlasts_that_wait_is_merged_before_anybody_here_can_look():
+    source = HeldReads()
+    looks = {
+        "own load": lambda view: load(view, 0, 512),
+        "own read": lambda view: os.pread(file, 512, 0),
+        "other's read after a sync": lambda view: os.fsync(file) or os.pread(theirs, 512, 0),
+        "other's read after an msync": lambda view: checked(libc.msync(view, PAGE, 4)) or os.pread(theirs, 512, 0),
+        "other's read after a close": lambda view: os.close(file) or os.pread(theirs, 512, 0),
+        "other's read, in time": lambda view: eventually(lambda: os.pread(theirs, 512, 0).strip(b"o")),
+    }
+    for name, look in looks.items():
+        file, view = pinned(source, name, look)
+        same(os.pread(theirs := rw(f"{B}/{name}"), 1, 0), b"o")
+        same((name, source.finish()), (name, READ))
+    assert events("late_bytes_merged") >= len(looks)
+
+
+def late_bytes_undo_no_store_of_another_nodes():
+    file, view = pinned(source := HeldReads(), "file")
+    store(theirs := mapped(rw(f"{B}/file"), PAGE), 100, b"b"), store(theirs, 3000, b"c")
+    # The page comes back here, too, while the read still has the old one.
+    store(view, 3001, b"a")
+    source.finish(), os.fsync(file)
+    expected = READ[:100] + b"b" + READ[101:] + b"o" * 2488 + b"ca"
+    same((load(view, 0, 3002), load(theirs, 0, 3002)), (expected, expected))
+
+
+def a_read_is_kept_though_the_warden_drops_its_page():
+    """A page that is dirty goes when the node is back to take its write-back, and a clean one at once."""
+    source, node = HeldReads(), pid_of("node-0")
+    for name in "clean", "dirty":
+        file, view = pinned(source, name)
+        write(f"{A}/witness", bytes(PAGE)), load(witness := mapped(rw(f"{A}/witness"), PAGE), 0)
+        if name == "clean":
+            os.fsync(file)
+        with paused(node):
+            eventually(lambda: not is_cached(witness))
+        eventually(lambda: not is_cached(view))
+        source.finish(), os.fsync(file)
+        same((name, read(f"{B}/{name}")[:512]), (name, READ))
+
+
+def a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor():
+    file, view = pinned(source := HeldReads(), "file")
+    unmap(view), os.close(file)
+    same(read(f"{B}/file")[:1], b"o")
+    source.finish(), checked(libc.syncfs(os.open(A, os.O_RDONLY)))
+    same(read(f"{B}/file")[:512], READ)
+
+
+def a_page_that_is_held_for_ever_holds_up_another_node_only_once():
+    os.write(file := rw(f"{A}/file"), b"o" * PAGE)
+    store(view := mapped(file, PAGE), 0, b"a")
+    same(libc.vmsplice(os.pipe()[1], (ctypes.c_long * 2)(ctypes.addressof(view), PAGE), ctypes.c_long(1), 0), PAGE)
+    same(read(f"{B}/file")[:2], b"ao")
+    assert events("pin_awaited") and events("pages_watched")
+    watched = events("pages_watched")
+    store(view, 1, b"b"), os.fsync(file)
+    same((read(f"{B}/file")[:2], events("pages_watched")), (b"ab", watched))
+
+
+def local_source(size):
+    os.pwrite(source := rw("source"), data := os.urandom(size), 0), os.fsync(source)
+    return os.open("source", os.O_DIRECT), data
+
+
+@contextlib.contextmanager
+def meanwhile(function, *arguments):
+    children = [Child(function, argument) for argument in arguments]
+    try:
+        yield
+        assert all(child.is_running() for child in children)
+    finally:
+        for child in children:
+            child.kill()
+
+
+def asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file():
+    size, piece = 8 * MiB, 1 << 16
+
+    def disturb(mount):
+        file = rw(f"{mount}/file")
+        calls = [
+            lambda: os.pread(file, 9000, random.randrange(size)),
+            lambda: os.ftruncate(file, size + random.randrange(1, 20000)),
+            lambda: os.fstat(file),
+            lambda: os.pwrite(file, b"w", size + random.randrange(9000)),
+            lambda: fallocate(file, PUNCH_HOLE | KEEP_SIZE, size, 5000),
+            lambda: unmap(mapped(file, PAGE)),
+        ]
+        while True:
+            random.choice(calls)(), time.sleep(0.0003)
+
+    os.ftruncate(file := rw(f"{A}/file"), size + 9000)
+    view, theirs = mapped(file, size), os.open(f"{B}/file", os.O_RDONLY)
+    with meanwhile(disturb, A, B):
+        for _ in range(5):
+            source, data = local_source(size)
+            aio.read_all(source, [(ctypes.addressof(view) + at, piece, at) for at in range(0, size, piece)])
+            os.fsync(file)
+            same(differing(os.pread(theirs, size, 0), data), [])
+
+
+def one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized():
+    size = 32 * MiB
+
+    def disturb(mount):
+        file = rw(f"{mount}/file")
+        while True:
+            unmap(mapped(file, PAGE)), os.ftruncate(file, size + random.randrange(9000)), time.sleep(0.001)
+
+    os.ftruncate(file := rw(f"{A}/file"), size)
+    view, (source, data) = mapped(file, size), local_source(size)
+    with meanwhile(disturb, A):
+        same(os.preadv(source, [view], 0), size)
+    os.fsync(file)
+    same(differing(read(f"{B}/file"), data), [])
+
+
+def in_step():
+    """Gives what each of two nodes calls to wait for the other."""
+    for node in 0, 1:
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(f"turn-{node}")
+
+    def meeting(node):
+        ours, theirs = os.open(f"turn-{node}", os.O_RDWR), os.open(f"turn-{1 - node}", os.O_RDWR)
+        return lambda: (os.write(theirs, b"."), os.read(ours, 1))
+
+    # A pipe that nobody has open loses its bytes.
+    meeting(0)
+    return meeting
+
+
+def two_nodes_read_into_alternate_slices_of_one_mapping():
+    meeting = in_step()
+
+    def fill(node):
+        view = memoryview(mapped(rw(f"{M[node]}/file"), size))
+        source, meet = os.open(f"{M[node]}/source", os.O_RDONLY), meeting(node)
+        for at in range(node * piece, size, 2 * piece):
+            is_in_step and meet()
+            same(os.preadv(source, [view[at : at + piece]], at), piece)
+
+    for piece, is_in_step in (16384, False), (16000, False), (16384, True), (3000, True):
+        write(f"{A}/file"), os.truncate(f"{A}/file", size := 200 * piece)
+        write(f"{A}/source", data := os.urandom(size))
+        on_every_node(fill)
+        same((piece, differing(read(f"{B}/file"), data, piece)), (piece, []))
+
+
+def two_nodes_read_asynchronously_into_alternate_slices_of_one_mapping():
+    piece, count, meeting = 1536, 1200, in_step()
+
+    def fill(node):
+        view, source, meet = mapped(file := rw(f"{M[node]}/file"), len(data)), os.open("source", os.O_DIRECT), meeting(node)
+        for first in range(node * piece, len(data), 16 * piece):
+            meet()
+            aio.read_all(source, [(ctypes.addressof(view) + at, piece, at) for at in range(first, first + 16 * piece, 2 * piece)])
+        os.fsync(file)
+
+    _, data = local_source(piece * count)
+    write(f"{A}/file"), os.truncate(f"{A}/file", len(data))
+    on_every_node(fill)
+    same(differing(read(f"{B}/file"), data, piece), [])
+
+
+def two_nodes_read_each_others_mapped_files_into_their_own():
+    """Each drop would wait for a read that waits for the other drop, and the lease is too long to end that."""
+    meeting = in_step()
+    for node in 0, 1:
+        write(f"{A}/{node}", bytes(PAGE) + b"%d" % node * PAGE)
+
+    def work(node):
+        view, source, meet = mapped(rw(f"{M[node]}/{node}"), PAGE), rw(f"{M[node]}/{1 - node}"), meeting(node)
+        for _ in range(30):
+            meet(), store(view, 0, bytes(PAGE)), os.preadv(source, [view], PAGE), meet()
+            same(view[:], b"%d" % (1 - node) * PAGE)
+
+    on_every_node(work)
