@@ -23,16 +23,10 @@ const PAGE: u64 = 4096;
 
 /// The call's number, six arguments, and the stack and instruction pointers. `None` if it can't be seen.
 pub fn call_of(thread: u32) -> Option<String> {
-    call_while(thread, || true)
-}
-
-fn call_while(thread: u32, mut is_awaited: impl FnMut() -> bool) -> Option<String> {
     for _ in 0..NAPS {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         if !call.starts_with("running") {
             return Some(call);
-        } else if !is_awaited() {
-            break;
         }
         std::thread::sleep(NAP);
     }
@@ -47,16 +41,6 @@ pub fn may_trace(thread: u32) -> bool {
 /// The number and arguments of the call that a thread is in.
 pub fn own_call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     parse(&call_of(thread)?)
-}
-
-/// The same, for a thread that may not be about to sleep at all. It gets so long to have a millisecond on a processor.
-pub fn own_call_within(thread: u32, patience: Duration) -> Option<(i64, [u64; 6])> {
-    let (until, mut first) = (RealHost::now() + patience, None);
-    let is_awaited = || {
-        RealHost::now() < until
-            && time_run(thread).is_some_and(|run| run < *first.get_or_insert(run) + ENOUGH)
-    };
-    parse(&call_while(thread, is_awaited)?)
 }
 
 fn parse(call: &str) -> Option<(i64, [u64; 6])> {
@@ -306,26 +290,6 @@ pub fn has_size_limit(thread: u32) -> bool {
     let limits = read(thread, "limits").unwrap_or_default();
     let limit = limits.lines().find_map(|line| line.strip_prefix("Max file size"));
     limit.is_some_and(|limit| !limit.trim_start().starts_with("unlimited"))
-}
-
-pub fn process_of(thread: u32) -> Option<u32> {
-    read(thread, "status").ok()?.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
-}
-
-/// A process, as distinct from a later one with its number.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Program {
-    pub process: u32,
-    started: u64,
-}
-
-pub fn program_of(thread: u32) -> Option<Program> {
-    /// Counted from the field after the name, which may have any characters.
-    const START_TIME: usize = 19;
-    let process = process_of(thread)?;
-    let stat = read(process, "stat").ok()?;
-    let started = stat.rsplit_once(')')?.1.split_whitespace().nth(START_TIME)?.parse().ok()?;
-    Some(Program { process, started })
 }
 
 pub fn is_runnable(thread: u32) -> bool {

@@ -50,12 +50,6 @@ impl Entrance {
         Some((held?, Self { device: self.device.clone(), ..Self::new(at.as_ref()) }))
     }
 
-    /// The tops of the mount and of its bind mounts, wherever our namespace has one now that can be written.
-    pub fn open_in_tree(&self) -> impl Iterator<Item = OwnedFd> {
-        let writable = self.mounts_of("self").filter(|(_, is_read_only)| !is_read_only);
-        writable.filter_map(|(way, _)| self.open_dir(&way))
-    }
-
     /// `None` unless the way leads to a directory of the mount.
     pub fn open_dir(&self, way: &Path) -> Option<OwnedFd> {
         self.open_if_ours(way).filter(|(.., kind)| *kind == FileType::Directory).map(|(dir, ..)| dir)
@@ -93,16 +87,6 @@ impl Entrance {
         let way =
             processes().flat_map(|process| self.ways_of(live_thread_of(process))).find(|way| try_way(way));
         way.map(|way| *self.borrowed.lock() = Some(way)).is_some()
-    }
-
-    /// Whether a process is seen to keep the file system from ending. That takes no request, and follows no path to a mount,
-    /// which would make it busy for a moment.
-    pub fn is_held_by(&self, process: u32) -> bool {
-        let thread = live_thread_of(process);
-        let own = PathBuf::from(format!("/proc/{thread}"));
-        let mut held = ["cwd", "root"].map(|link| own.join(link)).into_iter().chain(listed(own.join("fd")));
-        held.any(|way| self.identify(CWD, &way).is_some())
-            || self.mounts_of(&thread.to_string()).next().is_some()
     }
 
     /// Paths to whatever a thread has that may be on the mount. Only the next two functions may follow them.

@@ -1,4 +1,4 @@
-//! Reads and writes callers' memory from another process, the *peeker*. Nothing else in a mount may touch that memory.
+//! Reads callers' memory from another process, the *peeker*. Nothing else in a mount may touch that memory.
 //!
 //! It can be a mapping of a file that the caller's own FUSE server never reads. A thread that faults there can't even be
 //! killed, so its process never ends, and keeps its descriptors and memory. The peeker has nothing that anybody waits for.
@@ -42,19 +42,15 @@ static DEPUTY: OnceLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = OnceLock::new(
 static UNDER_WAY: Mutex<BTreeMap<Option<u32>, usize>> = Mutex::new(BTreeMap::new());
 static ONE_HAS_ENDED: Condvar = Condvar::new();
 
-/// The threads that are waiting for an access, each with the peeker's that makes it.
-static ACTING: Mutex<BTreeMap<u32, u32>> = Mutex::new(BTreeMap::new());
+/// In the fourth word: the connection is for the rings' `door`, whose number is in place of the address.
+const KEEPS_DOOR: u64 = 1;
 
-/// In place of whether an access writes: the connection is for the rings' `door`, whose number is in place of the address.
-const KEEPS_DOOR: u64 = 2;
-
-/// It is sent as four words, and then the bytes if it writes. The answer is at once the number of the thread that makes it. Later come an error's number or 0, and then the bytes if it has read.
+/// It is sent as four words. The answer is an error's number, or else 0 and the bytes.
 #[derive(Clone, Copy)]
 struct Access {
     thread: u32,
     address: u64,
     len: usize,
-    writes: bool,
 }
 
 /// Comes before any access.
@@ -69,17 +65,7 @@ pub fn start() {
 }
 
 pub fn read(thread: u32, address: u64, len: usize) -> Result<Vec<u8>, Errno> {
-    Access { thread, address, len, writes: false }.have_made(vec![0; len])
-}
-
-/// As a store would, and so only where the thread could.
-pub fn write(thread: u32, address: u64, bytes: &[u8]) -> Result<(), Errno> {
-    Access { thread, address, len: bytes.len(), writes: true }.have_made(bytes.to_vec()).map(drop)
-}
-
-/// The peeker's thread that this one of ours is waiting for, or else itself.
-pub fn acting_for(thread: u32) -> u32 {
-    ACTING.lock().get(&thread).copied().unwrap_or(thread)
+    Access { thread, address, len }.have_made(vec![0; len])
 }
 
 pub fn keep_door(number: u64) -> io::Result<UnixStream> {
@@ -111,34 +97,19 @@ impl Access {
     }
 
     fn ask(self, stream: &mut UnixStream, bytes: &mut [u8]) -> io::Result<Result<(), Errno>> {
-        let words =
-            [self.thread.into(), self.address, self.len as u64, self.writes.into()].map(u64::to_ne_bytes);
-        stream.write_all(&[words.as_flattened(), if self.writes { bytes } else { &[] }].concat())?;
-        let (ours, mut theirs, mut error) = (nix::unistd::gettid().as_raw() as u32, [0; 4], [0; 4]);
-        stream.read_exact(&mut theirs)?;
-        ACTING.lock().insert(ours, u32::from_ne_bytes(theirs));
-        let answered = stream.read_exact(&mut error);
-        ACTING.lock().remove(&ours);
-        answered?;
+        let (words, mut error) = ([self.thread.into(), self.address, self.len as u64, 0], [0; 4]);
+        stream.write_all(words.map(u64::to_ne_bytes).as_flattened())?;
+        stream.read_exact(&mut error)?;
         match i32::from_ne_bytes(error) {
-            0 if self.writes => Ok(Ok(())),
             0 => stream.read_exact(bytes).map(Ok),
             error => Ok(Err(Errno::from_raw(error))),
         }
     }
 
     fn make(self, bytes: &mut [u8]) -> Result<(), Errno> {
-        if !self.writes {
-            let memory = File::open(format!("/proc/{}/mem", self.thread));
-            let read = memory.and_then(|memory| memory.read_exact_at(bytes, self.address));
-            return read.map_err(|error| error.raw_os_error().map_or(Errno::EIO, Errno::from_raw));
-        }
-        let vector = |base: *const u8| libc::iovec { iov_base: base.cast_mut().cast(), iov_len: self.len };
-        let (ours, theirs) = (vector(bytes.as_ptr()), vector(self.address as *const u8));
-        // SAFETY: the kernel only reads our own buffer, and checks both addresses.
-        let written =
-            Errno::result(unsafe { libc::process_vm_writev(self.thread as i32, &ours, 1, &theirs, 1, 0) })?;
-        if written as usize == self.len { Ok(()) } else { Err(Errno::EFAULT) }
+        let memory = File::open(format!("/proc/{}/mem", self.thread));
+        let read = memory.and_then(|memory| memory.read_exact_at(bytes, self.address));
+        read.map_err(|error| error.raw_os_error().map_or(Errno::EIO, Errno::from_raw))
     }
 }
 
@@ -230,18 +201,14 @@ fn serve(mut stream: UnixStream) -> io::Result<()> {
     loop {
         let mut words = [[0; 8]; 4];
         stream.read_exact(words.as_flattened_mut())?;
-        let [thread, address, len, writes] = words.map(u64::from_ne_bytes);
-        if writes == KEEPS_DOOR {
+        let [thread, address, len, kind] = words.map(u64::from_ne_bytes);
+        if kind == KEEPS_DOOR {
             return crate::rings::door::keep(stream, address);
         }
-        let access = Access { thread: thread as u32, address, len: len as usize, writes: writes != 0 };
+        let access = Access { thread: thread as u32, address, len: len as usize };
         let mut bytes = vec![0; access.len];
-        if access.writes {
-            stream.read_exact(&mut bytes)?;
-        }
-        stream.write_all(&nix::unistd::gettid().as_raw().to_ne_bytes())?;
         let error = access.make(&mut bytes).err().map_or(0, |error| error as i32);
-        let found = if error == 0 && !access.writes { &bytes[..] } else { &[] };
+        let found = if error == 0 { &bytes[..] } else { &[] };
         stream.write_all(&[&error.to_ne_bytes(), found].concat())?;
     }
 }

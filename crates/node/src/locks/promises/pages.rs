@@ -71,8 +71,8 @@ pub enum PageUse {
 
 #[derive(Default)]
 pub struct Pages {
-    /// How many of each file's handles could map it for writing.
-    writable: BTreeMap<Ino, u32>,
+    /// How many of each file's handles could map it for writing, and whether its twin has had pages since the first.
+    writable: BTreeMap<Ino, (u32, bool)>,
     pub spared: BTreeMap<Ino, Spared>,
     /// Includes each file whose pages may be dirty and are being revoked.
     pub(super) draining: BTreeSet<Ino>,
@@ -267,6 +267,7 @@ impl State {
         self.promises.load.add((ino, side), bytes, is_first);
         if side == Side::Twin {
             self.promises.note_given(ino, bytes);
+            self.promises.pages.writable.entry(ino).and_modify(|(_, has_had_pages)| *has_had_pages = true);
         }
         let may_be_displaced = is_first && self.promises.pages.writable.contains_key(&ino);
         let mut turns = Vec::from_iter(may_be_displaced.then(|| self.use_pages(ino, PageUse::Fresh(side))));
@@ -356,15 +357,21 @@ impl Node {
 
     /// One of the handles that `ino` is open with could map it for writing.
     pub fn add_writable(&self, ino: Ino) {
-        self.core.with(|state| *state.promises.pages.writable.entry(ino).or_default() += 1);
+        self.core.with(|state| state.promises.pages.writable.entry(ino).or_default().0 += 1);
     }
 
     /// Comes before that handle's [`Node::close`].
     pub fn remove_writable(&self, ino: Ino) {
         self.core.with(|state| match state.promises.pages.writable.get_mut(&ino) {
-            Some(count @ 2..) => *count -= 1,
+            Some((count @ 2.., _)) => *count -= 1,
             _ => drop(state.promises.pages.writable.remove(&ino)),
         });
+    }
+
+    /// Whether the kernel has been given pages for such a handle that is still there.
+    pub fn has_writable_pages(&self) -> bool {
+        self.core
+            .with(|state| state.promises.pages.writable.values().any(|(_, has_had_pages)| *has_had_pages))
     }
 
     /// The files whose twins may have stores that the kernel hasn't written back.
