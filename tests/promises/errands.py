@@ -11,7 +11,7 @@ import layout
 import syscalls
 from client import Failed
 from jobs import change, count_tags, create, empty, entries, find, get, get_attribute, get_tag, listing, mapping, move, put
-from jobs import read_replaced, read_slot, read_word, retag, shoal_tag, sync, tag_key, word
+from jobs import read_replaced, read_slot, read_word, retag, shoal_tag, sync, tag_key, word, write_word
 from layout import block, digest, name_key, number_of, object_of
 
 
@@ -87,7 +87,10 @@ def martyr(c):
     c.kind = "alone"
     made = [create(c) for _ in range(3)]
     change(c), retag(c), move(c, made[0])
-    if how == "msync" or how.startswith("store"):
+    if not words and (how == "msync" or how.startswith("store")):
+        write_word(c, (path, key, offset))
+        how = "syncfs" if how == "store, syncfs" else "fsync"
+    elif how == "msync" or how.startswith("store"):
         with c.call("store", sets={key: number}, file=path):
             words[offset // 8] = number
     if how == "shoal_tag":

@@ -133,6 +133,12 @@ class Profile:
     at_once: int = 3
     lease: float = 3.5
 
+    @property
+    def shared_mappings(self):
+        """Through which descriptors its mounts offer them. Those that can be stored to need a `syncfs` that is heard, and `mbind`."""
+        can_store = self.mounts == "root" and "--bounding-set=-sys_nice" not in self.before_mount
+        return [] if self.mounts == "user" else ["O_RDONLY"] + ["O_RDWR"] * can_store
+
     def staff(self, node):
         return self.seats[node % len(self.seats)] + ["filler"] * ("full-volume" in self.proves and not self.is_narrow and node in (2, 4))
 

@@ -80,15 +80,15 @@ def make_hole(c):
 
 
 def use_hole(c):
-    """Writes into another node's hole as soon as it sees it. On the same node a store there can be lost (L146)."""
-    path, at = f"holes/{c.random.choice([node for node in ROOM_NODES if node != c.node])}", next_beat(c) * 8 % ROOM_BYTES
+    """Writes or stores into a hole as soon as it sees it."""
+    path, at = f"holes/{c.random.choice(ROOM_NODES)}", next_beat(c) * 8 % ROOM_BYTES
     with c.opened(path, os.O_RDWR, keep=1) as fd:
         with c.call("pread"):  # A word that was never stored to is zero too.
             is_filled = any(os.pread(fd, 8, at))
         end = now() + 50_000_000
         while is_filled and now() < end:
             if not look_at(c, fd, path, at, blank=0):
-                put_word(c, fd, path, at, False), time.sleep(0.05)
+                put_word(c, fd, path, at, c.chance(0.5)), time.sleep(0.05)
                 return look_at(c, fd, path, at, blank=0)
         raise Failed
 

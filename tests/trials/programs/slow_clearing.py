@@ -33,7 +33,10 @@ def is_kept(ours, theirs, case):
         new.write(b"x" * LONG)
     file = os.open(ours, os.O_RDWR)
     children = [map_often(file) for _ in range(PROCESSES)]
-    view = mmap.mmap(file, SHORT)
+    # A user's mount has no shared mappings.
+    if is_private := os.environ.get("AS_USER"):
+        __import__("refusal").must_refuse(file)
+    view = mmap.mmap(file, SHORT, mmap.MAP_PRIVATE if is_private else mmap.MAP_SHARED)
     if case.endswith("-used"):
         view[0]
     calls = {
@@ -55,7 +58,10 @@ def is_kept(ours, theirs, case):
     while kernels_size(file) != SHORT:
         time.sleep(0.0002)
     os.write(log, b"y" * 100)
-    view[4500] = ord("z")
+    if is_private:
+        os.pwrite(file, b"z", 4500), view[4500]
+    else:
+        view[4500] = ord("z")
     is_over.set(), [thread.join() for thread in threads], view.flush()
     for child in children:
         os.kill(child, signal.SIGKILL), os.waitpid(child, 0)

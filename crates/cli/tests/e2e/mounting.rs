@@ -24,7 +24,9 @@ fn as_user(ready: &str, script: &str) -> String {
 
 #[test]
 fn a_users_mount_has_committed_each_kind_of_change_when_it_answers() {
-    let store = "python3 -c 'import mmap, os; m = mmap.mmap(os.open(\"f\", 2), 0); m[0] = 120; m.close()'";
+    // No store could be committed before it returns, so the mapping is refused.
+    let store = "python3 -c 'import mmap, os; mmap.mmap(os.open(\"f\", 2), 0)' 2>&1 | grep -q 'No such device' \
+        && printf x | dd of=f conv=notrunc status=none";
     let copy = "python3 -c 'import os; os.copy_file_range(os.open(\"f\", 0), os.open(\"f\", 1), 2, 0, 9)'";
     let changes = [
         ("mkdir n", "[ -d n ]"),

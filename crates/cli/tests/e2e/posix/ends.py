@@ -216,10 +216,11 @@ def a_mount_that_root_did_not_make_gives_no_false_end():
 
 def a_mount_says_whether_its_sendfile_goes_through_the_cache():
     write(f"{A}/log", b"first")
-    view = mmap.mmap(file := os.open(f"{A}/log", os.O_RDWR), 0)
-    by_sendfile(file, 0)
-    checked(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(view)), 1, cached := ctypes.create_string_buffer(1)))
-    is_unsafe = bool(cached.raw[0] & 1)
+    by_sendfile(file := os.open(f"{A}/log", os.O_RDWR), 0)
+    # `mincore` would tell of the twin.
+    cachestat, whole_file, counts = 451, (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+    checked(libc.syscall(cachestat, file, whole_file, counts, 0))
+    is_unsafe = counts[0] > 0
     same({member["has_unsafe_sendfile"] for member in status()["members"]}, {is_unsafe})
     same("can give zeros" in shoal("status", A), is_unsafe)
     same(b"can give zeros" in read("D/log/node-0.log"), is_unsafe)

@@ -1,15 +1,20 @@
 """A direct read into a shared mapping pins its pages. Its bytes are kept, whatever happens to the file meanwhile."""
 
+import contextlib
+import ctypes
 import mmap
+import os
 import random
 import re
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import aio
-from cluster import *
+from cluster import Child, KEEP_SIZE, M, MiB, PUNCH_HOLE, checked, eventually, fallocate, libc, on_every_node, pid_of, processes
+from cluster import read, same, write
 from held_reads import HeldReads
-from memory import *
+from memory import PAGE, differing, is_cached, load, mapped, rw, store, unmap
 from pages import paused
 
 A, B = M[:2]
@@ -53,7 +58,7 @@ def no_call_on_either_node_loses_a_read_that_is_under_way():
         for node, (how, call) in [(node, call) for node in (0, 1) for call in calls.items()]:
             (file, _), waits = pinned(source, name := f"{how}-{node}", size=MiB), events("pin_awaited")
             calling = pool.submit(call, f"{M[node]}/{name}")
-            eventually(lambda: calling.done() or events("pin_awaited") > waits)
+            eventually(lambda call=calling, waits=waits: call.done() or events("pin_awaited") > waits)
             source.finish(), calling.result(), os.fsync(file)
             same((name, read(f"{B}/{name}")[:512]), (name, READ))
 
@@ -79,7 +84,7 @@ def a_read_that_outlasts_that_wait_is_merged_before_anybody_here_can_look():
         "other's read, in time": lambda view: eventually(lambda: os.pread(theirs, 512, 0).strip(b"o")),
     }
     for name, look in looks.items():
-        file, view = pinned(source, name, look)
+        file, _ = pinned(source, name, look)
         same(os.pread(theirs := rw(f"{B}/{name}"), 1, 0), b"o")
         same((name, source.finish()), (name, READ))
     assert events("late_bytes_merged") >= len(looks)
@@ -104,8 +109,8 @@ def a_read_is_kept_though_the_warden_drops_its_page():
         if name == "clean":
             os.fsync(file)
         with paused(node):
-            eventually(lambda: not is_cached(witness))
-        eventually(lambda: not is_cached(view))
+            eventually(lambda it=witness: not is_cached(it))
+        eventually(lambda it=view: not is_cached(it))
         source.finish(), os.fsync(file)
         same((name, read(f"{B}/{name}")[:512]), (name, READ))
 

@@ -1,24 +1,31 @@
 """A mapping is of a twin on the hidden mount. Programs can't tell, unless their mount refuses it."""
 
+import ctypes
+import errno
 import fcntl
 import mmap
+import os
 import random
 import shutil
+import signal
+import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import aio
-from cluster import *
+from cluster import Child, KEEP_SIZE, M, MiB, PUNCH_HOLE, ZERO_RANGE, checked, eventually, fails, fallocate, libc, pid_of, read
+from cluster import same, write
 from ends import mount_without_root
-from memory import *
+from memory import PAGE, load, mapped, rw, store, unmap
 from pages import paused
 
 A, B = M[:2]
 
 
-def signal_from(call):
+def signal_from(call, *arguments):
     if (child := os.fork()) == 0:
-        call(), os._exit(0)
+        call(*arguments), os._exit(0)
     return os.WTERMSIG(os.waitpid(child, 0)[1])
 
 
@@ -31,7 +38,8 @@ def random_calls_on_two_nodes_with_lasting_mappings_match_a_copy_in_memory():
     top, data, sink = 300_000, bytearray(), os.memfd_create("sink")
     print("seed", seed := int(os.environ.get("SHOAL_SEED", "1"))), random.seed(seed)
     nodes = [(file := rw(f"{mount}/file"), rw(f"{mount}/file", os.O_APPEND), mapped(file, 2 * top)) for mount in (A, B)]
-    calls = "write append store store load load read send truncate punch zero beyond-end beyond-page size sync evict".split()
+    calls = ["write", "append", "store", "store", "load", "load", "read", "send", "truncate", "punch", "zero", "size", "sync"]
+    calls += ["beyond-end", "beyond-page", "evict"]
 
     def put(at, new):
         data.extend(bytes(max(0, at - len(data))))
@@ -66,7 +74,7 @@ def random_calls_on_two_nodes_with_lasting_mappings_match_a_copy_in_memory():
             case "beyond-end" if len(data) % PAGE:
                 store(view, len(data) | PAGE - 1, b"!")
             case "beyond-page" if step % 4 == 0:
-                same((step, signal_from(lambda: load(view, len(data) + PAGE - 1))), (step, signal.SIGBUS))
+                same((step, signal_from(load, view, len(data) + PAGE - 1)), (step, signal.SIGBUS))
             case "size":
                 same((step, os.fstat(file).st_size, os.lseek(file, 0, os.SEEK_END)), (step, len(data), len(data)))
             case "sync":
