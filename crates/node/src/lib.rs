@@ -10,6 +10,7 @@
 mod changes;
 mod commit;
 mod cut_off;
+mod damaged_data;
 mod error;
 mod file_locks;
 mod fill;
@@ -45,10 +46,11 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Existing, KeptLock, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
-    SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
+    Actor, Attr, Caller, Change, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions, Place,
+    Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
+    WriteBack, Written,
 };
-pub use crate::locks::{Cached, OuterCache, Revocation, Using};
+pub use crate::locks::{Cached, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};

@@ -1,0 +1,131 @@
+//! Our own changes to a file whose twin has pages.
+//!
+//! Only the mount changes those, so a change that would touch one fails with [`Error::Mapped`]. The mount then makes it
+//! in pieces, in the twin or in the file, within an [`InPlace`]. Meanwhile the lock stays here, the twin's pages aren't
+//! revoked, and nothing reads the file but its faults.
+
+use std::ops::Range;
+
+use shoal_format::inode::Inode;
+use shoal_format::limits::{MAX_FILE_SIZE, SECTOR};
+use shoal_format::lock::Intent;
+use shoal_format::{Ino, Key};
+
+use super::File;
+use crate::locks::{BusyPages, PageUse, Side, Spared};
+use crate::state::State;
+use crate::txn::{Effect, Step, Txn};
+use crate::{Error, Node, Result};
+
+/// What is about to be done in place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    /// So many bytes.
+    Write(u64),
+    Truncation,
+    Other,
+}
+
+/// A file has one at a time.
+pub struct InPlace {
+    node: Node,
+    ino: Ino,
+    /// As it began.
+    pub size: u64,
+    _uses: [BusyPages; 2],
+}
+
+impl File {
+    /// Comes before these bytes are changed.
+    pub(super) fn check_unmapped(&self, txn: &Txn, bytes: Range<u64>) -> Step<()> {
+        if txn.state.promises.is_in_twin(self.ino, &bytes) { Err(Error::Mapped.into()) } else { Ok(()) }
+    }
+
+    /// Comes after a change that began at this size. A page may have been stored to beyond the old end.
+    pub(super) fn check_resizing(&self, txn: &Txn, from: u64) -> Step<()> {
+        if self.size > from {
+            self.check_unmapped(txn, from..self.size)
+        } else if self.size < from && !txn.state.promises.pages.has(self.ino, &PageUse::Changing) {
+            self.check_unmapped(txn, self.size..MAX_FILE_SIZE)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Node {
+    /// Whatever would refuse the change, or make it wait for long, does so here.
+    pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
+        let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
+        let is_free = |State { promises, .. }: &mut State| {
+            !promises.is_dropping(ino, Side::Twin) && !promises.pages.has(ino, &PageUse::Changing)
+        };
+        loop {
+            let pages_of = (change == Change::Truncation).then_some(ino);
+            let beginning = self.core.transact_for(pages_of, effect, |txn| {
+                // A turn may be waiting for a fault, and that for a merge.
+                txn.passes_queue = true;
+                txn.join_turn(ino);
+                let size = File::load(txn, ino, Intent::Write)?.size;
+                txn.wait_for_onlookers(ino)?;
+                if let Change::Write(len) = change {
+                    txn.reserve_sectors(len.div_ceil(SECTOR) + 1)?;
+                }
+                if !is_free(txn.state) {
+                    return Ok(None);
+                }
+                // A fault may be queueing for the lock, or for room.
+                txn.state.signals.progress.raise();
+                Ok(Some((size, [PageUse::Changing, PageUse::Turn].map(|how| txn.state.use_pages(ino, how)))))
+            });
+            if let Some((size, _uses)) = beginning.await? {
+                return Ok(InPlace { node: self.clone(), ino, size, _uses });
+            }
+            self.core.poll_until(is_free).await?;
+        }
+    }
+}
+
+impl InPlace {
+    /// The first stretch of `bytes` whose pages the twin may have.
+    pub fn first_given(&self, bytes: Range<u64>) -> Option<Range<u64>> {
+        self.node.core.with(|state| state.promises.first_given(self.ino, &bytes))
+    }
+
+    /// Whether the file still has the size that it began with.
+    pub fn is_at_old_end(&self) -> bool {
+        let inode = self.node.core.with(|state| state.items.get(&Key::inode(self.ino)).ok().flatten());
+        inode.and_then(|inode| Inode::decode(&inode).ok()).is_some_and(|inode| inode.size == self.size)
+    }
+
+    /// These bytes are about to be put into the twin. The file may then get them, unless a fault has come in between.
+    pub fn expect_copy(&self, bytes: Range<u64>) {
+        self.spare(Some(Spared { bytes, holds_faults: false }));
+    }
+
+    /// Drops the twin's pages of these bytes, whole ones, and gives it none until the next call here.
+    pub async fn clear(&self, bytes: Range<u64>) {
+        self.spare(Some(Spared { bytes: bytes.clone(), holds_faults: true }));
+        if self.first_given(bytes.clone()).is_some() {
+            self.node.core.drop_pages((self.ino, Side::Twin), bytes.clone()).await;
+            self.node.core.with(|state| state.promises.strike_given(self.ino, bytes));
+        }
+    }
+
+    fn spare(&self, spared: Option<Spared>) {
+        self.node.core.with(|state| {
+            let all = &mut state.promises.pages.spared;
+            match spared {
+                Some(spared) => all.insert(self.ino, spared),
+                None => all.remove(&self.ino),
+            };
+            state.signals.progress.raise();
+        });
+    }
+}
+
+impl Drop for InPlace {
+    fn drop(&mut self) {
+        self.spare(None);
+    }
+}
