@@ -160,7 +160,9 @@ impl Mount {
                 None => leave(&node, &mut daemon).await,
             };
             // An abort takes the stores that the kernel hasn't written back.
-            daemon.set_saved(!(node.has_unsaved() || node.has_writable_pages(None) && mount.is_aborted()));
+            daemon.set_saved(
+                !(node.has_unsaved() || !node.files_with_stores().is_empty() && mount.is_aborted()),
+            );
             if let Some(seen) = seen {
                 seen::mounts::finish(seen, &node).await;
             }

@@ -10,8 +10,8 @@ use crate::harness::Scratch;
 /// Runs a function on a fresh cluster, which must check clean afterwards.
 fn run(module: &str, function: &str, flags: &str) {
     let has_faults = [
-        "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "pins", "preload", "setters",
-        "sizes", "space", "timeouts", "twins", "untold", "wardens",
+        "caches", "ends", "locks", "looks", "mappings", "modes", "pages", "paused", "pins", "preload",
+        "setters", "sizes", "space", "timeouts", "twins", "untold", "wardens",
     ]
     .contains(&module);
     if ["pages", "wardens"].contains(&module) {

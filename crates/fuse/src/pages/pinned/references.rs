@@ -101,10 +101,6 @@ impl References {
         Ok(self.0.last_mut().expect("there is one now"))
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.0.iter().flat_map(|pipe| pipe.pages.iter().copied())
-    }
-
     /// Moves each page to the one of `targets` that `choose` names, or lets it go.
     pub fn deal(
         self,
