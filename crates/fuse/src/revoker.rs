@@ -293,7 +293,12 @@ impl OuterCache for Revoker {
 
     fn prepare_to_leave(&self) -> BoxFuture<'static, ()> {
         let (env, setters) = (self.env.clone(), self.setters.clone());
-        async move { _ = env.timeout(LAST_LOOKS, env.blocking(move || setters.close())).await }.boxed()
+        let pins = self.mounted.get().and_then(Weak::upgrade).map(|mounted| mounted.pins.clone());
+        let preparing = async move {
+            OptionFuture::from(pins.as_ref().map(|pins| pins.settle_all())).await;
+            let _ = env.timeout(LAST_LOOKS, env.blocking(move || setters.close())).await;
+        };
+        preparing.boxed()
     }
 
     fn forget_sizes(&self) -> BoxFuture<'static, ()> {

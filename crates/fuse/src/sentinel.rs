@@ -5,9 +5,10 @@
 //! every call on the mount hangs.
 //!
 //! The *sentinel* is a shell, which `pkill shoal` doesn't hit. It has the warden's descriptors, and waits for the end of a pipe that
-//! the node and the warden both hold. It then starts a warden that has only that work to do, and sees to it that the connection
-//! is aborted. If it was killed too, the next `shoal mount` does the latter.
+//! the node and the warden both hold. It then starts a warden that has only that work to do, and sees to it that both connections
+//! are aborted. If it was killed too, the next `shoal mount` does the latter.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, PipeWriter, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -80,20 +81,27 @@ impl Drop for Sentinel {
     }
 }
 
-/// Aborts the connection of a mount at `at`, if all who hold that have been killed. Linux says who does since 6.16.
+/// Aborts the connection of a mount at `at`, and its hidden mount's, if all who hold the first have been killed. Linux says who does since 6.16.
 pub fn abort_if_abandoned(at: &Path) -> io::Result<()> {
     let at = resolve(at)?;
     if !mount_table::read("self")?.iter().any(|mount| mount.is_shoal && mount.at == at) {
         return Ok(());
     }
     let (major, minor) = identify(&at)?.device;
-    let line = format!("fuse_connection:\t{}\n", major << 20 | minor);
-    let has_line = |file: PathBuf| fs::read_to_string(file).is_ok_and(|text| text.contains(&line));
-    let holds = |task: &Path| listed(&task.join("fdinfo")).any(has_line);
+    let held_by = |task: &Path| {
+        let texts = listed(&task.join("fdinfo")).filter_map(|file| fs::read_to_string(file).ok());
+        let connection = |text: String| text.split_once("fuse_connection:\t")?.1.lines().next()?.parse().ok();
+        BTreeSet::<u32>::from_iter(texts.filter_map(connection))
+    };
+    let holds_ours = |held: &BTreeSet<u32>| held.contains(&(major << 20 | minor));
     let (killed, live): (Vec<_>, Vec<_>) = listed(Path::new("/proc")).partition(|it| is_killed(it));
-    let is_held_by_killed = killed.iter().flat_map(|it| listed(&it.join("task"))).any(|task| holds(&task));
-    if is_held_by_killed && !live.iter().any(|process| holds(process)) {
-        open_abort((major, minor))?.write_all(b"1")?;
+    let mut tasks = killed.iter().flat_map(|it| listed(&it.join("task")));
+    if let Some(held) = tasks.find_map(|task| Some(held_by(&task)).filter(holds_ours))
+        && !live.iter().any(|process| holds_ours(&held_by(process)))
+    {
+        for connection in held {
+            open_abort((connection >> 20, connection % (1 << 20)))?.write_all(b"1")?;
+        }
     }
     Ok(())
 }

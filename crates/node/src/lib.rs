@@ -67,6 +67,8 @@ pub use shoal_format::wire::{Aim, Use};
 pub struct Node {
     core: Arc<Core>,
     _tasks: Arc<Mutex<[Task<()>; 4]>>,
+    /// This copy is an [`InPlace`]'s, and makes the pieces of its change.
+    is_in_place: bool,
 }
 
 impl Node {
@@ -85,7 +87,7 @@ impl Node {
             env.start(Lane::Bulk, commit::run(core.clone())),
             env.start(Lane::Bulk, orphans::run(core.clone())),
         ];
-        let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)) };
+        let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)), is_in_place: false };
         node.core.wait(|state| state.has_lease(env.now()).then_some(())).await?;
         Ok(node)
     }

@@ -6,7 +6,7 @@
 use fuser::FileHandle;
 use shoal_format::Ino;
 use shoal_format::inode::ACCESS_ACL;
-use shoal_node::{Attr, Error, Existing, FileType, Result, SetAttr, SetTime};
+use shoal_node::{Attr, Error, Existing, FileType, Node, Result, SetAttr, SetTime};
 
 use super::Mounted;
 use crate::clearers::Clearing;
@@ -109,8 +109,9 @@ impl Mounted {
     async fn set_and_tell(&self, asker: Asker, ino: Ino, set: &SetAttr) -> Result<Attr> {
         let (node, is_given, is_resized) =
             (&self.node, set.uid.is_some() || set.gid.is_some(), set.size.is_some());
-        let actor = self.actor(asker, [ino]);
-        let attr = self.resize_by(ino, set.size, || node.set_attr_as(&actor, ino, set)).await?;
+        let actor = &self.actor(asker, [ino]);
+        let setting = |node: Node| async move { node.set_attr_as(actor, ino, set).await };
+        let attr = self.resize_by(ino, set.size, setting).await?;
         if is_resized {
             // With a reader that is left to `keep_size`, which lets reads of pages through meanwhile.
             if !self.revoker.open_files.has_readers(ino) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use shoal_format::Ino;
-use shoal_node::{Attr, Error, New, Result, SetAttr, Side, Use, Using};
+use shoal_node::{Attr, Error, New, Node, Result, SetAttr, Side, Use, Using};
 
 use super::Mounted;
 use crate::control::Conversation;
@@ -278,7 +278,10 @@ impl Mounted {
         let set = SetAttr { size: Some(0), drop_privileges, ..SetAttr::default() };
         let finishing = async {
             let using = self.begin_use(found.ino, flags).await?;
-            let truncate = || self.node.set_attr(found.ino, set.clone());
+            let truncate = |node: Node| {
+                let set = set.clone();
+                async move { node.set_attr(found.ino, set).await }
+            };
             Ok((
                 if truncates { self.resize_by(found.ino, set.size, truncate).await? } else { found.clone() },
                 using,

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
-use shoal_node::{Attr, Change, Error, InPlace, Place, Reader, Result, Side, Written};
+use shoal_node::{Attr, Change, Error, InPlace, Node, Place, Reader, Result, Side, Written};
 
 use super::pinned::{Host, Late};
 use crate::mounted::Mounted;
@@ -78,7 +78,7 @@ impl Changing<'_> {
     async fn overwrite(&self, offset: u64, data: Bytes) -> Result<()> {
         let part = |it: &Range<u64>| data.slice((it.start - offset) as usize..(it.end - offset) as usize);
         let in_file =
-            |it: Range<u64>| self.mounted.node.write_once(self.ino, Place::At(it.start), part(&it), false);
+            |it: Range<u64>| self.held.node.write_once(self.ino, Place::At(it.start), part(&it), false);
         self.in_pieces(offset..offset + data.len() as u64, part, in_file).await
     }
 
@@ -119,7 +119,7 @@ impl Changing<'_> {
     }
 
     async fn extend(&self, end: u64, drop_privileges: bool) -> Result<()> {
-        let extend = || self.mounted.node.extend(self.ino, end, drop_privileges);
+        let extend = || self.held.node.extend(self.ino, end, drop_privileges);
         if end > self.held.size { self.grow((end, &[]), extend).await } else { extend().await }
     }
 
@@ -130,7 +130,7 @@ impl Changing<'_> {
     }
 
     async fn write(&self, place: Place, data: &Bytes, drop_privileges: bool) -> Result<Option<Written>> {
-        let (node, ino, size) = (&self.mounted.node, self.ino, self.held.size);
+        let (node, ino, size) = (&self.held.node, self.ino, self.held.size);
         let offset = match place {
             Place::At(offset) if offset < size => offset,
             Place::Guessed(offset) if offset != size => return Ok(None),
@@ -152,7 +152,7 @@ impl Changing<'_> {
     }
 
     async fn punch(&self, bytes: Range<u64>, extend: bool, drop_privileges: bool) -> Result<()> {
-        let (node, ino, size) = (&self.mounted.node, self.ino, self.held.size);
+        let (node, ino, size) = (&self.held.node, self.ino, self.held.size);
         node.punch_step(ino, 0..0, false, drop_privileges).await?;
         let first = bytes.start.next_multiple_of(page_size()).min(bytes.end);
         let whole = first..(bytes.end / page_size() * page_size()).max(first);
@@ -168,8 +168,9 @@ impl Changing<'_> {
     async fn truncate<F: Future<Output = Result<Attr>>>(
         &self,
         size: u64,
-        in_file: impl Fn() -> F,
+        set: impl Fn(Node) -> F,
     ) -> Result<Attr> {
+        let in_file = || set(self.held.node.clone());
         if size > self.held.size {
             return self.grow((size, &[]), in_file).await;
         }
@@ -244,16 +245,16 @@ impl Mounted {
         self.or_in_place(allocated, (ino, Change::Other), in_place).await
     }
 
-    /// `set` sets a file's attributes, among which may be a `size`.
+    /// `set` sets a file's attributes, among which may be a `size`, through the node that it is given.
     pub async fn resize_by<'a, F: Future<Output = Result<Attr>>>(
         &'a self,
         ino: Ino,
         size: Option<u64>,
-        set: impl Fn() -> F,
+        set: impl Fn(Node) -> F,
     ) -> Result<Attr> {
-        let (Some(size), set) = (size, &set) else { return set().await };
+        let (Some(size), set) = (size, &set) else { return set(self.node.clone()).await };
         let in_place = |it: Changing<'a>| async move { it.truncate(size, set).await };
-        self.or_in_place(set().await, (ino, Change::Truncation), in_place).await
+        self.or_in_place(set(self.node.clone()).await, (ino, Change::Truncation), in_place).await
     }
 
     /// For `MADV_REMOVE`. The kernel clears the twin's pages itself afterwards, and nothing can be put into them until then.

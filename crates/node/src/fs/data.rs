@@ -82,6 +82,7 @@ impl Node {
         effect: Effect,
         mut change: impl FnMut(&mut Txn, &mut File) -> Step<T>,
     ) -> Result<T> {
+        let pages_of = pages_of.or(self.is_in_place.then_some(ino));
         let (mut trimmer, mut _using) = (Trimmer::default(), None);
         loop {
             let changing = self.core.transact_for(pages_of, effect, |txn| {
@@ -93,7 +94,7 @@ impl Node {
                 } else {
                     Break(change(txn, &mut file)?)
                 };
-                file.check_resizing(txn, size)?;
+                self.check_resizing(txn, &file, size)?;
                 file.store(txn)?;
                 txn.resize(ino, size, file.size)?;
                 Ok(output)
@@ -176,7 +177,7 @@ impl Node {
             let is_tail_kept = !file.size.is_multiple_of(SECTOR)
                 && offset.saturating_add(data.len() as u64) > file.size
                 && txn.state.promises.has_pages(ino, Side::Visible);
-            file.check_unmapped(txn, offset..offset.saturating_add(data.len() as u64))?;
+            self.check_unmapped(txn, ino, offset..offset.saturating_add(data.len() as u64))?;
             file.write(txn, offset, &data)?;
             txn.state.promises.outdate(ino);
             Ok(Some(Written { offset, is_tail_kept }))
@@ -358,7 +359,7 @@ impl Node {
             if drop_privileges {
                 file.drop_privileges();
             }
-            file.check_unmapped(txn, bytes.start..end.min(file.size))?;
+            self.check_unmapped(txn, ino, bytes.start..end.min(file.size))?;
             let next = file.punch(txn, bytes.clone())?;
             if extend && next.is_none() && end > file.size {
                 file.resize(txn, end)?;

@@ -28,32 +28,33 @@ pub enum Change {
 
 /// A file has one at a time.
 pub struct InPlace {
-    node: Node,
+    /// The only one through which the file's contents can be changed meanwhile.
+    pub node: Node,
     ino: Ino,
     /// As it began.
     pub size: u64,
     _uses: [BusyPages; 2],
 }
 
-impl File {
+impl Node {
     /// Comes before these bytes are changed.
-    pub(super) fn check_unmapped(&self, txn: &Txn, bytes: Range<u64>) -> Step<()> {
-        if txn.state.promises.is_in_twin(self.ino, &bytes) { Err(Error::Mapped.into()) } else { Ok(()) }
+    pub(super) fn check_unmapped(&self, txn: &Txn, ino: Ino, bytes: Range<u64>) -> Step<()> {
+        let promises = &txn.state.promises;
+        let is_anothers = !self.is_in_place && promises.pages.has(ino, &PageUse::Changing);
+        if is_anothers || promises.is_in_twin(ino, &bytes) { Err(Error::Mapped.into()) } else { Ok(()) }
     }
 
     /// Comes after a change that began at this size. A page may have been stored to beyond the old end.
-    pub(super) fn check_resizing(&self, txn: &Txn, from: u64) -> Step<()> {
-        if self.size > from {
-            self.check_unmapped(txn, from..self.size)
-        } else if self.size < from && !txn.state.promises.pages.has(self.ino, &PageUse::Changing) {
-            self.check_unmapped(txn, self.size..MAX_FILE_SIZE)
+    pub(super) fn check_resizing(&self, txn: &Txn, file: &File, from: u64) -> Step<()> {
+        if file.size > from {
+            self.check_unmapped(txn, file.ino, from..file.size)
+        } else if file.size < from && !self.is_in_place {
+            self.check_unmapped(txn, file.ino, file.size..MAX_FILE_SIZE)
         } else {
             Ok(())
         }
     }
-}
 
-impl Node {
     /// Whatever would refuse the change, or make it wait for long, does so here.
     pub async fn begin_in_place(&self, ino: Ino, change: Change) -> Result<InPlace> {
         let effect = if matches!(change, Change::Write(_)) { Effect::Adds } else { Effect::Deletes };
@@ -79,7 +80,7 @@ impl Node {
                 Ok(Some((size, [PageUse::Changing, PageUse::Turn].map(|how| txn.state.use_pages(ino, how)))))
             });
             if let Some((size, _uses)) = beginning.await? {
-                return Ok(InPlace { node: self.clone(), ino, size, _uses });
+                return Ok(InPlace { node: Node { is_in_place: true, ..self.clone() }, ino, size, _uses });
             }
             self.core.poll_until(is_free).await?;
         }

@@ -31,11 +31,9 @@ pub enum Untold {
 impl State {
     /// If so, the telling is under way.
     pub fn must_wait(&mut self, untold: Untold) -> bool {
-        let is_changing = |ino| self.promises.pages.has(ino, &PageUse::Changing);
         match untold {
-            // It has waited before it began, and is shown only once it is whole (`fs/in_place.rs`).
-            Untold::Unseen(ino) if is_changing(ino) => false,
-            Untold::Anywhere(ino) if is_changing(ino) => true,
+            // A change in place is shown only once it is whole (`fs/in_place.rs`).
+            Untold::Anywhere(ino) if self.promises.pages.has(ino, &PageUse::Changing) => true,
             Untold::Unseen(ino) => {
                 self.onlookers.0.contains_key(&ino) || self.promises.pages.has(ino, &PageUse::Clearing)
             }

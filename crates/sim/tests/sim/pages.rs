@@ -19,7 +19,7 @@ struct Kernel(Arc<Mutex<Vec<Revocation>>>);
 
 impl OuterCache for Kernel {
     fn revoke(&self, revocation: Revocation) {
-        if matches!(revocation.what(), Cached::Pages { .. }) {
+        if !matches!(revocation.what(), Cached::Acls(_)) {
             self.0.lock().unwrap().push(revocation);
         }
     }
@@ -42,8 +42,18 @@ impl Kernel {
         (kernel, ino)
     }
 
+    /// The drops that it has been asked for. No page is pinned.
+    fn asked(&self) -> Vec<Revocation> {
+        let take = || std::mem::take(&mut *self.0.lock().unwrap());
+        let (pins, mut drops): (Vec<_>, _) =
+            take().into_iter().partition(|it| matches!(it.what(), Cached::Pins(_)));
+        pins.into_iter().for_each(Revocation::done);
+        drops.extend(take());
+        drops
+    }
+
     fn drop_pages(&self) {
-        let asked = std::mem::take(&mut *self.0.lock().unwrap());
+        let asked = self.asked();
         assert!(!asked.is_empty());
         asked.into_iter().for_each(Revocation::done);
     }
@@ -56,7 +66,7 @@ impl Kernel {
             if let Ok(read) = node.node.env().timeout(SECOND / 100, &mut reading).await {
                 return read.map(|_| kept.push(ino));
             }
-            for revocation in std::mem::take(&mut *self.0.lock().unwrap()) {
+            for revocation in self.asked() {
                 kept.retain(|kept| !matches!(revocation.what(), Cached::Pages { ino, .. } if ino == *kept));
                 revocation.done();
             }
@@ -103,7 +113,7 @@ fn another_files_write_back_passes_the_backlog_while_a_recall_waits() {
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
         mapper.node.add_writable(other);
         mapper.node.read_parts(other, 0, 4096, FAULT).await.unwrap();
-        cluster.hold(Work::Merging, FAULT);
+        cluster.hold(Work::Merging, true);
         while cluster.status().await.unwrap().backlog.pressure < 1.0 {
             tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
             reader.sync().await.unwrap();
@@ -128,7 +138,7 @@ fn a_write_back_that_a_recall_waits_for_passes_the_backlog_and_a_late_one_is_ref
     shape.settings.backlog_runs = 4;
     play(0..3, shape, async |cluster, [mapper, reader]| {
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
-        cluster.hold(Work::Merging, FAULT);
+        cluster.hold(Work::Merging, true);
         while cluster.status().await.unwrap().backlog.pressure < 1.0 {
             tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
             reader.sync().await.unwrap();

@@ -419,6 +419,11 @@ impl Node {
 
     /// The attached cache has been cut off, and nothing more can be dropped from it.
     pub fn abandon_cache(&self) {
-        self.core.with(|state| state.promises.is_abandoned = true);
+        self.core.with(|state| {
+            state.promises.is_abandoned = true;
+            for key in Vec::from_iter(state.promises.dirty_within(&range::all())) {
+                state.end_unpinning(&key);
+            }
+        });
     }
 }

@@ -45,9 +45,7 @@ impl Revocation {
             let is_written_back = state.promises.pages.has(self.key.ino, &PageUse::WritingBack);
             let Some(promise) = self.promise_in(state) else { return };
             if self.stage == Stage::Unpinning {
-                promise.stage = Stage::Due;
-                state.take_back(&self.key);
-                return state.end_use(self.key.ino, &PageUse::Turn);
+                return state.end_unpinning(&self.key);
             }
             if is_written_back && side_of(&self.key) == Some(Side::Twin) {
                 return promise.is_dropped = true;
@@ -121,6 +119,14 @@ impl State {
         }
         let revocation = Revocation { key: key.clone(), stage, what, core: self.core.clone() };
         self.promises.cache().inspect(|cache| cache.revoke(revocation));
+    }
+
+    pub(super) fn end_unpinning(&mut self, key: &Key) {
+        if let Some(promise) = self.promises.made.get_mut(key).filter(|it| it.stage == Stage::Unpinning) {
+            promise.stage = Stage::Due;
+            self.take_back(key);
+            self.end_use(key.ino, &PageUse::Turn);
+        }
     }
 
     /// For when we keep a shared lock. No other node may see a change while our kernel still hides it.
