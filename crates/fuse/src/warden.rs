@@ -465,18 +465,16 @@ fn sweep_for_good(connections: &Connections, watched: &BTreeMap<Inode, u64>) -> 
     matches!(steps.find(|it| !matches!(it, Progress::More)), Some(Progress::Done))
 }
 
-/// Ends both connections.
-fn abort(mut hidden: File) -> io::Result<()> {
-    hidden.write_all(b"1").and(io::stdout().write_all(b"1\n"))
-}
-
-/// Comes just before the abort. `is_patient` must be false if the node is there to answer requests.
+/// Comes just before the visible mount's abort. `is_patient` must be false if the node is there to answer requests.
+///
+/// The hidden mount's comes first, since a setter may be opening a twin.
 fn make_endless_for_good(
-    connection: &Arc<File>,
+    (connection, mut hidden_abort): (&Arc<File>, File),
     open_files: &OpenFiles,
     endless: &mut Endless,
     is_patient: impl Fn() -> bool,
 ) {
+    let _ = hidden_abort.write_all(b"1");
     endless.make(connection, open_files.inodes());
     if is_patient()
         && !open_files.with_unseen_setters().is_empty()
@@ -503,10 +501,10 @@ pub fn run_last() -> io::Result<()> {
     while !starved.is_empty() && RealHost::now() - began < LAST_PATIENCE {
         starved = make_all_run(starved, MOST_PATIENCE);
     }
-    make_endless_for_good(&connection, &open_files, &mut Endless::default(), || {
+    make_endless_for_good((&connection, hidden_abort), &open_files, &mut Endless::default(), || {
         RealHost::now() - began < LAST_PATIENCE
     });
-    let aborted = abort(hidden_abort);
+    let aborted = io::stdout().write_all(b"1\n");
     // That is the sentinel's pipe, which has ended.
     last_requests.fail(&connection, io::stdin().as_fd());
     aborted
@@ -614,7 +612,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
     }
     let is_dead = last_requests::is_readable(death.as_fd(), Duration::ZERO);
     let is_patient = || is_dead && voucher.is_awaited() && RealHost::now() - began < absence_timeout;
-    make_endless_for_good(&connection, &open_files, &mut endless, is_patient);
+    make_endless_for_good((&connection, hidden_abort), &open_files, &mut endless, is_patient);
     voucher.take_leave();
     if is_swept {
         voucher.hang_up();
@@ -623,7 +621,7 @@ pub fn run(keys: Option<&Path>) -> io::Result<()> {
         std::mem::forget(voucher);
     }
     // Whatever was waiting for the node now fails, and the drops that were stuck behind it go on.
-    let aborted = abort(hidden_abort);
+    let aborted = io::stdout().write_all(b"1\n");
     last_requests.fail(&connection, death.as_fd());
     aborted
 }

@@ -239,7 +239,8 @@ def stopped_as_it_answers(call, waits_in):
         try:
             eventually(lambda: b"writev(" in read("trace"))
             os.kill(node, signal.SIGSTOP)
-            eventually(lambda: waits_in not in read(f"/proc/{caller[0]}/stack"))
+            # A `create` that has its answer goes on to open the file's twin, and that waits for the node.
+            eventually(lambda: waits_in not in (stack := read(f"/proc/{caller[0]}/stack")) or b"passthrough" in stack)
             yield calling
         finally:
             tracer.kill(), tracer.wait(), os.kill(node, signal.SIGCONT)
