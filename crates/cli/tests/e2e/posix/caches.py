@@ -395,21 +395,17 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
         view[0] = 1
         return view
 
-    def truncate():
-        """The kernel writes nothing back meanwhile, and this waits for the paused node to hear of it."""
-        with contextlib.suppress(OSError):
-            os.truncate(f"{A}/file", 2 * PAGE)
-
-    victim, slow = pid_of("node-0"), pid_of("node-2")
+    victim = pid_of("node-0")
     write(f"{A}/file", bytes(PAGE))
-    follower, holder = holding(lambda: open(f"{M[2]}/file")), holding(dirty)
-    pause(slow)
-    truncator = Child(truncate)
-    eventually(lambda: b"fuse_do_setattr" in read(f"/proc/{truncator.pid}/stack"))
+    holder = holding(dirty)
+    # Its answer to the write-back never gets out.
+    delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {victim}"
+    tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
+    tracer.stderr.readline()
     writer = Child(lambda: os.write(os.open(f"{B}/file", os.O_WRONLY), b"x"))
     tasks = f"/proc/{victim}/task"
     eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
-    os.kill(victim, signal.SIGKILL), os.kill(slow, signal.SIGCONT)
+    os.kill(victim, signal.SIGKILL), tracer.kill(), tracer.wait()
     eventually(lambda: not os.path.exists(tasks) or len(os.listdir(tasks)) == 1)
     # The warden may not have ended the connection yet, and a call that waits for that gets another error.
     with fails("ENOTCONN"):
@@ -417,4 +413,4 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
             os.statvfs(A)
             raise AssertionError("a dead mount answered")
         os.statvfs(A)
-    follower.kill(), holder.kill(), truncator.result(), writer.result()
+    holder.kill(), writer.result()

@@ -54,11 +54,11 @@ class Pages:
         start_waiting([lambda page=page: libc.madvise(self.at(page), each * mmap.PAGESIZE, mmap.MADV_WILLNEED) for page in pages])
 
 
-def allow_dirty_bytes(mount, count):
-    """As on a mount that can't set its own limit."""
-    device = os.stat(mount).st_dev
-    name = f"{os.major(device)}:{os.minor(device)}{'-fuseblk' if os.major(device) else ''}"
-    write(f"/sys/class/bdi/{name}/max_bytes", b"%d" % count)
+def allow_dirty_bytes(node, count):
+    """As on a mount that can't set its own limit. The hidden mount is the one that has no block device."""
+    held = subprocess.check_output(f"grep -hs fuse_connection /proc/{node}/fdinfo/* || true", shell=True, text=True)
+    (hidden,) = {number for line in held.splitlines() if (number := int(line.split()[1])) < 1 << 20}
+    write(f"/sys/class/bdi/0:{hidden}/max_bytes", b"%d" % count)
 
 
 def start_waiting(calls):
@@ -158,9 +158,8 @@ def stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount():
     same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], expected)
 
 
-def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
-    """During a truncation the kernel sends no write-backs, so the node can't answer them."""
-    allow_dirty_bytes(M[0], 128 * MiB)
+def a_node_that_is_cut_off_during_a_truncation_loses_its_pages_and_ends():
+    allow_dirty_bytes(pid_of("node-0"), 128 * MiB)
     node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
     same({pages.read(page) for page in range(6000)}, {b"o"})
     with cut_off(node):
