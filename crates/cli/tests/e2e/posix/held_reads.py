@@ -1,20 +1,23 @@
 """A file of another file system, whose direct reads keep their pages pinned until a test lets them end."""
 
+import ctypes
 import os
 import struct
+import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Child, checked, libc, same
-
 LOOKUP, FORGET, GETATTR, OPEN, READ, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 26, 36, 42
 DIRECT_IO, ENOSYS, DETACH = 1, 38, 2
+libc = ctypes.CDLL(None)
 
 
 def serve(at, arrived, released):
     """Every byte is an `x`."""
-    arrived, released, device = os.open(arrived, os.O_RDWR), os.open(released, os.O_RDWR), os.open("/dev/fuse", os.O_RDWR)
-    checked(libc.mount(b"held", at.encode(), b"fuse", 0, b"fd=%d,rootmode=40000,user_id=0,group_id=0" % device))
+    set_death_signal, kill, device = 1, 9, os.open("/dev/fuse", os.O_RDWR)
+    libc.prctl(set_death_signal, kill)
+    assert libc.mount(b"held", at.encode(), b"fuse", 0, b"fd=%d,rootmode=40000,user_id=0,group_id=0" % device) == 0
     os.write(arrived, b".")
     while True:
         try:
@@ -43,24 +46,17 @@ def serve(at, arrived, released):
         os.write(device, struct.pack("IiQ", 16 + len(answer), -error, serial) + answer)
 
 
-def serve_until_orphaned(*arguments):
-    set_death_signal, kill = 1, 9
-    checked(libc.prctl(set_death_signal, kill))
-    serve(*arguments)
-
-
 class HeldReads:
     """One at a time, of 512 bytes."""
 
     def __init__(self):
-        top = tempfile.mkdtemp(dir=".")
-        at, *pipes = f"{top}/mount", f"{top}/arrived", f"{top}/released"
-        os.mkdir(at), [os.mkfifo(pipe) for pipe in pipes]
-        self.arrived, self.released = (os.open(pipe, os.O_RDWR) for pipe in pipes)
-        Child(serve_until_orphaned, at, *pipes)
-        os.read(self.arrived, 1)
+        at, (self.arrived, arriving), (awaited, self.released) = tempfile.mkdtemp(), os.pipe(), os.pipe()
+        # A new program has none of our files open or mapped.
+        subprocess.Popen([sys.executable, "-B", __file__, at, str(arriving), str(awaited)], pass_fds=[arriving, awaited])
+        os.close(arriving), os.close(awaited), os.read(self.arrived, 1)
         self.file, self.pool = os.open(f"{at}/source", os.O_RDONLY), ThreadPoolExecutor(1)
-        checked(libc.umount2(at.encode(), DETACH))
+        assert libc.umount2(at.encode(), DETACH) == 0
+        os.rmdir(at)
         # The kernel learns here that a `close` needn't wait for us.
         os.close(os.dup(self.file))
 
@@ -72,5 +68,9 @@ class HeldReads:
     def finish(self):
         os.write(self.released, b".")
         count, outcome = self.reading.result()
-        same(count, 512)
+        assert count == 512
         return outcome
+
+
+if __name__ == "__main__":
+    serve(sys.argv[1], *map(int, sys.argv[2:]))

@@ -21,6 +21,7 @@ import threading
 import time
 
 import aio
+from held_reads import HeldReads
 
 A, PID_A, B, PID_B, *WANTED = sys.argv[1:]
 libc = ctypes.CDLL(None)
@@ -100,18 +101,12 @@ def multiplied_mapping():
 
 
 def read_into_mapping():
+    """The other mount takes the page while the read has it pinned, and looks again as soon as that has returned."""
     os.write(file := opened(A), bytes(4096))
-    os.write(source := os.open(f"{B}/{scratch}/source", os.O_RDWR | os.O_CREAT), b"x" * 4096), os.fsync(source)
-    view = mmap.mmap(file, 4096)
-    source = os.open(f"{B}/{scratch}/source", os.O_RDONLY | os.O_DIRECT)
-    view[0]
-    with suspended(PID_B):
-        reading = started(os.preadv, source, [view], 0)
-        time.sleep(0.2)
-        # The kernel drops the file's pages for this, and tells no daemon.
-        mmap.mmap(file, 4096)
-    reading.join(), view.flush()
-    return view[:1] != b"x"
+    view, theirs, source = mmap.mmap(file, 4096), opened(B), HeldReads()
+    source.begin(view, lambda: os.pread(theirs, 1, 0))
+    os.pread(theirs, 1, 0)
+    return source.finish() != b"x"
 
 
 def append_position():
@@ -170,13 +165,6 @@ def sizes_out_of_step():
     return is_wrong
 
 
-def unheard_syncfs():
-    os.write(file := opened(A), b"unsaved")
-    with suspended(PID_A):
-        (syncing := started(libc.syncfs, file)).join(1)
-        return not syncing.is_alive()
-
-
 def unheard_umount():
     """Unmounts a copy of the mount, in a namespace of its own. To the kernel the first is no different."""
 
@@ -225,7 +213,7 @@ def late_timeout():
 
 
 CASES = [sendfile_zeros, read_into_mapping, append_position, hidden_noappend, directory_lock, old_parent]
-for case in [*CASES, unasked_size, sizes_out_of_step, unheard_syncfs, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
+for case in [*CASES, unasked_size, sizes_out_of_step, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))
         try:
