@@ -150,6 +150,7 @@ scenarios! {
         another_node_waits_for_a_pinned_page_and_sees_the_read: "--nodes 2 --servers 1 --set lease=1h",
         a_read_that_outlasts_that_wait_is_merged_before_anybody_here_can_look: "--nodes 2 --servers 1 --set lease=2s",
         late_bytes_undo_no_store_of_another_nodes: "--nodes 2 --servers 1 --set lease=2s",
+        an_msync_merges_late_bytes_into_a_page_that_has_come_back_and_is_being_written: "--nodes 2 --servers 1 --set lease=2s",
         a_read_is_kept_though_the_warden_drops_its_page: "--nodes 2 --servers 1 --set lease=2s --set lock_idle_time=1h",
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",

@@ -100,6 +100,21 @@ def late_bytes_undo_no_store_of_another_nodes():
     same((load(view, 0, 3002), load(theirs, 0, 3002)), (expected, expected))
 
 
+def an_msync_merges_late_bytes_into_a_page_that_has_come_back_and_is_being_written():
+    def keep_writing(name):
+        file = rw(f"{A}/{name}")
+        while True:
+            os.pwrite(file, b"w", 3000)
+
+    source = HeldReads()
+    for name in "alone", "written":
+        _, view = pinned(source, name, lambda view: checked(libc.msync(view, PAGE, 4)))
+        read(f"{B}/{name}"), load(view, 0)
+        with meanwhile(keep_writing, *[name] * (name == "written")):
+            source.finish()
+        same((name, read(f"{B}/{name}")[:512]), (name, READ))
+
+
 def a_read_is_kept_though_the_warden_drops_its_page():
     """A page that is dirty goes when the node is back to take its write-back, and a clean one at once."""
     source, node = HeldReads(), pid_of("node-0")
