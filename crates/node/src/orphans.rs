@@ -274,6 +274,9 @@ impl Node {
         }
         let confirming = self.core.transact(Effect::Reads, |txn| {
             if txn.state.orphans.unconfirmed.contains(&ino) {
+                // A change in place may be waiting for this `msync`, as for a fault.
+                txn.fills_pages = true;
+                txn.join_turn(ino);
                 txn.lock(Key::open(ino).only(), Intent::Read)?;
                 File::load(txn, ino, Intent::Pass)?;
                 txn.afterwards(|state, ino| _ = state.orphans.unconfirmed.remove(&ino), ino);

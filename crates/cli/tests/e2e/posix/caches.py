@@ -398,14 +398,11 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
     victim = pid_of("node-0")
     write(f"{A}/file", bytes(PAGE))
     holder = holding(dirty)
-    # Its answer to the write-back never gets out.
-    delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {victim}"
-    tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
-    tracer.stderr.readline()
-    writer = Child(lambda: os.write(os.open(f"{B}/file", os.O_WRONLY), b"x"))
     tasks = f"/proc/{victim}/task"
-    eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
-    os.kill(victim, signal.SIGKILL), tracer.kill(), tracer.wait()
+    with answers_held(victim):
+        writer = Child(lambda: os.write(os.open(f"{B}/file", os.O_WRONLY), b"x"))
+        eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
+        os.kill(victim, signal.SIGKILL)
     eventually(lambda: not os.path.exists(tasks) or len(os.listdir(tasks)) == 1)
     # The warden may not have ended the connection yet, and a call that waits for that gets another error.
     with fails("ENOTCONN"):

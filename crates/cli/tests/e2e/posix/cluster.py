@@ -27,6 +27,18 @@ def pid_of(name):
     return next(process["pid"] for process in processes() if process["name"] == name)
 
 
+@contextlib.contextmanager
+def answers_held(node):
+    """The node runs, but each of its threads stops as it answers its kernel."""
+    delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {node}"
+    tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
+    try:
+        tracer.stderr.readline()
+        yield
+    finally:
+        tracer.kill(), tracer.wait()
+
+
 def status():
     return json.loads(shoal("status", "--dir", "D", "--json"))
 

@@ -158,15 +158,16 @@ def stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount():
     same(os.pread(pages.theirs, 2000 * mmap.PAGESIZE, 0)[:: mmap.PAGESIZE], expected)
 
 
-def a_node_that_is_cut_off_during_a_truncation_loses_its_pages_and_ends():
+def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
+    """Its answers to the write-backs don't get out."""
     allow_dirty_bytes(pid_of("node-0"), 128 * MiB)
     node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
     same({pages.read(page) for page in range(6000)}, {b"o"})
     with cut_off(node):
         pages.store(page for page in range(6000) if page not in clean)
-        start_waiting([lambda: libc.ftruncate(pages.ours, ctypes.c_long(6001 * mmap.PAGESIZE))])
-        pages.overwrite(clean)
-        same(pages.cached(clean), [])
+        with answers_held(node):
+            pages.overwrite(clean)
+            same(pages.cached(clean), [])
     with fails("ENOTCONN"):
         os.fsync(pages.ours)
     eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
