@@ -120,14 +120,14 @@ impl Mounted {
     pub async fn sync_file(&self, asker: Asker, ino: Ino, by: FileHandle) -> Result<()> {
         let lapses = self.warden.lapses();
         self.collect_stores(ino, EVERYTHING).await;
+        self.pins.settle_all().await;
         self.save(ino, by).await?;
         self.outlast_lapse(asker, ino, lapses).await;
         Ok(())
     }
 
-    /// For a sync of a file whose stores have been written back.
+    /// For a sync of a file whose stores and late bytes have been collected.
     pub async fn save(&self, ino: Ino, by: FileHandle) -> Result<()> {
-        self.pins.settle_all().await;
         self.node.sync_file(ino).await?;
         self.report_losses(by).and(self.held.check(ino)).inspect_err(|_| self.node.note_loss_reported(ino))
     }

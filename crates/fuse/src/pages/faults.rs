@@ -4,11 +4,15 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::FileHandle;
-use futures::future::{OptionFuture, join, join_all};
+use futures::channel::oneshot;
+use futures::future::{Either, OptionFuture, join, join_all, select};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Reader, Result, Revocation, Side};
@@ -20,9 +24,18 @@ use crate::sweep::Inode;
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 /// Returns once the dirty pages among these have been written back.
-fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
+pub(super) fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
     let how =
         libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    sync_range(twin, bytes, how)
+}
+
+/// Only for those that have begun.
+pub(super) fn await_write_backs(twin: &File, bytes: Range<u64>) -> io::Result<()> {
+    sync_range(twin, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+}
+
+fn sync_range(twin: &File, bytes: Range<u64>, how: libc::c_uint) -> io::Result<()> {
     // A length of 0 has no end.
     let len = if bytes.end < i64::MAX as u64 { bytes.end - bytes.start } else { 0 };
     // SAFETY: it takes only numbers.
@@ -54,7 +67,8 @@ impl Mounted {
                 let merging = Box::pin(self.pins.settle(ino, bytes.clone()));
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
-            node.read_parts(ino, bytes.start, len, reader).await
+            let parts = node.read_parts(ino, bytes.start, len, reader).await?;
+            Ok(Box::pin(self.pins.overlay(ino, bytes.clone(), parts)).await)
         };
         let mut parts =
             self.give_pages((ino, Inode::Twin(lent.number())), thread, bytes.clone(), read).await?;
@@ -80,10 +94,18 @@ impl Mounted {
         if !self.node.may_have_stores(ino) || bytes.is_empty() {
             return true;
         }
-        let Some(twin) = self.twins.of_file(ino).and_then(|lent| lent.file()) else { return true };
-        let is_awaited = self.terms.awaits_write_backs();
-        let writing = move || if is_awaited { write_back(&twin, bytes) } else { twin.sync_data() };
+        let Some((twin, lent)) = self.twins.of_file(ino).and_then(|it| Some((it.file()?, it))) else {
+            return true;
+        };
+        let pins = self.pins.clone();
+        let writing = move || pins.collect((ino, &twin), bytes.clone(), || write_back(&twin, bytes.clone()));
         let written = Box::pin(self.node.env().blocking(writing)).await;
+        // `fsync` would wait for them too, but it takes the twin's lock, which an `msync` may hold while it waits for us.
+        if !self.terms.awaits_write_backs() {
+            self.twins.catch_up(self.node.env()).await;
+            let (earlier, _ours) = lent.queue_write();
+            OptionFuture::from(earlier).await;
+        }
         OptionFuture::from(self.held.last()).await;
         written.is_ok()
     }
@@ -93,6 +115,24 @@ impl Mounted {
         let is_written = self.collect_stores(ino, bytes.clone()).await;
         self.pins.settle(ino, bytes).await;
         is_written
+    }
+
+    /// For an `msync`, which holds the twin's lock. A change in place may be waiting for that, and any merge for the change.
+    pub async fn collect_for_msync(&self, lent: &Lent) -> Result<()> {
+        let (env, ino) = (self.node.env(), lent.ino);
+        let blocking = async {
+            while !lent.is_being_written.load(SeqCst) {
+                env.sleep(Duration::from_millis(2)).await;
+            }
+        };
+        // It has a task of its own, so that it is never left half done.
+        let (pins, (settling, settled)) = (self.pins.clone(), oneshot::channel::<()>());
+        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, EVERYTHING).await, settling)) });
+        if let (Either::Right(_), Some(twin)) = (select(settled, pin!(blocking)).await, lent.file()) {
+            self.pins.settle_by_storing(ino, twin).await?;
+        }
+        self.collect_stores(ino, EVERYTHING).await;
+        Ok(())
     }
 
     pub async fn collect_all(&self) {

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -38,8 +39,15 @@ impl Changing<'_> {
     /// What lies beyond the file's end stays in the twin alone.
     async fn put_in_twin(&self, offset: u64, data: Bytes) -> Result<()> {
         let Mounted { node, twins, held, .. } = self.mounted;
-        let twin = twins.of_file(self.ino).and_then(|lent| lent.file()).ok_or(Error::Stale)?;
-        let written = node.env().blocking(move || twin.write_all_at(&data, offset)).await;
+        let (twin, lent) =
+            twins.of_file(self.ino).and_then(|it| Some((it.file()?, it))).ok_or(Error::Stale)?;
+        let write = move || {
+            lent.is_being_written.store(true, SeqCst);
+            let written = twin.write_all_at(&data, offset);
+            lent.is_being_written.store(false, SeqCst);
+            written
+        };
+        let written = node.env().blocking(write).await;
         // That can make a page, and the warden may have passed already.
         if written.is_err() || Lease::is_closed(node) {
             node.drop_tail((self.ino, Side::Twin), offset).await;
@@ -264,16 +272,29 @@ impl Mounted {
     }
 
     async fn merge(&self, ino: Ino, late: Vec<Late>) -> Result<()> {
-        let changing = self.begin_in_place(ino, Change::Other).await?;
-        for late in late {
-            self.collect_stores(ino, late.offset..late.offset + page_size()).await;
-            let page =
-                self.node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge).await?.concat();
-            for (offset, bytes) in late.stretches(&page) {
-                changing.overwrite(offset, Bytes::copy_from_slice(bytes)).await?;
+        let (changing, mut in_twin) = (self.begin_in_place(ino, Change::Other).await?, Vec::new());
+        let first = late.iter().map(|late| late.offset).min().unwrap_or(0);
+        for late in late.into_iter().filter(|late| late.offset < changing.held.size) {
+            let page = late.offset..late.offset + page_size();
+            if self.node.may_have_stores(ino) && changing.held.first_given(page.clone()).is_some() {
+                in_twin.push(late);
+                continue;
             }
-            self.node.drop_tail((ino, Side::Visible), late.offset).await;
+            changing.clear(page).await;
+            let read = self.node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge);
+            let mut page = read.await?.concat();
+            if late.merge_into(&mut page) {
+                self.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
+            }
         }
+        changing.clear(0..0).await;
+        if let Some(twin) =
+            self.twins.of_file(ino).and_then(|lent| lent.file()).filter(|_| !in_twin.is_empty())
+        {
+            self.pins.store(twin, &in_twin, false).await?;
+            self.collect_stores(ino, first..u64::MAX).await;
+        }
+        self.node.drop_tail((ino, Side::Visible), first).await;
         Ok(())
     }
 }

@@ -70,6 +70,8 @@ pub struct Lent {
     last_write: Mutex<Option<oneshot::Receiver<()>>>,
     /// From when its pages are ready to go, until they have.
     pub dropping: Mutex<Option<Dropping>>,
+    /// While we are in a `write` to it, which takes its inode's lock.
+    pub is_being_written: AtomicBool,
     is_unused: AtomicBool,
 }
 
@@ -100,8 +102,17 @@ impl Table {
     fn provide(&mut self, ino: Ino) -> bool {
         if !self.loans.contains_key(&ino) {
             let Some(twin) = self.idle.pop() else { return false };
-            let (file, opening, last_write, dropping, is_unused) = Default::default();
-            let lent = Arc::new(Lent { ino, twin, file, opening, last_write, dropping, is_unused });
+            let (file, opening, last_write, dropping, is_being_written, is_unused) = Default::default();
+            let lent = Arc::new(Lent {
+                ino,
+                twin,
+                file,
+                opening,
+                last_write,
+                dropping,
+                is_being_written,
+                is_unused,
+            });
             let (open, opening, mappable, lingering) = Default::default();
             self.loans.insert(ino, Loan { lent, open, opening, mappable, lingering });
             self.by_number.insert(twin.number, ino);
@@ -218,13 +229,21 @@ impl Twins {
     pub async fn lingers(&self, env: &Env, ino: Ino, is_wanted: fn(FileHandle) -> bool) -> bool {
         let has_any = |loan: &Loan| loan.lingering.iter().any(|handle| is_wanted(FileHandle(*handle)));
         let lingers = || self.table.lock().loans.get(&ino).is_some_and(has_any);
-        let Some(hidden) = self.hidden().filter(|_| lingers()) else { return false };
+        if !lingers() {
+            return false;
+        }
+        self.catch_up(env).await;
+        lingers()
+    }
+
+    /// Returns once the releases and write-backs that the kernel has sent have been read.
+    pub async fn catch_up(&self, env: &Env) {
+        let Some(hidden) = self.hidden() else { return };
         let probe = || {
             let hidden = hidden.clone();
             env.blocking(move || hidden.catch_up())
         };
         hidden.background.catch_up(probe).await;
-        lingers()
     }
 
     /// Takes a twin back if it is still unused, and `is_empty`. False if only that was lacking.

@@ -127,11 +127,12 @@ impl Filesystem for HiddenRequests {
 
     /// This is `msync`.
     fn fsync(&self, _: &Request, twin: INodeNo, by: FileHandle, _: bool, reply: ReplyEmpty) {
-        if by == OURS {
-            return reply.ok();
-        }
         let (lent, requests) = (self.lent(twin), self.requests.clone().ahead_if(false));
-        answer!(requests, reply, |fs| fs.save(lent?.ino, by).await, |()| reply.ok());
+        answer!(requests, reply, |fs| {
+            let lent = lent?;
+            fs.collect_for_msync(&lent).await?;
+            fs.save(lent.ino, by).await
+        }, |()| reply.ok());
     }
 
     /// This is `MADV_REMOVE`.

@@ -11,6 +11,7 @@
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 
 mod references;
+mod stores;
 mod suspects;
 mod tester;
 mod testing;
@@ -23,6 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use shoal_env::{Instant, Lane, Mark, Signal};
@@ -52,7 +54,7 @@ const NO_READ_AHEAD: Duration = Duration::from_secs(30);
 const REFERENCE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub trait Host: Send + Sync + 'static {
-    /// Under the file's lock, writes [`Late::stretches`] of each page as a local `write` would. It must not wait for
+    /// Under the file's lock, rewrites each page by [`Late::merge_into`], or has [`Pins::store`] put them in the twin. It must not wait for
     /// [`Pins::settle`], nor for a fault that is in there.
     fn merge(&self, ino: Ino, late: Vec<Late>) -> BoxFuture<'static, Result<()>>;
 
@@ -169,29 +171,27 @@ impl Pins {
         self.with(ino, |it| it.note_unmapped(self.now()));
     }
 
-    /// Resolves once the file has every late byte that had landed among these.
-    pub async fn settle(&self, ino: Ino, bytes: Range<u64>) {
+    async fn find_late(&self, ino: Ino, bytes: Range<u64>) -> Vec<Late> {
         let pages = pages_of(bytes);
         if self.with(ino, |it| it.suspects_any(&pages)) == Some(true) {
             self.find_orphans(ino, 0..0);
         }
-        loop {
-            let overlapping =
-                |it: &mut Suspects| it.watches().filter(|it| it.overlaps(&pages)).cloned().collect();
-            let watches: Vec<_> = self.with(ino, overlapping).unwrap_or_default();
-            if watches.is_empty() {
-                return;
-            }
-            let within = pages.clone();
-            let look =
-                move || watches.iter().map(|watch| watch.look(&within)).collect::<io::Result<Vec<_>>>();
-            let late = match self.node.env().blocking(look).await {
-                Ok(late) => late.concat(),
-                Err(error) => return self.lose(ino, error),
-            };
-            if late.is_empty() {
-                return;
-            }
+        let overlapping =
+            |it: &mut Suspects| it.watches().filter(|it| it.overlaps(&pages)).cloned().collect();
+        let watches: Vec<_> = self.with(ino, overlapping).unwrap_or_default();
+        if watches.is_empty() {
+            return Vec::new();
+        }
+        let look = move || watches.iter().map(|watch| watch.look(&pages)).collect::<io::Result<Vec<_>>>();
+        let found = self.node.env().blocking(look).await;
+        found.inspect_err(|error| self.lose(ino, error)).unwrap_or_default().concat()
+    }
+
+    /// Resolves once the file has every late byte that had landed among these.
+    pub async fn settle(&self, ino: Ino, bytes: Range<u64>) {
+        while let late = self.find_late(ino, bytes.clone()).await
+            && !late.is_empty()
+        {
             self.node.env().mark(Mark::LateBytesMerged);
             if let Err(why) = self.host.merge(ino, late.clone()).await {
                 self.host.lose(ino, why);
@@ -200,6 +200,19 @@ impl Pins {
                 return;
             }
         }
+    }
+
+    /// Puts in these `parts` of the file, which a fault is about to get, the late bytes that it couldn't wait to have merged.
+    pub async fn overlay(&self, ino: Ino, bytes: Range<u64>, parts: Vec<Bytes>) -> Vec<Bytes> {
+        let late = self.find_late(ino, bytes.clone()).await;
+        if late.is_empty() {
+            return parts;
+        }
+        let mut data = parts.concat();
+        for late in late {
+            late.merge_into(data.get_mut((late.offset - bytes.start) as usize..).unwrap_or_default());
+        }
+        vec![data.into()]
     }
 
     pub async fn settle_all(&self) {

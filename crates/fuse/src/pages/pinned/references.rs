@@ -28,7 +28,8 @@ pub fn pages_of(bytes: Range<u64>) -> Range<Page> {
 }
 
 pub fn runs(pages: impl IntoIterator<Item = Page>) -> RangeSet<Page> {
-    pages.into_iter().map(|page| page..page + 1).collect()
+    let pages = Vec::from_iter(pages);
+    pages.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1).collect()
 }
 
 /// Those of these pages that the kernel hasn't got. It asks nothing of the file's daemon.
@@ -61,6 +62,12 @@ impl Pipe {
         let (reader, writer) = io::pipe()?;
         fcntl_setpipe_size(&writer, PIPE_BYTES)?;
         Ok(Self { reader, writer, pages: Vec::new() })
+    }
+
+    /// Moves its next pages, which it no longer lists.
+    fn pass_on(&self, count: usize, to: &Self) -> io::Result<()> {
+        let len = count * page_size() as usize;
+        expect_whole(splice(&self.reader, None, &to.writer, None, len, SpliceFlags::NONBLOCK)?, len)
     }
 
     fn room(&self) -> u64 {
@@ -107,30 +114,44 @@ impl References {
         targets: &mut [&mut Self],
         mut choose: impl FnMut(Page) -> Option<usize>,
     ) -> io::Result<()> {
-        let (size, mut discarded) = (page_size() as usize, vec![0; page_size() as usize]);
-        for Pipe { mut reader, pages, .. } in self.0 {
-            for page in pages {
-                let Some(target) = choose(page) else {
-                    reader.read_exact(&mut discarded)?;
-                    continue;
-                };
-                let pipe = targets[target].pipe_with_room()?;
-                expect_whole(splice(&reader, None, &pipe.writer, None, size, SpliceFlags::NONBLOCK)?, size)?;
-                pipe.pages.push(page);
+        for mut pipe in self.0 {
+            let mut discarded = Self::default();
+            for page in std::mem::take(&mut pipe.pages) {
+                let to = choose(page).map_or(&mut discarded, |target| targets[target]).pipe_with_room()?;
+                pipe.pass_on(1, to)?;
+                to.pages.push(page);
             }
         }
         Ok(())
     }
 
+    /// More references to the pages that lie `within` these, and to some others.
+    pub fn duplicate(&self, within: &Range<Page>) -> io::Result<Self> {
+        let duplicate = |pipe: &Pipe| {
+            let (copy, len) = (Pipe::new()?, pipe.pages.len() * page_size() as usize);
+            expect_whole(tee(&pipe.reader, &copy.writer, len, SpliceFlags::NONBLOCK)?, len)?;
+            Ok(Pipe { pages: pipe.pages.clone(), ..copy })
+        };
+        let wanted = self.0.iter().filter(|pipe| pipe.pages.iter().any(|page| within.contains(page)));
+        wanted.map(duplicate).collect::<io::Result<_>>().map(Self)
+    }
+
     /// Shows what is now in each of the pages that lie `within` these.
-    pub fn look(&self, within: &Range<Page>, mut show: impl FnMut(Page, &[u8])) -> io::Result<()> {
-        let size = page_size() as usize;
-        for pipe in self.0.iter().filter(|pipe| pipe.pages.iter().any(|page| within.contains(page))) {
-            let (mut copy, mut bytes) = (Pipe::new()?, vec![0; pipe.pages.len() * size]);
-            expect_whole(tee(&pipe.reader, &copy.writer, bytes.len(), SpliceFlags::NONBLOCK)?, bytes.len())?;
-            copy.reader.read_exact(&mut bytes)?;
-            let pages = pipe.pages.iter().zip(bytes.chunks(size));
-            pages.filter(|(page, _)| within.contains(page)).for_each(|(page, bytes)| show(*page, bytes));
+    pub fn look(self, within: &Range<Page>, mut show: impl FnMut(Page, &[u8])) -> io::Result<()> {
+        let (size, mut bytes) = (page_size() as usize, Vec::new());
+        for mut pipe in self.0 {
+            let mut discarded = Self::default();
+            for run in
+                std::mem::take(&mut pipe.pages).chunk_by(|a, b| within.contains(a) == within.contains(b))
+            {
+                if within.contains(&run[0]) {
+                    bytes.resize(run.len() * size, 0);
+                    pipe.reader.read_exact(&mut bytes)?;
+                    run.iter().zip(bytes.chunks(size)).for_each(|(page, bytes)| show(*page, bytes));
+                } else {
+                    pipe.pass_on(run.len(), discarded.pipe_with_room()?)?;
+                }
+            }
         }
         Ok(())
     }
@@ -157,7 +178,8 @@ pub mod tests {
 
     fn first_bytes(references: &References) -> Vec<(Page, u8)> {
         let mut found = Vec::new();
-        references.look(&(0..Page::MAX), |page, bytes| found.push((page, bytes[0]))).unwrap();
+        let all = 0..Page::MAX;
+        references.duplicate(&all).unwrap().look(&all, |page, bytes| found.push((page, bytes[0]))).unwrap();
         found
     }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use rangemap::RangeSet;
 use shoal_env::Instant;
 
@@ -47,8 +47,8 @@ pub struct Suspects {
     /// The pages of the present test that the kernel has asked for anew.
     reread: BTreeSet<Page>,
     pub tested: Instant,
-    /// Is held through each test.
-    pub turn: Arc<Mutex<()>>,
+    /// Is held exclusively through each test.
+    pub turn: Arc<RwLock<()>>,
     /// How many of our own invalidations are under way. No test begins meanwhile.
     pub drops: usize,
     /// Oldest first, each with when the file was unmapped.
@@ -66,7 +66,10 @@ impl Suspects {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pages.is_empty() && self.watches.is_empty() && self.drops == 0
+        self.pages.is_empty()
+            && self.watches.is_empty()
+            && self.drops == 0
+            && Arc::strong_count(&self.turn) == 1
     }
 
     /// Gives the pages that need a reference.
@@ -178,6 +181,12 @@ impl Suspects {
         let bases = orphans.into_iter().map(|(page, it)| (page, it.base)).collect();
         self.watches.push_back((Arc::new(Watch::new(theirs, bases, now, is_raced)), None));
         Ok(gone.len())
+    }
+
+    /// References to the suspects among these pages, and what the file has of each.
+    pub fn duplicate(&self, pages: &Range<Page>) -> io::Result<(References, BTreeMap<Page, Base>)> {
+        let bases = self.pages.range(pages.clone()).map(|(page, it)| (*page, it.base.clone())).collect();
+        Ok((self.references.duplicate(pages)?, bases))
     }
 
     pub fn suspects_any(&self, pages: &Range<Page>) -> bool {

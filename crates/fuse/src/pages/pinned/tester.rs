@@ -1,6 +1,6 @@
 //! Finds out which pages are pinned, by asking the kernel to migrate them. It refuses while anything but a mapping holds one.
 //!
-//! That takes a mapping, and so runs in another process. `munmap` waits for the file's write-backs with its address
+//! It also stores to pages, which takes no lock of the twin's. Both take a mapping, and so run in another process. `munmap` waits for the file's write-backs with its address
 //! space locked, and the node must be able to take them.
 
 use std::fs::File;
@@ -11,9 +11,10 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use memmap2::{Advice, Mmap, MmapOptions};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use rangemap::RangeSet;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{
@@ -39,6 +40,20 @@ pub struct Verdict {
     pub absent: RangeSet<Page>,
 }
 
+/// Bytes within one page. Each is stored to if it still has its old value. With none, the page is only made dirty.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub struct Exchange {
+    pub offset: u64,
+    pub old: Vec<u8>,
+    pub new: Vec<u8>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Job {
+    Test(RangeSet<Page>),
+    Store(Vec<Exchange>),
+}
+
 /// The node's end. The process ends when this is dropped.
 pub struct Tester {
     line: UnixStream,
@@ -46,8 +61,7 @@ pub struct Tester {
 }
 
 impl Tester {
-    /// No answer is awaited for longer than `patience`.
-    pub fn start(patience: Duration) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         let ((mut line, theirs), mut tester) = (UnixStream::pair()?, Command::new("/proc/self/exe"));
         tester.arg0("shoal").arg("page-tester").current_dir("/");
         tester.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
@@ -55,21 +69,32 @@ impl Tester {
         let _ = tester.spawn()?.wait();
         drop(tester);
         let process = receive(&mut line)?;
-        line.set_read_timeout(Some(patience))?;
         Ok(Self { line, process })
     }
 
-    /// Comes before each test. Until then the last one may be causing write-backs, which take references.
-    pub fn wait_until_idle(&mut self) -> io::Result<()> {
+    /// Comes before each job. Until then the last one may be causing write-backs, which take references.
+    ///
+    /// Neither this nor that job is awaited for longer than `patience`.
+    pub fn wait_until_idle(&mut self, patience: Option<Duration>) -> io::Result<()> {
+        self.line.set_read_timeout(patience)?;
         self.line.read_exact(&mut [0])
     }
 
     pub fn test(&mut self, file: &File, pages: &RangeSet<Page>) -> io::Result<Verdict> {
+        self.ask(file, &Job::Test(pages.clone()))
+    }
+
+    /// Gives the pages that couldn't be had.
+    pub fn store(&mut self, file: &File, exchanges: Vec<Exchange>) -> io::Result<RangeSet<Page>> {
+        self.ask(file, &Job::Store(exchanges)).map(|verdict| verdict.absent)
+    }
+
+    fn ask(&mut self, file: &File, job: &Job) -> io::Result<Verdict> {
         let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
         sendmsg(&self.line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
-        send(&mut self.line, pages)?;
+        send(&mut self.line, job)?;
         receive(&mut self.line)
     }
 
@@ -79,7 +104,7 @@ impl Tester {
         file.write_all(&vec![1; page_size() as usize])?;
         absent(&file, 0..1).map_err(|error| io::Error::other(format!("`cachestat` fails: {error}")))?;
         let mut is_refused = || {
-            self.wait_until_idle()?;
+            self.wait_until_idle(None)?;
             self.test(&file, &runs([0])).map(|verdict| !verdict.refused.is_empty())
         };
         let held = References::take(&file, [0])?;
@@ -127,9 +152,17 @@ pub fn run() -> io::Result<()> {
         let Some(file) = files.next().map(File::from) else { return Ok(()) };
         // Unmapping writes the file back, so it comes last.
         let (mut verdict, mut views) = (Verdict::default(), Vec::new());
-        for group in groups(receive(&mut line)?) {
+        let job = receive(&mut line)?;
+        let pages = match &job {
+            Job::Test(pages) => pages.clone(),
+            Job::Store(exchanges) => runs(exchanges.iter().map(|it| it.offset / page_size())),
+        };
+        for group in groups(pages) {
             let view = View::new(&file, group[0].start..group[group.len() - 1].end)?;
-            view.test(&file, group, &mut verdict)?;
+            match &job {
+                Job::Test(_) => view.test(&file, group, &mut verdict)?,
+                Job::Store(exchanges) => exchanges.iter().for_each(|it| view.store(it, &mut verdict)),
+            }
             views.push(view);
         }
         send(&mut line, &verdict)?;
@@ -147,17 +180,15 @@ fn groups(pages: RangeSet<Page>) -> Vec<Vec<Range<Page>>> {
     groups
 }
 
-/// A mapping that is never read.
 struct View {
-    mapping: Mmap,
+    mapping: MmapRaw,
     first: Page,
 }
 
 impl View {
     fn new(file: &File, pages: Range<Page>) -> io::Result<Self> {
         let len = ((pages.end - pages.start) * page_size()) as usize;
-        // SAFETY: only the kernel looks at its bytes.
-        let mapping = unsafe { MmapOptions::new().offset(pages.start * page_size()).len(len).map(file) }?;
+        let mapping = MmapOptions::new().offset(pages.start * page_size()).len(len).map_raw(file)?;
         mapping.advise(Advice::Random)?;
         Ok(Self { mapping, first: pages.start })
     }
@@ -201,6 +232,23 @@ impl View {
             verdict.absent.extend(runs(absent(file, run)?));
         }
         Ok(())
+    }
+
+    /// Passes over bytes that lie elsewhere.
+    fn store(&self, Exchange { offset, old, new }: &Exchange, verdict: &mut Verdict) {
+        let page = offset / page_size();
+        if page < self.first || (page - self.first) * page_size() >= self.mapping.len() as u64 {
+            return;
+        }
+        let (start, len) = self.place(&(page..page + 1));
+        if self.mapping.advise_range(Advice::PopulateWrite, start, len).is_err() {
+            return verdict.absent.insert(page..page + 1);
+        }
+        for (at, (old, new)) in ((offset % page_size()) as usize..len).zip(old.iter().zip(new)) {
+            // SAFETY: the byte lies within our mapping, and this process makes no other access to it.
+            let byte = unsafe { AtomicU8::from_ptr(self.mapping.as_mut_ptr().add(start + at)) };
+            let _ = byte.compare_exchange(*old, *new, Ordering::SeqCst, Ordering::SeqCst);
+        }
     }
 
     fn populate(&self, pages: &Range<Page>) -> bool {

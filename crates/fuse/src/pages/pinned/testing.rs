@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +13,11 @@ use tracing::warn;
 
 use super::Pins;
 use super::tester::{Tester, Verdict};
+use crate::pages::faults::{EVERYTHING, write_back};
 
 const MOST_TESTERS: usize = 8;
 /// A test waits for pages that are locked or being written back. After this it counts as refused.
-const TEST_PATIENCE: Duration = Duration::from_secs(2);
+pub const TEST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between the tests of a drop that waits. It doubles.
 const FIRST_NAP: Duration = Duration::from_micros(100);
 const LONGEST_NAP: Duration = Duration::from_millis(20);
@@ -49,7 +49,7 @@ impl Testing {
         self.as_own(nix::unistd::gettid().as_raw() as u32, call)
     }
 
-    fn as_own<T>(&self, thread: u32, call: impl FnOnce() -> T) -> T {
+    pub fn as_own<T>(&self, thread: u32, call: impl FnOnce() -> T) -> T {
         self.own.lock().insert(thread);
         let outcome = call();
         self.own.lock().remove(&thread);
@@ -57,16 +57,19 @@ impl Testing {
     }
 
     /// A tester with which `call` fails isn't used again.
-    fn with_tester<T>(&self, call: impl FnOnce(&mut Tester) -> io::Result<T>) -> io::Result<T> {
+    pub fn with_tester<T>(
+        &self,
+        patience: Option<Duration>,
+        call: impl FnOnce(&mut Tester) -> io::Result<T>,
+    ) -> io::Result<T> {
         let mut testers = self.testers.lock();
         self.one_is_free.wait_while(&mut testers, |testers| testers.busy == MOST_TESTERS);
         testers.busy += 1;
         let idle = testers.idle.pop();
         drop(testers);
-        let ready = |mut tester: Tester| tester.wait_until_idle().map(|()| tester);
-        let tester =
-            idle.and_then(|it| ready(it).ok()).map_or_else(|| ready(Tester::start(TEST_PATIENCE)?), Ok);
-        let outcome = tester.and_then(|mut it| Ok((self.as_own(it.process, || call(&mut it))?, it)));
+        let ready = |mut tester: Tester| tester.wait_until_idle(patience).map(|()| tester);
+        let tester = idle.and_then(|it| ready(it).ok()).map_or_else(|| ready(Tester::start()?), Ok);
+        let outcome = tester.and_then(|mut it| Ok((call(&mut it)?, it)));
         let mut testers = self.testers.lock();
         testers.busy -= 1;
         self.one_is_free.notify_one();
@@ -107,7 +110,7 @@ impl Drop for OwnRead {
 impl Pins {
     /// Fails, and says why, if pinned pages can't be told from others here. It blocks.
     pub fn probe() -> io::Result<()> {
-        Tester::start(30 * TEST_PATIENCE)?.probe()
+        Tester::start()?.probe()
     }
 
     /// For a direct read from this mount, which may be into a mapping.
@@ -126,9 +129,10 @@ impl Pins {
         let wait = move || {
             let (until, mut nap) = (pins.now() + pins.node.lease().1, FIRST_NAP);
             loop {
-                write_back(&twin);
+                // Afterwards a new pin needs a write fault, and so causes another write-back. Whoever fails one reports that.
+                let _ = write_back(&twin, EVERYTHING);
                 let turn = pins.enter(ino, &twin, |it| it.turn.clone());
-                let _turn = turn.lock();
+                let _turn = turn.write();
                 let is_clear = pins.test(ino);
                 let oldest_read = pins.testing.reads.lock().keys().next().copied();
                 let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
@@ -151,7 +155,7 @@ impl Pins {
     /// It blocks.
     pub(super) fn test_unless_busy(&self, ino: Ino) {
         if let Some(turn) = self.with(ino, |it| it.turn.clone())
-            && let Some(_turn) = turn.try_lock()
+            && let Some(_turn) = turn.try_write()
         {
             self.test(ino);
         }
@@ -162,7 +166,7 @@ impl Pins {
         let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
         let Some((Some(twin), drops)) = state else { return Some(true) };
         let (mut tested, mut safe_until) = (None, Instant::default());
-        let verdict = self.testing.with_tester(|tester| {
+        let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
             self.find_orphans(ino, 0..0);
             let (end, lease) = self.node.lease();
             // From then on the warden may be invalidating.
@@ -170,11 +174,8 @@ impl Pins {
             if drops == 0 && self.now() + lease / 16 < safe_until {
                 tested = self.with(ino, |it| it.begin_test());
             }
-            match &tested {
-                Some(pages) => tester.test(&twin, pages),
-                // This keeps the tester in step.
-                None => tester.test(&twin, &Default::default()),
-            }
+            // A test of nothing keeps the tester in step.
+            self.testing.as_own(tester.process, || tester.test(&twin, &tested.clone().unwrap_or_default()))
         });
         let verdict =
             verdict.inspect_err(|error| warn!(%error, "can't test whether mapped pages are pinned"));
@@ -191,12 +192,4 @@ impl Pins {
         }
         Some(verdict.refused.is_empty())
     }
-}
-
-/// Afterwards a new pin needs a write fault, and so causes another write-back. `fsync` would commit, too.
-fn write_back(twin: &File) {
-    let flags =
-        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: it takes only numbers. A write-back that fails is reported by whoever fails it.
-    unsafe { libc::sync_file_range(twin.as_raw_fd(), 0, 0, flags) };
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use shoal_env::Instant;
 
 use super::references::{Page, References, page_size};
+use super::tester::Exchange;
 
 /// What the file was given of a page. Whatever differs from it has landed since.
 pub type Base = Arc<[u8]>;
@@ -45,7 +46,7 @@ impl Watch {
         let bases =
             BTreeMap::from_iter(self.bases.lock().range(pages.clone()).map(|(at, it)| (*at, it.clone())));
         let mut found = Vec::new();
-        self.references.look(pages, |page, bytes| {
+        self.references.duplicate(pages)?.look(pages, |page, bytes| {
             if let Some(base) = bases.get(&page).filter(|base| ***base != *bytes) {
                 let (offset, watch) = (page * page_size(), self.clone());
                 found.push(Late { offset, base: base.clone(), bytes: bytes.into(), watch });
@@ -68,7 +69,7 @@ impl Late {
     /// What must be written, and where in the file, given the page as the file has it `now`.
     ///
     /// A byte that has changed in the file is left alone, since that store may have come after the read.
-    pub fn stretches(&self, now: &[u8]) -> Vec<(u64, &[u8])> {
+    fn stretches(&self, now: &[u8]) -> Vec<(u64, &[u8])> {
         if self.is_overtaken(&self.watch.bases.lock()) {
             return Vec::new();
         }
@@ -76,6 +77,24 @@ impl Late {
         let late = Vec::from_iter((0..now.len().min(self.base.len())).filter(is_late));
         let stretch = |run: &[usize]| (self.offset + run[0] as u64, &self.bytes[run[0]..][..run.len()]);
         late.chunk_by(|a, b| a + 1 == *b).map(stretch).collect()
+    }
+
+    /// Puts them in a copy of the page, which is short at the file's end. False if there are none.
+    pub fn merge_into(&self, page: &mut [u8]) -> bool {
+        let stretches = self.stretches(page);
+        for (offset, bytes) in &stretches {
+            page[(offset - self.offset) as usize..][..bytes.len()].copy_from_slice(bytes);
+        }
+        !stretches.is_empty()
+    }
+
+    /// The same, for a page that may change at any moment.
+    pub(super) fn exchanges(&self) -> Vec<Exchange> {
+        let exchanges = |(offset, bytes): (u64, &[u8])| {
+            let old = &self.base[(offset - self.offset) as usize..][..bytes.len()];
+            Exchange { offset, old: old.to_vec(), new: bytes.to_vec() }
+        };
+        self.stretches(&self.base).into_iter().map(exchanges).collect()
     }
 
     fn is_overtaken(&self, bases: &BTreeMap<Page, Base>) -> bool {
