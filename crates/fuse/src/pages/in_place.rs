@@ -284,7 +284,7 @@ impl Mounted {
             let read = self.node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge);
             let mut page = read.await?.concat();
             if late.merge_into(&mut page) {
-                self.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
+                changing.held.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
             }
         }
         changing.clear(0..0).await;
