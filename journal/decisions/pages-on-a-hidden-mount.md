@@ -30,7 +30,15 @@ The twin's `OPEN` carries nothing of ours, so it is matched by its thread. Calle
 and take turns between the two opens of one file. The two `RELEASE`s come by different queues, so a lock call first sends a `statfs`
 through the hidden mount, but only if a description of that file is closed and not yet released there.
 
-COST
+One caller on a busy machine, with the development build, old and new by turns, in µs for each of 4,000 files:
+
+| | Before | With twins |
+|---|---|---|
+| Create, write, tag, close | 542, 589, 703 | 564, 633, 713 |
+| Open, read, close | 448, 453, 457 | 477, 496, 469 |
+
+So it costs 10 to 45 µs for each `open`, where the prototype's pool cost 4 to 6. **Untried:** a file that is only open for writing needs no twin, which would spare the main job all of that.
+But the kernel fails a plain `open` that it finishes after a passed-through one, so a reader would have to wait for proof that the writer's is through. A request by its handle is such proof; an idle writer sends none.
 
 ### How does the node change a mapped page?
 
@@ -66,7 +74,11 @@ Before, any fault cancelled a revocation that no recall stood behind. With displ
 
 Gone: `fillers`, `direct_reads`, `late_reads`, `page_copies`, the old `pinned`, `copiers`, `bell/`, `anchors`, the node's `overtaken`, and the peeker's writes.
 
-KEPT
+**`fuse` didn't get under 12,000 lines, as was planned: it has about 17,000, as before.** What went is about as long as `pages/`. The plan, made by reading, also struck out
+`clearings`, `clearers`, `sure_size`, `resizers`, `page_readers` and much of `ends` and `setters`. But those guard the *visible* file's pages and size, which `sendfile`, `splice`
+and a user's private mappings still go by. With `clearings` switched off, the trial `clean-page-beside-a-slow-clearing` got zeros for appended bytes in 268,000 and 292,000 calls, by
+`sendfile` and by loads alike. With it, there were none. No store is at stake there any more, but that is a wrong answer that was right before, so they stay.
+The others were kept by reasoning alone. They can go once `sendfile` passes the cache by on every kernel that we support, and users' mounts have twins or refuse private mappings.
 
 ## Traps
 
