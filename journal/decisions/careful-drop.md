@@ -1,0 +1,86 @@
+# A drop of mapped pages spares direct reads
+
+## The problem, and how we knew
+
+A direct read pins the pages of its buffer, and fills them later with no fault. If the buffer is a shared mapping and its pages are invalidated in between,
+the bytes land in pages that no longer belong to the file. `invalidate_inode_pages2` doesn't look at reference counts. Every `read` from Shoal is direct, so a
+plain `read` into a `numpy.memmap` meets this. It was L13, and its guards bred L325, L521, H195, H200, H201, H290, H400, H401 and H511: they guessed
+from `/proc` who was reading into what, and missed asynchronous reads and callers that they couldn't see.
+
+[The hidden mount](pages-on-a-hidden-mount.md) ends the drops that the kernel makes by itself. Those for another node's access remain. In the prototype, the hidden mount
+alone passed `direct-read-by-aio` 0 times in 10, and two nodes reading into alternate slices of one mapping once in 10. So this had to land with it.
+
+## What was built
+
+`fuse/src/pages/pinned/`. It looks at no caller.
+
+1. A page can be pinned for writing only while it is dirty. So from its write-back it is a *suspect*.
+2. The kernel refuses to migrate a page that anything but a mapping holds. So `mbind(MPOL_MF_MOVE_ALL | MPOL_MF_STRICT)` is a test for pins. It runs in another process, since `munmap` waits for write-backs with its address space locked.
+3. A drop waits, with the lock kept, until its suspects have passed.
+4. We hold each suspect in a pipe, by `splice`. If it is invalidated all the same, `tee` shows what lands in it, and that is merged three ways: a byte is written only if the file still has the value that it was written back with.
+
+## The choices
+
+### When is the reference taken?
+
+| Option | Outcome |
+|---|---|
+| At the drop (the prototype) | Nothing is held in between. But the warden drops pages while its node is paused, and takes none |
+| The warden takes references too, and hands its pipes to the node | It would have to splice up to 1.75 GiB, and tell resident pages from those that a paused node is being asked for, in the quarter of a lease that it has |
+| After any lapse, fail the next sync of a file that has suspects | Simple. But every pause of a node with stores would end in `EIO`, and those syncs succeed today |
+| **At the write-back, before it is answered** | It no longer matters who invalidates. `cachestat` tells which suspects have gone, since reclaim can't take a page that we hold |
+
+The price is that a test must let go of its pages, or it would see our own reference. So none begins near the end of a lease, the tester finishes by itself if the node is paused,
+and the next sync fails only if a page that was *refused* vanishes before we have it again. And suspects can't be reclaimed, so they are tested every 5 s, or at 8 MiB.
+
+### For how long does a drop wait?
+
+Without end was the plan. But any program can hold a page for ever by `vmsplice`, and a read from another Shoal mount can be waiting for the very lock. So it is a lease, or a tenth of
+a second once a read on this mount has taken that long: two nodes that read each other's mapped files into their own would otherwise take a lease for each read.
+After that the pages are watched, so the bound costs a stale moment and no data.
+
+### For how long is a page watched?
+
+An orphan can't be mapped, so no test can ever clear it. These were considered, by reading the kernel, and none tells when its pin ends:
+
+| Idea | Why not |
+|---|---|
+| `MADV_PAGEOUT` or `POSIX_FADV_DONTNEED`, which drop only what nobody holds | They pass over pages that another process has mapped |
+| Stealing the page from its pipe | That fails for any page without a mapping |
+| `nr_foll_pin_acquired` against `_released` in `/proc/vmstat` | They are the whole machine's, and not every file system's reads count there |
+| `/proc/kpagecount` | It counts mappings, not references |
+
+So a watch lasts while the file has its twin, and 30 s more for a read that outlasts its mapping. Beyond 256 MiB on a mount, the largest file's oldest watch ends, and its sync fails.
+
+One kind needs a smaller bound. A page that is stored to between its test and its invalidation is written back once more, and so is a suspect again. It looks just like one that was pinned in that instant,
+and a counter that two nodes raise leaves one at nearly every drop. To fail syncs for those would break atomics and SQLite. So the last 256 drops of a file are watched, and each for a second at least.
+**A read is lost silently only if it pins its page within that instant, and then outlasts both.** We know of no way to close that without help from the kernel.
+
+### How are late bytes put into a page that has come back?
+
+| Option | Outcome |
+|---|---|
+| `pwrite` to the twin, as any change in place | **Deadlock,** in the first test that tried: `msync` holds the twin's inode lock while we answer it |
+| Drop the page again, and write the file | It may be pinned by the next read, so each merge could leave another watch, and a long fill would reach the bound |
+| `NOTIFY_STORE` | It isn't ordered with write-backs |
+| **The tester stores each byte through a mapping, by compare-and-swap** | No lock. It is also the only one of these that is atomic beside a program's store |
+
+An `msync` can still wait for a merge that waits for a `write`'s change in place, which waits for that `msync`. It sees that our `pwrite` is outstanding, and then has the bytes stored itself.
+
+## Wrong guesses
+
+- **"A page that was cleaned during its read is dirty again when the read returns."** It isn't. The block layer hands that to a work queue (`bio_check_pages_dirty`). `sync-just-after-a-direct-read` lost 2 reads of 600, synced,
+  with no drop at all. The prototype had no commits, so it couldn't show this. Now each write-back for a sync or a read is followed by a look at the suspects, which we hold anyway, and a page that differs is made dirty by the tester.
+- **"A fault can always wait for the merge of its page."** Not while a change in place waits for that fault. Such a fault gets the late bytes laid over its copy, and the merge follows.
+- **"A refusal says which page."** It doesn't. The tester halves a refused range, 24 tries at most, so that one pinned page doesn't leave thousands watched.
+
+## What each part gains
+
+RESULTS
+
+## What it costs
+
+- Shared mappings through `O_RDWR` need `CAP_SYS_NICE` and a kernel with NUMA.
+- Each write-back takes a `splice` on another thread, and a copy of its pages. Each test copies them once more, and its `munmap` writes the file back, so a page that is stored to all the time is written every 5 s and not every 30.
+- After a lapse, all that was written back in the last seconds is watched while the file stays mapped. Every close, unlock and sync on that mount then compares those pages.
+- What is left is the platform's: after a read that outlasts the wait, and before the next look at its page, another node sees the old bytes.
