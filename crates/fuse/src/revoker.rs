@@ -129,9 +129,14 @@ impl Revoker {
         parts: Vec<Range<u64>>,
     ) -> impl FnOnce(&dyn Fn() -> bool) -> bool + use<> {
         let (env, readers, twins) = (self.env.clone(), self.page_readers.clone(), self.twins.clone());
-        let visible = self.connection.lock().clone();
+        let (visible, mounted) = (self.connection.lock().clone(), self.mounted.clone());
         move |is_wanted| {
-            let (connection, inode) = match (side, twins.of_file(ino)) {
+            let lent = twins.of_file(ino).filter(|_| side == Side::Twin);
+            let pins = mounted.get().and_then(Weak::upgrade).map(|mounted| mounted.pins.clone());
+            let twin = lent.as_ref().and_then(|lent| lent.file());
+            let _lent_meanwhile = lent.as_ref().map(|lent| lent.invalidations.clone());
+            let _dropping = pins.zip(twin).map(|(pins, twin)| pins.before_invalidating(ino, &twin));
+            let (connection, inode) = match (side, lent) {
                 (Side::Visible, _) => (visible, ino),
                 (Side::Twin, Some(lent)) => {
                     (twins.hidden().map(|it| it.connection.clone()), Ino(lent.number()))

@@ -161,7 +161,9 @@ impl Mounted {
             self.node.env().detach(Lane::Prompt, async move {
                 while mounted.node.drop_twin(ino, || !lent.is_unused()).await.is_ok()
                     && !mounted.take_twin_back(&lent)
-                {}
+                {
+                    mounted.node.env().sleep(Duration::from_millis(1)).await;
+                }
                 mounted.node.close(ino);
             });
         }
@@ -172,7 +174,7 @@ impl Mounted {
             if lent.file().is_none() {
                 return true;
             }
-            let is_empty = !self.node.has_twin_pages(lent.ino);
+            let is_empty = !self.node.has_twin_pages(lent.ino) && Arc::strong_count(&lent.invalidations) == 1;
             if is_empty {
                 self.pins.unmapped(lent.ino);
                 self.revoker.page_readers.forget((lent.ino, Side::Twin));

@@ -72,6 +72,8 @@ pub struct Lent {
     pub dropping: Mutex<Option<Dropping>>,
     /// While we are in a `write` to it, which takes its inode's lock.
     pub is_being_written: AtomicBool,
+    /// Each call that is invalidating its pages has a copy. One can outlast its purpose, and must hit no other file.
+    pub invalidations: Arc<()>,
     is_unused: AtomicBool,
 }
 
@@ -102,7 +104,8 @@ impl Table {
     fn provide(&mut self, ino: Ino) -> bool {
         if !self.loans.contains_key(&ino) {
             let Some(twin) = self.idle.pop() else { return false };
-            let (file, opening, last_write, dropping, is_being_written, is_unused) = Default::default();
+            let (file, opening, last_write, dropping, is_being_written, invalidations, is_unused) =
+                Default::default();
             let lent = Arc::new(Lent {
                 ino,
                 twin,
@@ -111,6 +114,7 @@ impl Table {
                 last_write,
                 dropping,
                 is_being_written,
+                invalidations,
                 is_unused,
             });
             let (open, opening, mappable, lingering) = Default::default();

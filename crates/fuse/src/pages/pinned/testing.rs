@@ -133,10 +133,12 @@ impl Pins {
                 let _ = write_back(&twin, EVERYTHING);
                 let turn = pins.enter(ino, &twin, |it| it.turn.clone());
                 let _turn = turn.write();
+                // An earlier invalidation may still be asleep at a page, which it is about to get.
+                let is_invalidating = pins.with(ino, |it| it.drops > 0) == Some(true);
                 let is_clear = pins.test(ino);
                 let oldest_read = pins.testing.reads.lock().keys().next().copied();
                 let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
-                if is_clear != Some(false) || is_stuck || pins.now() >= until {
+                if is_clear != Some(false) && !is_invalidating || is_stuck || pins.now() >= until {
                     pins.enter(ino, &twin, |it| {
                         it.drops += 1;
                         is_clear.is_none().then(|| it.doubt_all());
@@ -150,6 +152,15 @@ impl Pins {
             }
         };
         self.node.env().blocking(wait).await
+    }
+
+    /// Comes before each call that invalidates a twin's pages. One that sleeps at a page can outlast its purpose, and
+    /// must not go on during a test. It blocks.
+    pub fn before_invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+        let turn = self.enter(ino, twin, |it| it.turn.clone());
+        let _turn = turn.read();
+        self.with(ino, |it| it.drops += 1);
+        Dropping { pins: self.clone(), ino }
     }
 
     /// It blocks.
