@@ -32,12 +32,18 @@ impl OuterCache for Kernel {
 }
 
 impl Kernel {
-    /// Has `node` map a new file for writing, and read its page.
-    async fn with_page(node: &Client) -> (Self, Ino) {
+    /// Has `node` map a new file for writing.
+    async fn with_file(node: &Client) -> (Self, Ino) {
         let (kernel, ino) = (Self::default(), tagged_file(node, "mapped").await);
         node.sync().await.unwrap();
         node.node.attach_cache(kernel.clone());
         node.node.add_writable(ino);
+        (kernel, ino)
+    }
+
+    /// And read its page.
+    async fn with_page(node: &Client) -> (Self, Ino) {
+        let (kernel, ino) = Self::with_file(node).await;
         node.node.read_parts(ino, 0, 4096, FAULT).await.unwrap();
         (kernel, ino)
     }
@@ -167,7 +173,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
     play(0..2, Shape { settings: Settings::default(), ..small() }, async |cluster, [mapper, filler]| {
         let (contents, zeros) =
             (Blob::noise(&mut cluster.world.random(), MIB as usize), vec![0; MIB as usize]);
-        let (_kernel, ino) = Kernel::with_page(&mapper).await;
+        let (_kernel, ino) = Kernel::with_file(&mapper).await;
         mapper.write(ino, 0, contents.clone()).await.unwrap();
         mapper.call(Op::Resize { ino, size: 8 * MIB }).await.unwrap();
         mapper.sync().await.unwrap();
@@ -316,7 +322,7 @@ fn so_do_stores_that_come_only_after_every_file_has_been_touched() {
 #[test]
 fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
     play(0..1, small(), async |cluster, [mapper]| {
-        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        let ((kernel, ino), clock) = (Kernel::with_file(&mapper).await, cluster.outside.env());
         mapper.call(Op::Resize { ino, size: 100 * MIB }).await.unwrap();
         for mebibyte in 0..100 {
             let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT));
