@@ -6,10 +6,12 @@
 //! - A page can be pinned for writing only while it is dirty. So from its write-back it is a *suspect*, until the kernel
 //!   agrees to migrate it (`tester`).
 //! - We hold a reference to every suspect (`references`), taken before its write-back is answered. So it doesn't matter who
-//!   invalidates it: the warden needs no care of its own. Only a test lets go of them, and none begins near the end of a lease.
+//!   invalidates it: the warden needs no care of its own. Only a test lets go of them, and none begins beside an invalidation
+//!   of our own, or near a time without a lease (`lapses`).
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 
+mod lapses;
 mod references;
 mod stores;
 mod suspects;
@@ -32,6 +34,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use self::lapses::Lapses;
 use self::references::{References, page_size, pages_of};
 use self::suspects::Suspects;
 pub use self::tester::run as run_tester;
@@ -70,12 +73,20 @@ pub struct Pins {
     /// Wakes those tasks.
     news: Signal,
     testing: Testing,
+    lapses: Lapses,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
-        let (files, news, testing) = Default::default();
-        Arc::new(Self { node, host: Box::new(host), files, news, testing })
+        let (files, news, testing, lapses) = Default::default();
+        let pins = Arc::new(Self { node, host: Box::new(host), files, news, testing, lapses });
+        let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
+        pins.node.env().detach(Lane::Prompt, async move {
+            while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
+                env.sleep(nap).await;
+            }
+        });
+        pins
     }
 
     fn now(&self) -> Instant {

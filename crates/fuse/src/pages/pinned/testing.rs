@@ -141,7 +141,7 @@ impl Pins {
                 if is_clear != Some(false) && !is_invalidating || is_stuck || pins.now() >= until {
                     pins.enter(ino, &twin, |it| {
                         it.drops += 1;
-                        is_clear.is_none().then(|| it.doubt_all());
+                        (is_clear != Some(true)).then(|| it.doubt_all());
                     });
                     return Dropping { pins, ino };
                 }
@@ -163,6 +163,14 @@ impl Pins {
         Dropping { pins: self.clone(), ino }
     }
 
+    /// For each invalidation of a twin, until it returns. One that has been overtaken can outlast its revocation. It blocks.
+    pub fn invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+        let turn = self.enter(ino, twin, |it| it.turn.clone());
+        let _turn = turn.read();
+        self.with(ino, |it| it.drops += 1);
+        Dropping { pins: self.clone(), ino }
+    }
+
     /// It blocks.
     pub(super) fn test_unless_busy(&self, ino: Ino) {
         if let Some(turn) = self.with(ino, |it| it.turn.clone())
@@ -175,14 +183,15 @@ impl Pins {
     /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
     fn test(&self, ino: Ino) -> Option<bool> {
         let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
-        let Some((Some(twin), drops)) = state else { return Some(true) };
-        let (mut tested, mut safe_until) = (None, Instant::default());
+        let twin = match state {
+            Some((_, 1..)) => return Some(false),
+            Some((Some(twin), 0)) => twin,
+            _ => return Some(true),
+        };
+        let mut tested = None;
         let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
             self.find_orphans(ino, 0..0);
-            let (end, lease) = self.node.lease();
-            // From then on the warden may be invalidating.
-            safe_until = Instant::default() + (end - Instant::default()).saturating_sub(lease / 4);
-            if drops == 0 && self.now() + lease / 16 < safe_until {
+            if self.lapses.allow_test(&self.node) {
                 tested = self.with(ino, |it| it.begin_test());
             }
             // A test of nothing keeps the tester in step.
@@ -195,9 +204,9 @@ impl Pins {
         let verdict = verdict.unwrap_or_else(|_| Verdict { refused: tested.clone(), ..Verdict::default() });
         let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
         let taken = self.take_references(ino, &twin, &wanted);
-        // Under a lease only reclaim takes a page away, and that takes none which is pinned.
+        // Otherwise only reclaim takes a page away, and that takes none which is pinned.
         if self.try_with(ino, |it| it.end_test(&wanted, &verdict, taken)) == Some(true)
-            && self.now() >= safe_until
+            && self.lapses.may_have_swept(&self.node)
         {
             self.lose(ino, "the lease ran out while its pages were being tested");
         }
