@@ -71,6 +71,10 @@ An `msync` can still wait for a merge that waits for a `write`'s change in place
 
 - **"A page that was cleaned during its read is dirty again when the read returns."** It isn't. The block layer hands that to a work queue (`bio_check_pages_dirty`). `sync-just-after-a-direct-read` lost 2 reads of 600, synced,
   with no drop at all. The prototype had no commits, so it couldn't show this. Now each write-back for a sync or a read is followed by a look at the suspects, which we hold anyway, and a page that differs is made dirty by the tester.
+- **"An invalidation is over when its revocation is."** One that sleeps at a page whose fault waits for the lock is overtaken by another, and goes on when the lock is back, just behind the reader's faults.
+  A test that began then let go of a page that was being dropped. Asynchronous reads beside two busy nodes lost a page within 15 s in 4 runs of 4, on a loaded machine. Now every invalidation keeps tests off until it returns.
+  The warden's do the same after a lapse and tell nobody, so no test begins for a second, and for ten a page that vanishes in a test fails the sync.
+- **"`cachestat` says whether our page is still there."** It also counts the empty page that a new fault has put in its place. So before a test, suspects that seem to have survived an invalidation are checked by `mincore`. This was found by reading.
 - **"A fault can always wait for the merge of its page."** Not while a change in place waits for that fault. Such a fault gets the late bytes laid over its copy, and the merge follows.
 - **"A refusal says which page."** It doesn't. The tester halves a refused range, 24 tries at most, so that one pinned page doesn't leave thousands watched.
 

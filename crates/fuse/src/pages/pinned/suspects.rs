@@ -51,14 +51,16 @@ pub struct Suspects {
     pub turn: Arc<RwLock<()>>,
     /// How many of our own invalidations are under way. No test begins meanwhile.
     pub drops: usize,
+    /// One has left suspects behind since the last test.
+    has_survivors: bool,
     /// Oldest first, each with when the file was unmapped.
     watches: VecDeque<(Arc<Watch>, Option<Instant>)>,
 }
 
 impl Suspects {
     pub fn new(now: Instant) -> Self {
-        let (twin, pages, references, reread, turn, drops, watches) = Default::default();
-        Self { twin, pages, references, reread, tested: now, turn, drops, watches }
+        let (twin, pages, references, reread, turn, drops, has_survivors, watches) = Default::default();
+        Self { twin, pages, references, reread, tested: now, turn, drops, has_survivors, watches }
     }
 
     pub fn count(&self) -> usize {
@@ -129,10 +131,21 @@ impl Suspects {
         self.pages.values_mut().for_each(|it| it.is_doubted = true);
     }
 
+    pub fn end_drop(&mut self) {
+        self.drops -= 1;
+        self.has_survivors = !self.pages.is_empty();
+    }
+
+    /// The suspects that an invalidation may have passed over.
+    pub fn unsure(&self, is_swept: bool) -> RangeSet<Page> {
+        runs(self.in_state(Hold::Held).filter(|_| is_swept || self.has_survivors))
+    }
+
     /// Lets go of every reference.
     pub fn begin_test(&mut self) -> RangeSet<Page> {
         self.references = References::default();
         self.reread.clear();
+        self.has_survivors = false;
         self.pages.values_mut().filter(|it| it.hold == Hold::Held).for_each(|it| it.hold = Hold::InTest);
         runs(self.in_state(Hold::InTest))
     }

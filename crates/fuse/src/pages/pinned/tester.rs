@@ -50,6 +50,7 @@ pub struct Exchange {
 
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Job {
+    Find(RangeSet<Page>),
     Test(RangeSet<Page>),
     Store(Vec<Exchange>),
 }
@@ -82,6 +83,11 @@ impl Tester {
 
     pub fn test(&mut self, file: &File, pages: &RangeSet<Page>) -> io::Result<Verdict> {
         self.ask(file, &Job::Test(pages.clone()))
+    }
+
+    /// Those of these pages that the kernel lacks, or has yet to fill.
+    pub fn unfilled(&mut self, file: &File, pages: RangeSet<Page>) -> io::Result<RangeSet<Page>> {
+        self.ask(file, &Job::Find(pages)).map(|verdict| verdict.absent)
     }
 
     /// Gives the pages that couldn't be had.
@@ -154,12 +160,13 @@ pub fn run() -> io::Result<()> {
         let (mut verdict, mut views) = (Verdict::default(), Vec::new());
         let job = receive(&mut line)?;
         let pages = match &job {
-            Job::Test(pages) => pages.clone(),
+            Job::Find(pages) | Job::Test(pages) => pages.clone(),
             Job::Store(exchanges) => runs(exchanges.iter().map(|it| it.offset / page_size())),
         };
         for group in groups(pages) {
             let view = View::new(&file, group[0].start..group[group.len() - 1].end)?;
             match &job {
+                Job::Find(_) => group.into_iter().try_for_each(|run| view.find(run, &mut verdict))?,
                 Job::Test(_) => view.test(&file, group, &mut verdict)?,
                 Job::Store(exchanges) => exchanges.iter().for_each(|it| view.store(it, &mut verdict)),
             }
@@ -231,6 +238,15 @@ impl View {
         for run in runs(mapped) {
             verdict.absent.extend(runs(absent(file, run)?));
         }
+        Ok(())
+    }
+
+    fn find(&self, pages: Range<Page>, verdict: &mut Verdict) -> io::Result<()> {
+        let ((offset, len), mut found) = (self.place(&pages), vec![0u8; pages.clone().count()]);
+        let start = self.mapping.as_mut_ptr().wrapping_add(offset);
+        // SAFETY: there is a byte for each page.
+        nix::errno::Errno::result(unsafe { libc::mincore(start.cast(), len, found.as_mut_ptr()) })?;
+        verdict.absent.extend(runs(pages.zip(found).filter(|(_, it)| it & 1 == 0).map(|(page, _)| page)));
         Ok(())
     }
 

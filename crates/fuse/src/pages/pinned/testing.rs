@@ -12,6 +12,7 @@ use shoal_format::Ino;
 use tracing::warn;
 
 use super::Pins;
+use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
 use crate::pages::faults::{EVERYTHING, write_back};
 
@@ -89,7 +90,7 @@ pub struct Dropping {
 impl Drop for Dropping {
     fn drop(&mut self) {
         self.pins.find_orphans(self.ino, 0..0);
-        self.pins.with(self.ino, |it| it.drops -= 1);
+        self.pins.with(self.ino, Suspects::end_drop);
     }
 }
 
@@ -133,12 +134,10 @@ impl Pins {
                 let _ = write_back(&twin, EVERYTHING);
                 let turn = pins.enter(ino, &twin, |it| it.turn.clone());
                 let _turn = turn.write();
-                // An earlier invalidation may still be asleep at a page, which it is about to get.
-                let is_invalidating = pins.with(ino, |it| it.drops > 0) == Some(true);
                 let is_clear = pins.test(ino);
                 let oldest_read = pins.testing.reads.lock().keys().next().copied();
                 let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
-                if is_clear != Some(false) && !is_invalidating || is_stuck || pins.now() >= until {
+                if is_clear != Some(false) || is_stuck || pins.now() >= until {
                     pins.enter(ino, &twin, |it| {
                         it.drops += 1;
                         (is_clear != Some(true)).then(|| it.doubt_all());
@@ -163,14 +162,6 @@ impl Pins {
         Dropping { pins: self.clone(), ino }
     }
 
-    /// For each invalidation of a twin, until it returns. One that has been overtaken can outlast its revocation. It blocks.
-    pub fn invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
-        let turn = self.enter(ino, twin, |it| it.turn.clone());
-        let _turn = turn.read();
-        self.with(ino, |it| it.drops += 1);
-        Dropping { pins: self.clone(), ino }
-    }
-
     /// It blocks.
     pub(super) fn test_unless_busy(&self, ino: Ino) {
         if let Some(turn) = self.with(ino, |it| it.turn.clone())
@@ -184,6 +175,7 @@ impl Pins {
     fn test(&self, ino: Ino) -> Option<bool> {
         let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
         let twin = match state {
+            // An earlier invalidation may still be asleep at a page, which it is about to get.
             Some((_, 1..)) => return Some(false),
             Some((Some(twin), 0)) => twin,
             _ => return Some(true),
@@ -191,6 +183,12 @@ impl Pins {
         let mut tested = None;
         let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
             self.find_orphans(ino, 0..0);
+            // A new fault's empty page can be in an orphan's place before we have its read. `cachestat` counts that.
+            let is_swept = self.lapses.may_have_swept(&self.node);
+            if let Some(unsure) = self.with(ino, |it| it.unsure(is_swept)).filter(|it| !it.is_empty()) {
+                tester.unfilled(&twin, unsure)?.into_iter().for_each(|run| self.find_orphans(ino, run));
+                tester.wait_until_idle(Some(TEST_PATIENCE))?;
+            }
             if self.lapses.allow_test(&self.node) {
                 tested = self.with(ino, |it| it.begin_test());
             }
