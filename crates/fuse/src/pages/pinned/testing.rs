@@ -12,6 +12,7 @@ use shoal_format::Ino;
 use tracing::warn;
 
 use super::Pins;
+use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
 use crate::pages::faults::{EVERYTHING, write_back};
 
@@ -89,7 +90,7 @@ pub struct Dropping {
 impl Drop for Dropping {
     fn drop(&mut self) {
         self.pins.find_orphans(self.ino, 0..0);
-        self.pins.with(self.ino, |it| it.drops -= 1);
+        self.pins.with(self.ino, Suspects::end_drop);
     }
 }
 
@@ -133,15 +134,13 @@ impl Pins {
                 let _ = write_back(&twin, EVERYTHING);
                 let turn = pins.enter(ino, &twin, |it| it.turn.clone());
                 let _turn = turn.write();
-                // An earlier invalidation may still be asleep at a page, which it is about to get.
-                let is_invalidating = pins.with(ino, |it| it.drops > 0) == Some(true);
                 let is_clear = pins.test(ino);
                 let oldest_read = pins.testing.reads.lock().keys().next().copied();
                 let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
-                if is_clear != Some(false) && !is_invalidating || is_stuck || pins.now() >= until {
+                if is_clear != Some(false) || is_stuck || pins.now() >= until {
                     pins.enter(ino, &twin, |it| {
                         it.drops += 1;
-                        is_clear.is_none().then(|| it.doubt_all());
+                        (is_clear != Some(true)).then(|| it.doubt_all());
                     });
                     return Dropping { pins, ino };
                 }
@@ -175,14 +174,22 @@ impl Pins {
     /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
     fn test(&self, ino: Ino) -> Option<bool> {
         let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
-        let Some((Some(twin), drops)) = state else { return Some(true) };
-        let (mut tested, mut safe_until) = (None, Instant::default());
+        let twin = match state {
+            // An earlier invalidation may still be asleep at a page, which it is about to get.
+            Some((_, 1..)) => return Some(false),
+            Some((Some(twin), 0)) => twin,
+            _ => return Some(true),
+        };
+        let mut tested = None;
         let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
             self.find_orphans(ino, 0..0);
-            let (end, lease) = self.node.lease();
-            // From then on the warden may be invalidating.
-            safe_until = Instant::default() + (end - Instant::default()).saturating_sub(lease / 4);
-            if drops == 0 && self.now() + lease / 16 < safe_until {
+            // A new fault's empty page can be in an orphan's place before we have its read. `cachestat` counts that.
+            let is_swept = self.lapses.may_have_swept(&self.node);
+            if let Some(unsure) = self.with(ino, |it| it.unsure(is_swept)).filter(|it| !it.is_empty()) {
+                tester.unfilled(&twin, unsure)?.into_iter().for_each(|run| self.find_orphans(ino, run));
+                tester.wait_until_idle(Some(TEST_PATIENCE))?;
+            }
+            if self.lapses.allow_test(&self.node) {
                 tested = self.with(ino, |it| it.begin_test());
             }
             // A test of nothing keeps the tester in step.
@@ -195,9 +202,9 @@ impl Pins {
         let verdict = verdict.unwrap_or_else(|_| Verdict { refused: tested.clone(), ..Verdict::default() });
         let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
         let taken = self.take_references(ino, &twin, &wanted);
-        // Under a lease only reclaim takes a page away, and that takes none which is pinned.
+        // Otherwise only reclaim takes a page away, and that takes none which is pinned.
         if self.try_with(ino, |it| it.end_test(&wanted, &verdict, taken)) == Some(true)
-            && self.now() >= safe_until
+            && self.lapses.may_have_swept(&self.node)
         {
             self.lose(ino, "the lease ran out while its pages were being tested");
         }
