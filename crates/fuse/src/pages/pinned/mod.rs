@@ -12,6 +12,7 @@
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 
 mod lapses;
+mod line;
 mod references;
 mod stores;
 mod suspects;

@@ -6,11 +6,14 @@
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
 use rangemap::RangeSet;
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
+
+use super::line::{receive, receive_file, send, send_file};
 
 /// A pipe of this size is allowed by default.
 const PIPE_BYTES: usize = 1 << 20;
@@ -99,6 +102,24 @@ impl References {
             }
         }
         Ok(taken)
+    }
+
+    pub fn append(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
+    pub fn send(self, line: &mut UnixStream) -> io::Result<()> {
+        send(line, &Vec::from_iter(self.0.iter().map(|pipe| &pipe.pages)))?;
+        let mut ends = self.0.iter().flat_map(|pipe| [pipe.reader.as_fd(), pipe.writer.as_fd()]);
+        ends.try_for_each(|end| send_file(line, end))
+    }
+
+    pub fn receive(line: &mut UnixStream) -> io::Result<Self> {
+        let lists: Vec<Vec<Page>> = receive(line)?;
+        let pipe = |pages| {
+            Ok(Pipe { reader: receive_file(line)?.into(), writer: receive_file(line)?.into(), pages })
+        };
+        lists.into_iter().map(pipe).collect::<io::Result<_>>().map(Self)
     }
 
     fn pipe_with_room(&mut self) -> io::Result<&mut Pipe> {

@@ -44,8 +44,8 @@ pub struct Suspects {
     pub twin: Option<Arc<File>>,
     pages: BTreeMap<Page, Suspect>,
     references: References,
-    /// The pages of the present test that the kernel has asked for anew.
-    reread: BTreeSet<Page>,
+    /// The pages of the present test that the kernel has asked for anew, with their bases.
+    reread: BTreeMap<Page, Base>,
     pub tested: Instant,
     /// Is held exclusively through each test.
     pub turn: Arc<RwLock<()>>,
@@ -144,7 +144,6 @@ impl Suspects {
     /// Lets go of every reference.
     pub fn begin_test(&mut self) -> RangeSet<Page> {
         self.references = References::default();
-        self.reread.clear();
         self.has_survivors = false;
         self.pages.values_mut().filter(|it| it.hold == Hold::Held).for_each(|it| it.hold = Hold::InTest);
         runs(self.in_state(Hold::InTest))
@@ -165,10 +164,20 @@ impl Suspects {
     }
 
     /// Says whether a page that wasn't cleared has left the cache while we had no reference.
-    pub fn end_test(&mut self, wanted: &[Page], verdict: &Verdict, taken: References) -> io::Result<bool> {
-        let lacking = self.hold(wanted, Hold::InTest, taken)?;
+    pub fn end_test(&mut self, wanted: &[Page], mut verdict: Verdict, now: Instant) -> io::Result<bool> {
+        let (mut cached, mut orphans, mut bases) =
+            (References::default(), References::default(), BTreeMap::new());
+        std::mem::take(&mut verdict.references).deal(&mut [&mut cached, &mut orphans], |page| {
+            let is_orphan = self.reread.contains_key(&page) && !verdict.absent.contains(&page);
+            bases.extend(is_orphan.then(|| self.reread.remove_entry(&page)).flatten());
+            Some(is_orphan.into())
+        })?;
+        if !bases.is_empty() {
+            self.watches.push_back((Arc::new(Watch::new(orphans, bases, now, false)), None));
+        }
+        let lacking = self.hold(wanted, Hold::InTest, cached)?;
         let is_uncleared = |page: &Page| verdict.refused.contains(page) || verdict.absent.contains(page);
-        Ok(!lacking.is_empty() || self.reread.iter().any(is_uncleared))
+        Ok(!lacking.is_empty() || std::mem::take(&mut self.reread).keys().any(is_uncleared))
     }
 
     /// Watches the suspects that have left the cache, of which the kernel is asking for these. Says how many there were.
@@ -180,8 +189,9 @@ impl Suspects {
         }
         let asked = Vec::from_iter(self.pages.range(asked).map(|(page, it)| (*page, it.hold)));
         gone.extend(asked.iter().filter(|(_, hold)| *hold == Hold::Held).map(|(page, _)| page));
-        let reread = self.forget(asked.into_iter().map(|(page, _)| page), Hold::InTest);
-        self.reread.extend(reread);
+        for (page, _) in asked.into_iter().filter(|(_, hold)| *hold == Hold::InTest) {
+            self.reread.extend(self.pages.remove(&page).map(|it| (page, it.base)));
+        }
         if gone.is_empty() {
             return Ok(0);
         }
@@ -296,14 +306,28 @@ mod tests {
     fn a_page_that_goes_during_its_test_is_reported_unless_it_was_cleared() {
         for (refused, is_reported) in [(1, false), (2, true)] {
             let (mut suspects, file) = written();
-            let verdict = Verdict { refused: runs([refused]), ..Verdict::default() };
             let tested = suspects.begin_test();
             file.set_len(2 * page_size()).unwrap();
+            let references = References::take(&file, [refused]).unwrap();
+            let verdict = Verdict { refused: runs([refused]), references, ..Verdict::default() };
             let wanted = suspects.note_verdict(&tested, &verdict);
-            let taken = References::take(&file, wanted.clone()).unwrap();
-            assert_eq!(suspects.end_test(&wanted, &verdict, taken).unwrap(), is_reported);
+            assert_eq!(suspects.end_test(&wanted, verdict, Instant::default()).unwrap(), is_reported);
             assert_eq!(suspects.count(), usize::from(!is_reported));
         }
+    }
+
+    #[test]
+    fn a_page_that_goes_after_the_tester_has_taken_it_is_watched() {
+        let ((mut suspects, file), now) = (written(), Instant::default());
+        let tested = suspects.begin_test();
+        let references = References::take(&file, [2]).unwrap();
+        let verdict = Verdict { refused: runs([2]), references, ..Verdict::default() };
+        put(&file, 2, 5, b"landed");
+        file.set_len(2 * page_size()).unwrap();
+        suspects.find_orphans(2..3, now).unwrap();
+        let wanted = suspects.note_verdict(&tested, &verdict);
+        assert!(!suspects.end_test(&wanted, verdict, now).unwrap());
+        assert_eq!((suspects.count(), late(&suspects)), (0, vec![2]));
     }
 
     #[test]

@@ -4,10 +4,10 @@
 //! space locked, and the node must be able to take them.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
@@ -17,12 +17,8 @@ use std::time::Duration;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rangemap::RangeSet;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, recvmsg, sendmsg,
-};
-use shoal_format::codec;
 
+use super::line::{receive, receive_file, send, send_file};
 use super::references::{Page, References, absent, page_size, runs};
 
 /// Runs of pages share a mapping while it is no longer than this many pages.
@@ -36,8 +32,11 @@ const MPOL_MF_MOVE_ALL: u32 = 4;
 pub struct Verdict {
     /// These may be pinned.
     pub refused: RangeSet<Page>,
-    /// The kernel hadn't got these.
+    /// The kernel hadn't got these, or took them from us during the test.
     pub absent: RangeSet<Page>,
+    /// To all of those that are still there. The tester takes them, since the node may have been paused meanwhile.
+    #[serde(skip)]
+    pub references: References,
 }
 
 /// Bytes within one page. Each is stored to if it still has its old value. With none, the page is only made dirty.
@@ -96,12 +95,10 @@ impl Tester {
     }
 
     fn ask(&mut self, file: &File, job: &Job) -> io::Result<Verdict> {
-        let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&files));
-        sendmsg(&self.line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
+        send_file(&self.line, file.as_fd())?;
         send(&mut self.line, job)?;
-        receive(&mut self.line)
+        let verdict = receive(&mut self.line)?;
+        Ok(Verdict { references: References::receive(&mut self.line)?, ..verdict })
     }
 
     /// Fails unless a page that is held can be told from one that isn't.
@@ -128,19 +125,6 @@ impl Tester {
     }
 }
 
-fn send(line: &mut UnixStream, message: &impl serde::Serialize) -> io::Result<()> {
-    let bytes = codec::encode(message);
-    line.write_all(&[&bytes.len().to_ne_bytes(), &bytes[..]].concat())
-}
-
-fn receive<T: serde::de::DeserializeOwned>(line: &mut UnixStream) -> io::Result<T> {
-    let mut len = [0; size_of::<usize>()];
-    line.read_exact(&mut len)?;
-    let mut bytes = vec![0; usize::from_ne_bytes(len)];
-    line.read_exact(&mut bytes)?;
-    codec::decode(&bytes, "test of pages").map_err(io::Error::other)
-}
-
 /// The tester's whole life. The process that calls this, which must have one thread, returns at once.
 pub fn run() -> io::Result<()> {
     if crate::peeker::detach()? {
@@ -150,12 +134,7 @@ pub fn run() -> io::Result<()> {
     send(&mut line, &std::process::id())?;
     loop {
         line.write_all(&[0])?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        let next = || recvmsg(&line, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty());
-        rustix::io::retry_on_intr(next)?;
-        let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return Ok(()) };
-        let Some(file) = files.next().map(File::from) else { return Ok(()) };
+        let Ok(file) = receive_file(&line).map(File::from) else { return Ok(()) };
         // Unmapping writes the file back, so it comes last.
         let (mut verdict, mut views) = (Verdict::default(), Vec::new());
         let job = receive(&mut line)?;
@@ -173,6 +152,7 @@ pub fn run() -> io::Result<()> {
             views.push(view);
         }
         send(&mut line, &verdict)?;
+        verdict.references.send(&mut line)?;
     }
 }
 
@@ -234,11 +214,30 @@ impl View {
                 verdict.refused.extend(runs(part.iter().copied()));
             }
         }
-        // `mbind` passes over a page that was invalidated after we had mapped it.
-        for run in runs(mapped) {
-            verdict.absent.extend(runs(absent(file, run)?));
-        }
+        // In this order, so that a reference to a page that isn't absent is to the very page that was refused.
+        let (refused, others): (Vec<_>, Vec<_>) =
+            mapped.into_iter().partition(|it| verdict.refused.contains(it));
+        verdict.references.append(References::take(file, refused.iter().copied())?);
+        verdict.absent.extend(runs(self.unmapped(refused)?));
+        // `mbind` passes over these. Reclaim can unmap a page that it then fails to free.
+        let untested = self.unmapped(others)?;
+        verdict.references.append(References::take(file, untested.iter().copied())?);
+        verdict.absent.extend(runs(untested));
         Ok(())
+    }
+
+    fn unmapped(&self, pages: Vec<Page>) -> io::Result<Vec<Page>> {
+        const PRESENT_OR_MIGRATING: u64 = 3 << 62;
+        let (table, mut unmapped) = (File::open("/proc/self/pagemap")?, Vec::new());
+        for run in runs(pages) {
+            let mut entries = vec![[0; 8]; run.clone().count()];
+            let address = self.mapping.as_ptr() as u64 + self.place(&run).0 as u64;
+            table.read_exact_at(entries.as_flattened_mut(), address / page_size() * 8)?;
+            let is_unmapped =
+                |(_, entry): &(Page, [u8; 8])| u64::from_ne_bytes(*entry) & PRESENT_OR_MIGRATING == 0;
+            unmapped.extend(run.zip(entries).filter(is_unmapped).map(|(page, _)| page));
+        }
+        Ok(unmapped)
     }
 
     fn find(&self, pages: Range<Page>, verdict: &mut Verdict) -> io::Result<()> {

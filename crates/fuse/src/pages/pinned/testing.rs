@@ -199,15 +199,19 @@ impl Pins {
             verdict.inspect_err(|error| warn!(%error, "can't test whether mapped pages are pinned"));
         self.with(ino, |it| it.tested = self.now());
         let tested = tested?;
-        let verdict = verdict.unwrap_or_else(|_| Verdict { refused: tested.clone(), ..Verdict::default() });
+        let verdict = verdict.unwrap_or_else(|_| {
+            let references =
+                self.take_references(ino, &twin, &Vec::from_iter(tested.iter().cloned().flatten()));
+            Verdict { refused: tested.clone(), absent: tested.clone(), references }
+        });
         let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
-        let taken = self.take_references(ino, &twin, &wanted);
+        let is_clear = verdict.refused.is_empty();
         // Otherwise only reclaim takes a page away, and that takes none which is pinned.
-        if self.try_with(ino, |it| it.end_test(&wanted, &verdict, taken)) == Some(true)
+        if self.try_with(ino, |it| it.end_test(&wanted, verdict, self.now())) == Some(true)
             && self.lapses.may_have_swept(&self.node)
         {
             self.lose(ino, "the lease ran out while its pages were being tested");
         }
-        Some(verdict.refused.is_empty())
+        Some(is_clear)
     }
 }

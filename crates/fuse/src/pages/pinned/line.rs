@@ -1,0 +1,45 @@
+//! Messages between the node and a tester.
+
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+use shoal_format::codec;
+
+pub fn send(line: &mut UnixStream, message: &impl serde::Serialize) -> io::Result<()> {
+    let bytes = codec::encode(message);
+    line.write_all(&[&bytes.len().to_ne_bytes(), &bytes[..]].concat())
+}
+
+pub fn receive<T: serde::de::DeserializeOwned>(line: &mut UnixStream) -> io::Result<T> {
+    let mut len = [0; size_of::<usize>()];
+    line.read_exact(&mut len)?;
+    let mut bytes = vec![0; usize::from_ne_bytes(len)];
+    line.read_exact(&mut bytes)?;
+    codec::decode(&bytes, "test of pages").map_err(io::Error::other)
+}
+
+pub fn send_file(line: &UnixStream, file: BorrowedFd) -> io::Result<()> {
+    let (files, mut space) = ([file], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&files));
+    rustix::io::retry_on_intr(|| sendmsg(line, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
+    Ok(())
+}
+
+pub fn receive_file(line: &UnixStream) -> io::Result<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let receive = || recvmsg(line, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC);
+    rustix::io::retry_on_intr(receive)?;
+    match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(mut files)) => files.next(),
+        _ => None,
+    }
+    .ok_or(io::ErrorKind::UnexpectedEof.into())
+}
