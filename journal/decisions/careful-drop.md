@@ -30,8 +30,9 @@ alone passed `direct-read-by-aio` 0 times in 10, and two nodes reading into alte
 | After any lapse, fail the next sync of a file that has suspects | Simple. But every pause of a node with stores would end in `EIO`, and those syncs succeed today |
 | **At the write-back, before it is answered** | It no longer matters who invalidates. `cachestat` tells which suspects have gone, since reclaim can't take a page that we hold |
 
-The price is that a test must let go of its pages, or it would see our own reference. So none begins near the end of a lease, the tester finishes by itself if the node is paused,
-and the next sync fails only if a page that was *refused* vanishes before we have it again. And suspects can't be reclaimed, so they are tested every 5 s, or at 8 MiB.
+The price is that a test must let go of its pages, or it would see our own reference. So none begins near the end of a lease, and the tester finishes by itself if the node is paused.
+At first the node took the refused pages again. With asynchronous reads, another node's reads and pauses of three quarters of a lease, 4 syncs of 39 then failed, though nothing was lost silently. Now the tester takes them and hands its pipes over: 0 of 62.
+The next sync still fails if a page vanishes in the test itself. And suspects can't be reclaimed, so they are tested every 5 s, or at 8 MiB.
 
 ### For how long does a drop wait?
 
@@ -80,7 +81,16 @@ An `msync` can still wait for a merge that waits for a `write`'s change in place
 
 ## What each part gains
 
-RESULTS
+Each was switched off in a build that wasn't kept, and the 13 scenarios that `pins.py` then had were run once.
+
+| Without | Fail | Which |
+|---|---|---|
+| Nothing | 0 | |
+| The wait | 2 | Only those that demand it. No byte was lost, so the wait buys order, and not safety |
+| The merge | 9 | Every read that outlasts the wait or a lapse. Also all four in which two nodes keep taking the file from each other: there, reads do pin their pages in the instant after a test |
+| Both | 12 | All but the one that has only one node, which the hidden mount alone mends |
+
+COSTS
 
 ## What it costs
 

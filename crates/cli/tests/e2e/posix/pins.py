@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
 import random
@@ -11,7 +12,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import aio
-from cluster import Child, KEEP_SIZE, M, MiB, PUNCH_HOLE, checked, eventually, fallocate, libc, on_every_node, pid_of, processes
+from cluster import Child, KEEP_SIZE, M, MiB, PUNCH_HOLE, checked, eventually, fails, fallocate, libc, on_every_node, pid_of, processes
 from cluster import read, same, write
 from held_reads import HeldReads
 from memory import PAGE, differing, is_cached, load, mapped, rw, store, unmap
@@ -147,6 +148,19 @@ def a_page_that_is_held_for_ever_holds_up_another_node_only_once():
     watched = events("pages_watched")
     store(view, 1, b"b"), os.fsync(file)
     same((read(f"{B}/file")[:2], events("pages_watched")), (b"ab", watched))
+
+
+def the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched():
+    os.ftruncate(file := rw(f"{A}/file"), size := 260 * MiB)
+    view = mapped(file, size)
+    for at in range(0, size, MiB):
+        fcntl.fcntl(pipe := os.pipe()[1], fcntl.F_SETPIPE_SZ, MiB), store(view, at, b"a" * MiB)
+        same(libc.vmsplice(pipe, (ctypes.c_long * 2)(ctypes.addressof(view) + at, MiB), ctypes.c_long(1), 0), MiB)
+    same(os.pread(theirs := rw(f"{B}/file"), 1, 0), b"a")
+    eventually(lambda: b"too many pages are being watched" in read("D/log/node-0.log"))
+    with fails("EIO"):
+        os.fsync(file)
+    same((os.fsync(file), os.pread(theirs, 1, size - 1)), (None, b"a"))
 
 
 def local_source(size):
