@@ -89,6 +89,9 @@ The others were kept by reasoning alone. They can go once `sendfile` passes the 
 - **A description counts as lingering until its locks have begun to end,** not until its `RELEASE` is read. The two mounts have a thread each.
 - **While a change is in place, no other may touch the file.** The kernel's inode lock isn't enough: merges of late bytes, and a `CREATE` that finds the file and truncates it, come without it.
 - **A hidden mount's limit on dirty pages is its own.** A test that raised the visible mount's limit hung.
+- **An invalidation that sleeps at a page outlasts its revocation,** and goes on through the file when that page is filled. One hit a pinned page during a test for pins, and an
+  asynchronous read lost a page. Each such call now holds off tests, and keeps the twin from going to another file.
+- **A user's warden closed the placeholder for the hidden connection,** so the last warden found a descriptor missing and did nothing. Only `killed-users-node-and-warden` showed it.
 - Two tests stalled a drop by a truncation, during which the kernel sent no write-backs. A twin is never truncated, so they had to find other ways.
 
 ## What it costs

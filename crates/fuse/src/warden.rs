@@ -445,10 +445,12 @@ impl Handed {
             let file = unsafe { File::from_raw_fd(fd) };
             rustix::io::fcntl_getfd(&file).map(|_| file)
         };
-        let (visible, hidden) = (take(CONNECTION)?.into(), take(HIDDEN[0])?);
+        let (visible, hidden) = (take(CONNECTION)?.into(), Arc::new(take(HIDDEN[0])?));
+        // It stays open even if it is of no use, since the sentinel hands it on.
+        std::mem::forget(hidden.clone());
         let is_there = rustix::fs::fcntl_getfl(&hidden)?.contains(rustix::fs::OFlags::RDWR);
         Ok(Self {
-            connections: Connections { visible, hidden: is_there.then(|| hidden.into()) },
+            connections: Connections { visible, hidden: is_there.then_some(hidden) },
             hidden_abort: take(HIDDEN[1])?,
             open_files: Arc::new(take(OPEN_FILES)?.into()),
             outbox: take(OUTBOX)?,
