@@ -38,7 +38,7 @@ pub struct Accounts {
     pub checkpoint_areas: [ExtentSet; 2],
     /// See [`Record::Checkpointing`].
     pub checkpointing: bool,
-    /// How many leaders have stepped aside for lack of nodes since one last reached them. It was a flag in format 8, which reads the same.
+    /// How many leaders have stepped aside for lack of nodes since one last reached them.
     pub stepped_aside: u8,
     /// The union of the members' grants.
     pub granted: ExtentSet,
@@ -130,7 +130,7 @@ impl Accounts {
 
     pub fn apply(&mut self, record: &Record) -> Result<(), Refusal> {
         match record {
-            Record::Joined { name } | Record::NodeJoined { name, .. } => self.join(name, false),
+            Record::NodeJoined { name, .. } => self.join(name, false),
             Record::HelperJoined { name } => self.join(name, true),
             Record::SpaceReturned { by, space } => {
                 self.take_from_grant(*by, space)?;
@@ -169,11 +169,6 @@ impl Accounts {
             | Record::SegmentCut { space, .. }
             | Record::Reindexed { space, .. } => self.turn_over(space)?,
             Record::Settled(settlement) => self.settle(settlement)?,
-            Record::CheckpointGrown { area, space } => {
-                require!(self.checkpoint_areas.get(*area) == Some(&space.freed), "no such checkpoint area");
-                self.turn_over(space)?;
-                self.checkpoint_areas[*area] = space.used.clone();
-            }
             Record::CheckpointResized { area, space } => {
                 let old =
                     self.checkpoint_areas.get(*area).ok_or(Refusal("no such checkpoint area".into()))?;
@@ -188,7 +183,11 @@ impl Accounts {
             }
             Record::SteppedAside { lately: false } => self.stepped_aside = 0,
             Record::LongestLease { length } => self.longest_lease = *length,
-            Record::IndexFrozen { .. } | Record::OpenFiles { .. } | Record::StillAway { .. } => {}
+            Record::IndexFrozen { .. }
+            | Record::StillAway { .. }
+            | Record::FeatureOn { .. }
+            | Record::DiskListed(_) => {}
+            Record::Retired0(never) | Record::Retired10(never) | Record::Retired23(never) => match *never {},
             Record::WardenListens { who, .. } => _ = self.open(*who)?,
             Record::DiskAdded { space } => {
                 require!(!self.extent.overlaps(*space), "{space} is part of the volume already");

@@ -8,6 +8,7 @@ pub mod block;
 pub mod catalog;
 pub mod codec;
 pub mod extent;
+pub mod features;
 pub mod file_lock;
 pub mod filter;
 pub mod follow;

@@ -15,6 +15,7 @@
 //! | `members`, `merge`, `compact` | Fences silent nodes; merges runs into the main tree; compacts the tag index |
 //! | `events`, `probes`, `damaged_data`, `workers` | The operator's log; whether disks answer; files that don't read right; who does a job, the leader or a helping server |
 //! | `locks`, `backlog` | Hands out locks; says how hard writers must be held back |
+//! | `upgrade` | Brings a volume of an earlier format up to date |
 //! | `space` | Hands out space, takes it back, and adds disks |
 //! | `mkfs` | Makes a volume |
 //! | `journal` | Judges records, writes them, and checkpoints |
@@ -40,6 +41,7 @@ mod space;
 mod spread;
 mod standby;
 mod status;
+mod upgrade;
 mod view;
 mod watchdog;
 mod workers;
@@ -130,6 +132,7 @@ impl Server {
         let mut stop = std::pin::pin!(stop);
         let open = async {
             let observer = Volume::open(&self.devices, Access::Observer, 0).await?;
+            upgrade::alone::refuse_earlier_leader(&self.env, &self.settings, &observer, &address).await?;
             refuse_old_disks(&observer).await.map(|()| observer)
         };
         let observer = tokio::select! {
@@ -151,6 +154,15 @@ impl Server {
                     never = standby::serve(&self.env, &self.settings, &observer, &address, &followed, &mut *listener) => match never {},
                 };
                 self.env.mark(shoal_env::Mark::ElectionWon);
+                let won = (term, &*address);
+                upgrade::alone::listen_for_earlier_nodes(
+                    &self.env,
+                    &self.settings,
+                    &observer,
+                    won,
+                    &mut *listener,
+                )
+                .await?;
                 Leader::take_over(
                     &self.env,
                     &self.settings,

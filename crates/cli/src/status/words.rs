@@ -128,7 +128,12 @@ pub fn troubles(status: &Status) -> Vec<String> {
     if status.backlog.refuses_searches {
         all.push("searches are refused until compaction catches up".into());
     }
-    if free_share(status) < 0.1 {
+    if status.is_read_only {
+        all.push(
+            "the volume is read-only: an earlier release left it too full; add a disk with `shoal add-disk`"
+                .into(),
+        );
+    } else if free_share(status) < 0.1 {
         all.push(format!("the volume has only {} left", bytes(status.free_bytes)));
     }
     let damage = ["index_frozen", "free_tree_rebuilt", "double_free_refused", "unbalanced"];

@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use shoal_disk::{Error, Result, Space};
 use shoal_env::{Env, Instant, Mark, Signal};
 use shoal_format::accounts::Accounts;
+use shoal_format::features::RESERVE;
 use shoal_format::limits::{MIN_LOG_EXTENT, SECTOR};
 use shoal_format::record::{Record, Refusal};
 use shoal_format::{Extent, ExtentSet, Settings};
@@ -87,8 +88,6 @@ struct State {
     pressed_until: Instant,
     /// Until when a call that adds counts as waiting for the space of what was deleted.
     awaited_until: Instant,
-    /// See [`Budget::unpayable`].
-    unpayable: u64,
 }
 
 impl Allocator {
@@ -116,7 +115,6 @@ impl Allocator {
             compacted: now,
             pressed_until: now,
             awaited_until: now,
-            unpayable: 0,
         };
         Self {
             env: env.clone(),
@@ -134,27 +132,30 @@ impl Allocator {
 
     pub fn budget(&self) -> Budget {
         let sizes = self.journal.sizes();
-        let (compacted, unpayable) = {
-            let state = self.state.lock();
-            (state.compacted, state.unpayable)
-        };
+        let compacted = self.state.lock().compacted;
         let is_any_due = sizes.can_compact || sizes.removal_bytes > least_to_purge(sizes.volume);
         let can_compact =
             self.holds_back(Work::Compacting) || is_any_due && self.env.now() < compacted + LULL;
         let reserve_at_hand = reserve_of(sizes.volume).min(self.target / 4);
-        let is_stalled = (!sizes.can_merge || unpayable > 0) && !can_compact;
-        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand, unpayable }
-    }
-
-    /// Says that some shard has just lacked the space for any merge, or that none does any longer.
-    pub fn set_merging_stuck(&self, is_stuck: bool) {
-        let unpayable = if is_stuck { self.budget().owed_to_merges() } else { 0 };
-        self.state.lock().unpayable = unpayable;
+        let is_stalled = !sizes.can_merge && !can_compact;
+        Budget { sizes, page_bytes: self.page_bytes, is_stalled, reserve_at_hand }
     }
 
     /// Whether an operator's hold is in force. Only that work gives space back, so it goes on while deleting lacks any.
+    /// A volume that is read-only is held too, since it may lack the space to finish what it begins.
     pub fn holds_back(&self, work: Work) -> bool {
-        self.holds.holds(work) && self.env.now() >= self.state.lock().pressed_until
+        self.journal.sizes().is_read_only
+            || self.holds.holds(work) && self.env.now() >= self.state.lock().pressed_until
+    }
+
+    /// See [`Budget::has_reserve_and`].
+    pub fn has_reserve_and(&self, bytes: u64) -> bool {
+        self.budget().has_reserve_and(bytes, self.journal.ahead(|accounts| accounts.granted.bytes()).0)
+    }
+
+    /// For a volume that is read-only, once it has its reserve.
+    pub async fn allow_writing(&self) -> Result<(), Refusal> {
+        self.journal.append(Record::FeatureOn { name: RESERVE.into() }).await
     }
 
     /// Whether to reclaim the space of deleted items and tags now, and not once they are at rest.
