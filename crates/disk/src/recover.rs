@@ -9,13 +9,15 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use shoal_format::features::{self, Features};
 use shoal_format::journal::{self, Batch, HORIZON_OFFSETS, Horizon, JournalPos, Tail};
-use shoal_format::limits::SECTOR;
+use shoal_format::limits::{FORMAT_VERSION, SECTOR};
+use shoal_format::record::Record;
 use shoal_format::state::State;
 use shoal_format::superblock::{
     self, CheckpointIndex, LABEL_OFFSETS, SIGNPOST_OFFSETS, SUPERBLOCK_OFFSETS, Signpost, Superblock,
 };
-use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId};
+use shoal_format::{DiskAddr, Extent, ExtentSet, Ptr, Term, VolumeId, codec};
 
 use crate::notes::{self, Notes};
 use crate::{Access, Caching, Error, Result, Volume};
@@ -26,6 +28,8 @@ const READS: usize = 4;
 
 pub struct Recovered {
     pub superblock: Superblock,
+    /// That of the superblock and its checkpoint. The labels may have a later one.
+    pub format: u32,
     /// With the journal applied.
     pub state: State,
     /// Where the next batch goes.
@@ -130,12 +134,15 @@ async fn recover_up_to(
             relabellings.push((addr, good));
         }
     }
-    // `mkfs` writes notes, and a crash spoils only one. In format 7 it was the first leader that did.
-    if notes.is_empty() && (relabellings.is_empty() || has_been_led(volume).await?) {
-        return Err(damaged("all the notes of where the journal ends are damaged".into()));
-    }
     let mut bad_superblocks = Vec::new();
-    let superblock = read_superblock(volume, &mut bad_superblocks, &mut repairs).await?;
+    let (superblock, format) = read_superblock(volume, &mut bad_superblocks, &mut repairs).await?;
+    // `mkfs` writes notes, and a crash spoils only one.
+    if notes.is_empty() {
+        let lead = volume.arbiter().lead().await?;
+        if !shoal_upgrade::may_lack_notes(format, lead.term, lead.address.is_some()) {
+            return Err(damaged("all the notes of where the journal ends are damaged".into()));
+        }
+    }
     let ring_bytes = volume.label().journal_bytes;
     let in_ring = superblock.journal..JournalPos(superblock.journal.0 + ring_bytes);
     let head_start = head_start.filter(|known| in_ring.contains(&known.last_batch.start));
@@ -154,7 +161,7 @@ async fn recover_up_to(
             }
             (state, copies)
         }
-        None => futures::try_join!(read_checkpoint(volume, &superblock, &mut bad_copies), reading)?,
+        None => futures::try_join!(read_checkpoint(volume, &superblock, format, &mut bad_copies), reading)?,
     };
     let (mut pos, mut half_written, mut progress) = (start, None, Vec::new());
     loop {
@@ -171,11 +178,8 @@ async fn recover_up_to(
             repairs.extend(volume.label().place(copy as u64, pos, good.clone()));
         }
         progress = batch.progress()?;
-        let is_applied = had_head_start && pos == start;
-        for record in batch.records()?.iter().filter(|_| !is_applied) {
-            state
-                .apply(record)
-                .map_err(|why| damaged(format!("the journal batch at {} is wrong: {why}", pos.0)))?;
+        if !(had_head_start && pos == start) {
+            replay(&batch, pos, format, &mut state)?;
         }
         pos.0 += batch.len;
     }
@@ -206,6 +210,7 @@ async fn recover_up_to(
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
     Ok(Some(Recovered {
         superblock,
+        format,
         state,
         journal_end: pos,
         bad_copies,
@@ -216,10 +221,25 @@ async fn recover_up_to(
     }))
 }
 
-/// By anybody but `mkfs`, and a server that is just taking over from that.
-async fn has_been_led(volume: &Volume) -> Result<bool> {
-    let lead = volume.arbiter().lead().await?;
-    Ok(lead.term > Term(1 + u64::from(lead.address.is_some())))
+/// Each record is applied before the next is decoded, which may be of a feature that this one turns on.
+fn replay(batch: &Batch, pos: JournalPos, format: u32, state: &mut State) -> Result<()> {
+    let mut rest = batch.encoded_records()?;
+    while !rest.is_empty() {
+        let record;
+        (record, rest) = if format < FORMAT_VERSION {
+            shoal_upgrade::read_record(rest, state)?
+        } else {
+            codec::decode_front(rest, "journal record").map(|(record, rest)| (Some(record), rest))?
+        };
+        let Some(record) = record else { continue };
+        if let Record::FeatureOn { name } = &record {
+            features::check_known(name)?;
+        }
+        state
+            .apply(&record)
+            .map_err(|why| damaged(format!("the journal batch at {} is wrong: {why}", pos.0)))?;
+    }
+    Ok(())
 }
 
 /// For a journal that ends at `end`, though somebody has heard of more.
@@ -262,7 +282,7 @@ async fn read_superblock(
     volume: &Volume,
     bad_copies: &mut Vec<String>,
     repairs: &mut Vec<(DiskAddr, Bytes)>,
-) -> Result<Superblock> {
+) -> Result<(Superblock, u32)> {
     let mut copies = Vec::new();
     let addrs = SUPERBLOCK_OFFSETS.map(DiskAddr);
     let sectors = try_join_all(addrs.map(|addr| volume.read_raw(addr, SECTOR as usize))).await?;
@@ -273,18 +293,22 @@ async fn read_superblock(
         if copy.is_none() {
             bad_copies.push(format!("the superblock at {addr}"));
         }
-        copies.push((addr, copy));
+        copies.push((addr, copy, sector));
     }
-    let newest = copies.iter().filter_map(|(_, copy)| copy.clone()).max_by_key(|copy| copy.generation);
-    let newest = newest.ok_or_else(|| damaged("both copies of the superblock are damaged".into()))?;
-    let behind = copies.iter().filter(|(_, copy)| copy.as_ref() != Some(&newest));
-    repairs.extend(behind.map(|(addr, _)| (*addr, superblock::seal(&newest).into())));
-    Ok(newest)
+    let newest = copies.iter().filter_map(|(_, copy, sector)| Some((copy.clone()?, sector)));
+    let (newest, sector) = newest
+        .max_by_key(|(copy, _)| copy.generation)
+        .ok_or_else(|| damaged("both copies of the superblock are damaged".into()))?;
+    let behind = copies.iter().filter(|(_, copy, _)| copy.as_ref() != Some(&newest));
+    // Not sealed anew, since its version says how the checkpoint is to be read.
+    repairs.extend(behind.map(|(addr, ..)| (*addr, sector.clone())));
+    Ok((newest, superblock::version_of(sector).expect("it was unsealed")))
 }
 
 async fn read_checkpoint(
     volume: &Volume,
     superblock: &Superblock,
+    format: u32,
     bad_copies: &mut Vec<String>,
 ) -> Result<State> {
     let mut note = |(contents, bad): (Bytes, Option<Ptr>)| {
@@ -297,9 +321,14 @@ async fn read_checkpoint(
         let blocks = try_join_all(blocks.into_iter().map(|twins| read_twins(volume, twins))).await?;
         bytes = blocks.into_iter().map(&mut note).collect::<Vec<_>>().concat();
         if !is_of_index {
-            return Ok(State::from_checkpoint(&bytes)?);
+            break;
         }
     }
+    if format < FORMAT_VERSION {
+        return Ok(shoal_upgrade::read_checkpoint(&bytes)?);
+    }
+    codec::decode_front::<Features>(&bytes, "checkpoint")?.0.check_known()?;
+    Ok(codec::decode(&bytes, "checkpoint")?)
 }
 
 /// A block that is kept twice, and the copy that is bad, if one is.

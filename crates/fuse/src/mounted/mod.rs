@@ -69,6 +69,7 @@ pub struct Mounted {
     /// Each with its handle.
     open_dirs: Mutex<BTreeSet<(Ino, u64)>>,
     listings: Budgets,
+    offsets: crate::listing::Recent,
     shares: Shares,
     known: Known,
     moves: Moves,
@@ -116,6 +117,7 @@ impl Mounted {
             dirs,
             open_dirs: Mutex::default(),
             listings: Budgets::new(),
+            offsets: Default::default(),
             shares: Shares::default(),
             known,
             moves,

@@ -17,6 +17,7 @@ mod file;
 mod foresight;
 mod in_place;
 mod listing;
+mod long_items;
 mod names;
 mod new;
 mod paths;
