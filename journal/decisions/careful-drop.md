@@ -77,7 +77,7 @@ An `msync` can still wait for a merge that waits for a `write`'s change in place
   The warden's do the same after a lapse and tell nobody, so no test begins for a second, and for ten a page that vanishes in a test fails the sync.
 - **"`cachestat` says whether our page is still there."** It also counts the empty page that a new fault has put in its place. So before a test, suspects that seem to have survived an invalidation are checked by `mincore`. This was found by reading.
 - **"A fault can always wait for the merge of its page."** Not while a change in place waits for that fault. Such a fault gets the late bytes laid over its copy, and the merge follows.
-- **"A refusal says which page."** It doesn't. The tester halves a refused range, 24 tries at most, so that one pinned page doesn't leave thousands watched.
+- **"A refusal says which page."** It doesn't. The tester halves a refused range, for 24 tries or 50 ms at most, so that one pinned page doesn't leave thousands watched.
 
 ## What each part gains
 
@@ -90,7 +90,12 @@ Each was switched off in a build that wasn't kept, and the 13 scenarios that `pi
 | The merge | 9 | Every read that outlasts the wait or a lapse. Also all four in which two nodes keep taking the file from each other: there, reads do pin their pages in the instant after a test |
 | Both | 12 | All but the one that has only one node, which the hidden mount alone mends |
 
-COSTS
+Old and new builds were run by turns, three times each, on four cores of a very busy machine. So trust only the ratios.
+
+| | Before | With the hidden mount and this |
+|---|---|---|
+| A store to a page that the other node has, median of 200 | 8.5, 10.5 and 10.0 ms | 11.7, 13.8 and 12.7 ms |
+| 64 MiB of stores, and then the other node's read | 1.47, 0.97 and 1.69 s | 0.45, 0.47 and 0.59 s |
 
 ## What it costs
 

@@ -23,8 +23,9 @@ use super::references::{Page, References, absent, page_size, runs};
 
 /// Runs of pages share a mapping while it is no longer than this many pages.
 const MOST_MAPPED: u64 = 1 << 18;
-/// A refusal doesn't say which page it is for. So many more tries may be spent on finding out, and each can take a millisecond.
+/// A refusal doesn't say which page it is for. So many more tries may be spent on finding out, and none after so long.
 const MOST_HALVINGS: usize = 24;
+const HALVING_TIME: Duration = Duration::from_millis(50);
 const MPOL_MF_STRICT: u32 = 1;
 const MPOL_MF_MOVE_ALL: u32 = 4;
 
@@ -202,12 +203,12 @@ impl View {
         }
         let mut parts =
             std::collections::VecDeque::from_iter([&mapped[..]].into_iter().filter(|it| !it.is_empty()));
-        let mut halvings = 0;
+        let (mut halvings, began) = (0, std::time::Instant::now());
         while let Some(part) = parts.pop_front() {
             if self.migrate(&(part[0]..part[part.len() - 1] + 1)) {
                 continue;
             }
-            if part.len() > 1 && halvings < MOST_HALVINGS {
+            if part.len() > 1 && halvings < MOST_HALVINGS && began.elapsed() < HALVING_TIME {
                 halvings += 2;
                 parts.extend(<[_; 2]>::from(part.split_at(part.len() / 2)));
             } else {
