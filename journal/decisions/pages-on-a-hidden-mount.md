@@ -63,7 +63,9 @@ The price: a write that touches mapped pages is several transactions. No reader 
 
 `sendfile` and `splice` still read through them on Linux 7.3, and a store to the twin would leave them stale with no word to us. Flushing the twin
 and invalidating the page just after it is filled leaves a window. So the two caches *displace* each other, a whole file at a time, and whoever
-had the other dropped comes first and keeps its pages for 2 ms. A twin that can't be stored to displaces nothing.
+had the other dropped comes first and keeps its pages for 2 ms. A twin that can't be stored to was first thought to need to displace nothing.
+But the kernel drops visible pages only after a `write` has its answer, so a load could show the new bytes and a later `sendfile` the old: the promises' profile `ragged` found that in 2 runs of 2.
+So a change in place drops the visible pages first and holds their reads, and a fault displaces those that a change has outdated.
 
 ### A revocation now runs to its end
 

@@ -41,6 +41,8 @@ impl Changing<'_> {
         let Mounted { node, twins, held, .. } = self.mounted;
         let (twin, lent) =
             twins.of_file(self.ino).and_then(|it| Some((it.file()?, it))).ok_or(Error::Stale)?;
+        // Or `sendfile` could give the old bytes after a load has given the new.
+        node.drop_tail((self.ino, Side::Visible), offset).await;
         let write = move || {
             lent.is_being_written.store(true, SeqCst);
             let written = twin.write_all_at(&data, offset);

@@ -174,6 +174,7 @@ scenarios! {
         stores_and_writes_are_kept_while_their_page_is_cut_punched_and_appended_to: "--nodes 2 --servers 1",
         a_twin_that_changes_hands_shows_no_other_files_bytes_and_loses_no_store: "--nodes 2 --servers 1",
         every_call_sees_another_nodes_append_beside_a_mapping: "--nodes 2 --servers 1",
+        sendfile_never_gives_older_bytes_than_a_load_has: "--nodes 2 --servers 1",
         a_syncfs_waits_for_stores_that_the_node_has_not_seen: "--nodes 2 --servers 1 --set commit_interval=1h",
         a_time_that_is_set_after_a_store_stays_and_breaks_no_lease: "--nodes 2 --servers 1",
         a_program_that_runs_is_known_by_its_own_path: "--nodes 2 --servers 1",

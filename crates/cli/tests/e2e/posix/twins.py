@@ -160,6 +160,24 @@ def every_call_sees_another_nodes_append_beside_a_mapping():
         same((turn, calls[turn % 4](turn * 1000)), (turn, 1000))
 
 
+def sendfile_never_gives_older_bytes_than_a_load_has():
+    write(f"{A}/file", bytes(PAGE))
+
+    def count():
+        file, theirs = os.open(f"{A}/file", os.O_WRONLY), os.open(f"{B}/file", os.O_RDONLY)
+        for number in range(1, 256):
+            # The write then waits for its lock, and meanwhile `sendfile` brings back the page that the kernel dropped for it.
+            os.pread(theirs, 1, 0), os.pwrite(file, bytes([number]), 0)
+
+    def look():
+        view, sink = mapped(file := os.open(f"{A}/file", os.O_RDONLY), PAGE, mmap.PROT_READ), os.memfd_create("sink")
+        while (loaded := load(view, 0)) != b"\xff":
+            os.lseek(sink, 0, os.SEEK_SET), os.sendfile(sink, file, 0, 1)
+            assert (sent := os.pread(sink, 1, 0)) >= loaded, (sent, loaded)
+
+    together((count,), (look,))
+
+
 def a_syncfs_waits_for_stores_that_the_node_has_not_seen():
     node = pid_of("node-0")
     os.write(file := rw(f"{A}/file"), bytes(PAGE)), os.fsync(file)

@@ -10,7 +10,7 @@ use std::ops::Range;
 use shoal_format::Ino;
 
 use super::pages::key_of;
-use super::{BusyPages, PageUse, Promises, Side, Stage};
+use super::{BusyPages, Outdated, PageUse, Promises, Side, Stage};
 use crate::Node;
 use crate::state::{Core, State};
 
@@ -78,6 +78,7 @@ impl State {
         let promises = &self.promises;
         let holds = |spared: &Spared| spared.holds_faults && overlap(&spared.bytes, read);
         if promises.is_dropping(ino, side)
+            || side == Side::Visible && promises.pages.has(ino, &PageUse::Changing)
             || side == Side::Twin && promises.pages.spared.get(&ino).is_some_and(holds)
         {
             return false;
@@ -85,7 +86,11 @@ impl State {
         let (other, is_exclusive) = (side.other(), promises.needs_exclusive(ino, side));
         let is_in_the_way = match side {
             Side::Visible => promises.may_be_dirty(ino),
-            Side::Twin => is_exclusive && promises.has_pages(ino, other),
+            // Until the kernel has dropped the pages that a change has outdated, no load may show that change.
+            Side::Twin => {
+                let visible = promises.made.get(&key_of(ino, other));
+                visible.is_some_and(|visible| is_exclusive || visible.outdated != Outdated::No)
+            }
         };
         if is_in_the_way {
             if claim.is_none() {
