@@ -48,14 +48,17 @@ impl Kernel {
         (kernel, ino)
     }
 
-    /// The drops that it has been asked for. No page is pinned.
+    /// No page is pinned, so that wait ends at once.
+    fn unpin(&self) {
+        let is_for_pins = |it: &mut Revocation| matches!(it.what(), Cached::Pins(_));
+        let waits = Vec::from_iter(self.0.lock().unwrap().extract_if(.., is_for_pins));
+        waits.into_iter().for_each(Revocation::done);
+    }
+
+    /// The drops that it has been asked for.
     fn asked(&self) -> Vec<Revocation> {
-        let take = || std::mem::take(&mut *self.0.lock().unwrap());
-        let (pins, mut drops): (Vec<_>, _) =
-            take().into_iter().partition(|it| matches!(it.what(), Cached::Pins(_)));
-        pins.into_iter().for_each(Revocation::done);
-        drops.extend(take());
-        drops
+        self.unpin();
+        std::mem::take(&mut *self.0.lock().unwrap())
     }
 
     fn drop_pages(&self) {
@@ -325,6 +328,7 @@ fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
         let ((kernel, ino), clock) = (Kernel::with_file(&mapper).await, cluster.outside.env());
         mapper.call(Op::Resize { ino, size: 100 * MIB }).await.unwrap();
         for mebibyte in 0..100 {
+            kernel.unpin();
             let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT));
             if let Ok(read) = clock.timeout(SECOND, &mut reading).await {
                 read.unwrap();

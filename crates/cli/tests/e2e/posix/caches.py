@@ -399,7 +399,8 @@ def a_node_killed_in_the_middle_of_a_revocation_dies():
     write(f"{A}/file", bytes(PAGE))
     holder = holding(dirty)
     tasks = f"/proc/{victim}/task"
-    with answers_held(victim):
+    with holder_of_answers(victim) as hold_answers:
+        hold_answers()
         writer = Child(lambda: os.write(os.open(f"{B}/file", os.O_WRONLY), b"x"))
         eventually(lambda: any(b"folio_wait" in read(f"{tasks}/{task}/wchan") for task in os.listdir(tasks)))
         os.kill(victim, signal.SIGKILL)

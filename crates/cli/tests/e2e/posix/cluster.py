@@ -28,13 +28,14 @@ def pid_of(name):
 
 
 @contextlib.contextmanager
-def answers_held(node):
-    """The node runs, but each of its threads stops as it answers its kernel."""
+def holder_of_answers(node):
+    """Gives a call after which the node runs, but each of its threads stops as it answers its kernel.
+
+    That call starts no process, which would close its copies of our descriptors, and so have their stores written back."""
     delay = f"strace -f -P /dev/fuse -e trace=writev -e inject=writev:delay_enter=100s -o trace -p {node}"
-    tracer = subprocess.Popen(delay.split(), stderr=subprocess.PIPE)
+    tracer = subprocess.Popen(f"read _; exec {delay}", shell=True, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
     try:
-        tracer.stderr.readline()
-        yield
+        yield lambda: (tracer.stdin.close(), tracer.stderr.readline())
     finally:
         tracer.kill(), tracer.wait()
 

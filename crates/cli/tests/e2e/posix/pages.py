@@ -163,11 +163,11 @@ def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
     allow_dirty_bytes(pid_of("node-0"), 128 * MiB)
     node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
     same({pages.read(page) for page in range(6000)}, {b"o"})
-    with cut_off(node):
+    with holder_of_answers(node) as hold_answers, cut_off(node):
         pages.store(page for page in range(6000) if page not in clean)
-        with answers_held(node):
-            pages.overwrite(clean)
-            same(pages.cached(clean), [])
+        hold_answers()
+        pages.overwrite(clean)
+        same(pages.cached(clean), [])
     with fails("ENOTCONN"):
         os.fsync(pages.ours)
     eventually(lambda: not any(process["alive"] for process in processes() if process["pid"] == node))
