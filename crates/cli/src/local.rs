@@ -26,10 +26,19 @@ pub struct Up {
     /// The size of a new volume. It takes up only what is written
     #[arg(long, default_value_t = ByteSize(Plan::default().size))]
     size: ByteSize,
-    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE. For an old volume that has
-    /// moved, name each disk that was added to it
+    /// Start no store, but put a new volume on this disk, such as rbd:POOL/IMAGE. For an old volume, name each
+    /// added disk that has moved, and each that a copy has outside DIR
     #[arg(long = "store", value_name = "ADDRESS", conflicts_with_all = ["stores", "size", "power_loss"])]
     outside: Vec<String>,
+    /// Say what the disks in DIR are: latest, restore, or copy NAME. See `shoal claim --help`
+    #[arg(long, num_args = 1..=2)]
+    claim: Vec<String>,
+    /// For a claim: a witness outside DIR that is gone for good
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "claim")]
+    without: Vec<String>,
+    /// The disks in DIR are the copy with this name. That is remembered, as it is after --claim copy
+    #[arg(long, value_name = "NAME", value_parser = reach::copy_name)]
+    copy: Option<String>,
     // Off by default: `Trust::no_tls` in reach.rs says what it gains, why, and when to use it (journal/10-the-store.md).
     /// Let anybody on this machine in, and encrypt nothing
     #[arg(long)]
@@ -62,6 +71,9 @@ impl Up {
             stores,
             size,
             outside,
+            claim,
+            without,
+            copy,
             no_tls,
             no_metrics,
             json_logs,
@@ -75,6 +87,8 @@ impl Up {
             stores,
             size: size.0,
             outside,
+            claim: (!claim.is_empty()).then(|| crate::claim::parse(&claim, without)).transpose()?,
+            copy,
             tls: !no_tls,
             power_loss,
             only_fsync_saves,

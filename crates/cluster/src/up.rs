@@ -6,14 +6,13 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::executor::block_on;
-use shoal_disk::recover::refuse_old_disks;
-use shoal_disk::{Access, Volume};
-use shoal_env::{Keys, Threads};
+use shoal_env::Keys;
 use shoal_format::limits::{MIN_DISK_SIZE, SECTOR};
+use shoal_format::witness::{Claim, ClaimKind};
 use shoal_format::{DiskAddr, Settings};
 
 use crate::manifest::{KEYS, MAX_PER_ROLE, Manifest, Name, Options, Role, Site, Watch};
+use crate::opening::Opening;
 use crate::pid_file::Sighting;
 use crate::start::{OUTAGE_PATIENCE, PATIENCE};
 use crate::{Bar, Cluster, Life, in_parallel, open_lock, trust, wait_until};
@@ -31,6 +30,10 @@ pub struct Plan {
     /// Likewise. Disks that somebody else runs, such as `rbd:POOL/IMAGE`, in place of any stores.
     /// For an old volume with stores of its own: the disks that were added to it.
     pub outside: Vec<String>,
+    /// For an old volume that isn't running.
+    pub claim: Option<Claim>,
+    /// The named copy that the disks are. That is remembered, as is one that `claim` makes.
+    pub copy: Option<String>,
     pub tls: bool,
     /// Whether killing a store loses what it hadn't flushed.
     pub power_loss: bool,
@@ -52,6 +55,8 @@ impl Default for Plan {
             stores: 1,
             size: 2 << 50,
             outside: Vec::new(),
+            claim: None,
+            copy: None,
             tls: true,
             power_loss: false,
             own_groups: false,
@@ -102,6 +107,12 @@ impl Cluster {
     pub fn up(dir: &Path, plan: &Plan) -> Result<Self> {
         plan.validate()?;
         let dir = trust::own_directory(dir)?;
+        ensure!(
+            plan.claim.is_none() && plan.copy.is_none()
+                || Manifest::load(&dir)?.is_some_and(|old| old.formatted),
+            "there is no volume in {} to claim, or to be a copy",
+            dir.display()
+        );
         let made = crate::dirs().recursive(true).create(&dir);
         made.with_context(|| format!("can't use {} as a directory", dir.display()))?;
         // Another user may have been quicker to make it.
@@ -121,7 +132,7 @@ impl Cluster {
         let proven = old.as_ref().filter(|old| old.manifest.site == manifest.site);
         let proven = proven.map_or_else(Vec::new, |old| old.manifest.added.clone());
         let mut cluster = Self::new(dir, manifest)?;
-        let launched = cluster.launch(plan, proven);
+        let launched = cluster.launch(plan, proven, old.as_ref().map(|old| &old.manifest));
         if launched.is_err() && !was_running {
             let _ = cluster.stop_all();
         }
@@ -146,6 +157,8 @@ impl Cluster {
                 stores,
                 outside,
                 added,
+                copy: None,
+                has_moved: false,
                 servers,
                 nodes,
                 watch: plan.watch,
@@ -167,14 +180,31 @@ impl Cluster {
             }
         }
 
+        let kind = plan.claim.as_ref().map(|claim| &claim.kind);
+        let names_its_own = plan.outside.is_empty() || plan.outside == outside;
         ensure!(
-            stores > 0 || plan.outside.is_empty() || plan.outside == outside,
+            stores > 0 || names_its_own || kind.is_some(),
             "the volume in {} is on other disks; name none, or another directory",
             dir.display()
         );
         let running = old.is_running();
+        ensure!(!running || kind.is_none(), "the cluster is running; a claim needs `shoal down` first");
+        // What an earlier release recorded is as true of a snapshot. Naming the added disks, as it asked, still settles that.
+        let may_be_a_snapshot = site.is_of_earlier_release() && stores > 0 && plan.outside.is_empty();
+        let has_moved = old.manifest.has_moved || !running && (may_be_a_snapshot || !site.is_of(dir)?);
+        ensure!(
+            stores > 0 || !(has_moved && names_its_own && matches!(kind, Some(ClaimKind::Copy(_)))),
+            "the disks that {} lists are its original's; name their copies with --store",
+            dir.display()
+        );
+        let outside = if stores > 0 || names_its_own { outside } else { plan.outside.clone() };
+        let copy = match kind {
+            Some(ClaimKind::Restore) => None,
+            Some(ClaimKind::Copy(copy)) => Some(copy.name.clone()),
+            _ => plan.copy.clone().or(old.manifest.copy.clone()),
+        };
         let names_others = stores > 0 && !plan.outside.is_empty() && plan.outside != old.manifest.added;
-        if running && (old.manifest.options != plan.options() || names_others) {
+        if running && (old.manifest.options != plan.options() || names_others || copy != old.manifest.copy) {
             bail!("the cluster is running with other options; repeat those, or `shoal down` first");
         }
         if let Some(name) = old.manifest.named(Role::Store).find(|&name| old.sight(name).life == Life::Paused)
@@ -187,7 +217,7 @@ impl Cluster {
             old.manifest.names().try_for_each(|name| old.await_death(name))?;
         }
         let site = if running { site } else { Site::choose(dir, Some(site))? };
-        let mut new = manifest(true, (stores, outside), site);
+        let mut new = Manifest { copy, has_moved, ..manifest(true, (stores, outside), site) };
         if new.added.is_empty() && new.site == old.manifest.site {
             new.added = old.manifest.added.clone();
         }
@@ -201,9 +231,26 @@ impl Cluster {
 
     /// `proven` are the names of added disks that an earlier start has checked. Later starts use what is recorded,
     /// so new names take their place only once they too have been checked.
-    fn launch(&mut self, plan: &Plan, proven: Vec<String>) -> Result<()> {
-        let has_new_names = proven != self.manifest.added;
-        self.record(&Manifest { added: proven, ..self.manifest.clone() })?;
+    /// So do a copy's name and other disks, which `old` has.
+    fn launch(&mut self, plan: &Plan, proven: Vec<String>, old: Option<&Manifest>) -> Result<()> {
+        let mut trusted = Manifest { added: proven, ..self.manifest.clone() };
+        if let Some(old) = old.filter(|old| old.formatted) {
+            (trusted.copy, trusted.outside) = (old.copy.clone(), old.outside.clone());
+        }
+        trusted.save(&self.dir)?;
+        self.manifest.save_config(&self.config_path())?;
+        let opened = self.open_volume(plan, &mut trusted);
+        self.manifest.has_moved &= opened.is_err();
+        self.record(if opened.is_ok() { &self.manifest } else { &trusted })?;
+        opened?;
+        self.await_all(Role::Server)?;
+        self.await_leader()?;
+        self.start_all(Role::Node, &[])?;
+        self.await_all(Role::Node)
+    }
+
+    /// Starts the stores and the servers.
+    fn open_volume(&mut self, plan: &Plan, trusted: &mut Manifest) -> Result<()> {
         self.save_prometheus()?;
         for part in ["log", "mnt", "run", "store"] {
             crate::dirs().recursive(true).create(self.dir.join(part))?;
@@ -216,25 +263,15 @@ impl Cluster {
         }
 
         // Without a size a store makes no disk, so one that has gone missing is never served empty.
-        self.start_all(Role::Store, (!self.manifest.formatted).then(|| plan.disk_size()))?;
+        let size = (!self.manifest.formatted).then(|| format!("--size={}", plan.disk_size()));
+        self.start_all(Role::Store, size.as_slice())?;
+        self.await_all(Role::Store)?;
         if !self.manifest.formatted {
             self.access.mkfs()?;
-            self.manifest.formatted = true;
-            self.manifest.save(&self.dir)?;
+            (self.manifest.formatted, trusted.formatted) = (true, true);
+            trusted.save(&self.dir)?;
         }
-        // So that a foreign, newer or old disk is reported here, and not in the servers' logs.
-        let (env, devices) = self.access.connect(Threads::NODE)?;
-        let volume = block_on(Volume::open(&devices, Access::Observer, 0))?;
-        // If the store of an added disk isn't running yet, the servers wait for it.
-        let judged = block_on(env.timeout(Settings::default().lease, refuse_old_disks(&volume)));
-        if judged.ok().transpose()?.is_some() && self.manifest.stores > 0 {
-            // What goes wrong here, the servers meet too, and report.
-            let _ =
-                block_on(crate::seen::servers::settle(&env, &self.dir.join("seen"), &*devices[0], &volume));
-        }
-        if has_new_names {
-            self.record(&self.manifest)?;
-        }
+        let opening = Opening::begin(self, plan.claim.clone())?;
 
         // The terms in their pid files serve only to tell a deposed leader. After a restore they are ahead of the disk's.
         let files = std::fs::read_dir(self.dir.join("run")).into_iter().flatten().flatten();
@@ -243,16 +280,18 @@ impl Cluster {
         if of_servers.iter().all(|file| Sighting::of(file).life == Life::Gone) {
             of_servers.iter().for_each(|file| _ = std::fs::remove_file(file));
         }
-        self.start_all(Role::Server, None)?;
-        self.await_leader()?;
-        self.start_all(Role::Node, None)
+        self.start_all(Role::Server, opening.has_claim().then(|| "--await-claim".into()).as_slice())?;
+        opening.finish()
     }
 
-    fn start_all(&self, role: Role, size: Option<u64>) -> Result<()> {
+    fn start_all(&self, role: Role, flags: &[String]) -> Result<()> {
         let names: Vec<_> = self.manifest.named(role).collect();
         let starting = Bar::of(format!("Starting {role}s"), names.len());
-        in_parallel(&names, |&name| self.start(name, size).map(|_| starting.advance(1)))?;
-        drop(starting);
+        in_parallel(&names, |&name| self.start(name, flags).map(|_| starting.advance(1)))
+    }
+
+    pub(crate) fn await_all(&self, role: Role) -> Result<()> {
+        let names: Vec<_> = self.manifest.named(role).collect();
         let readying = Bar::of(format!("Waiting for {role}s"), names.len());
         names.into_iter().try_for_each(|name| self.expect_ready(name).map(|()| readying.advance(1)))
     }

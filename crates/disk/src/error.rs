@@ -2,6 +2,7 @@
 
 use shoal_env::{Env, Mark};
 use shoal_format::features::UnknownFeature;
+use shoal_format::journal::JournalPos;
 use shoal_format::record::Refusal;
 use shoal_format::superblock::Unreadable;
 use shoal_format::{Malformed, Ptr};
@@ -34,6 +35,15 @@ pub enum Error {
     Volume(String),
     #[error(transparent)]
     UnknownFeature(#[from] UnknownFeature),
+    /// Somebody has heard of more of the journal than the disks have.
+    #[error(
+        "the journal batch at {} was acknowledged, and no trace of it is left; restore the volume's disks, \
+         or give up the last syncs: shoal claim restore", .0.0
+    )]
+    CutShort(JournalPos),
+    /// A witness's own fault, which says nothing of the disk.
+    #[error("{0}")]
+    Notes(String),
     #[error("this part of the volume is damaged; `shoal status` says more")]
     Lost,
     #[error("the volume is full")]

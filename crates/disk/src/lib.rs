@@ -12,23 +12,25 @@ pub mod notes;
 mod rbd;
 pub mod recover;
 mod volume;
+pub mod witness;
 mod writer;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use shoal_format::{Incarnation, Term, VolumeId};
+use shoal_format::superblock::Label;
+use shoal_format::witness::{Claim, Fork, Report, RollCall};
+use shoal_format::{Incarnation, Term};
 
-pub use address::{device, devices, is_rbd};
+pub use address::{device, devices, is_rbd, of_line};
 pub use cache::Caching;
 pub use error::{Error, Result};
-pub use label::{read_label, read_signpost};
+pub use label::{read_label, read_label_with_format, read_signpost};
 pub use meter::Meter;
 pub use nbd::device_over;
 #[doc(hidden)]
 pub use rbd::a_name_in_each_group;
-pub use rbd::accept_rollback as accept_rbd_rollback;
 pub use shoal_format::reservation::{Access, Lead, Progress, Traffic, Written};
 pub use volume::Volume;
 pub use writer::{Area, BlockWriter, Packing, Placed, Space, Writes};
@@ -45,6 +47,12 @@ pub trait Device: Send + Sync {
     /// Waits out a disk that is unreachable, as calls on an open one do.
     async fn open_when_reachable(&self, access: Access) -> Result<Arc<dyn Disk>> {
         self.open(access).await
+    }
+
+    /// As an observer that any disk lets in, even one that was rolled back or belongs to a copy. The handle remembers nothing, and so
+    /// outlasts a restore. It is for [`Disk::attend`], [`Disk::why_closed`], claims and labels.
+    async fn open_as_witness(&self) -> Result<Arc<dyn Disk>> {
+        self.open(Access::Observer).await
     }
 
     /// The device at another address, if there is a way to one.
@@ -95,7 +103,7 @@ pub trait Disk: Send + Sync {
     fn progress(&self) -> Progress;
 
     /// The same for two ways to one disk, and not for a copy. A store draws it at each start, and an image when it is
-    /// first led or a rollback is accepted.
+    /// first led or restored.
     fn history(&self) -> u64 {
         self.progress().boot_id
     }
@@ -114,20 +122,35 @@ pub trait Disk: Send + Sync {
     /// Whether the disk has all that it had at `progress`. If so, [`Disk::progress`] now covers that.
     async fn has_reached(&self, progress: Progress) -> Result<bool>;
 
-    /// Whether the machine or the pool that holds the disk has seen it further on, or replaced. Only for a volume's first disk must that matter.
-    async fn is_outdated(&self) -> Result<bool> {
-        Ok(false)
+    /// The copy that the disk belonged to when it was opened. `None` for the volume itself.
+    fn copy(&self) -> Option<Fork> {
+        None
     }
 
-    /// Whether that machine knows the volume only by an id from a later acceptance of a rollback.
-    async fn has_later_id(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// For an image in Ceph that is about to be served: the volume's others that have had its name are outdated from now on.
-    /// `met` has histories that had it, of which the pool may not know.
-    async fn take_name(&self, _: VolumeId, _met: Vec<u64>) -> Result<()> {
+    /// For the leader, before it labels a blank disk: marks that as part of the volume or of this copy. A first disk gets its roster.
+    async fn enlist(&self, _: &Label, _copy: Option<&Fork>) -> Result<()> {
         Ok(())
+    }
+
+    /// Gives a witness's report, if any, and returns the roll call, unless the disk has no roster. After a report it first waits
+    /// a moment for the round to change.
+    async fn attend(&self, _: Option<Report>) -> Result<Option<RollCall>> {
+        Ok(None)
+    }
+
+    /// For the first disk, which has this label: why nobody may lead it now, in words for the operator.
+    async fn why_closed(&self, _: &Label) -> Result<Option<String>> {
+        Ok(self.attend(None).await?.and_then(|call| call.why_closed()))
+    }
+
+    /// For the first disk: fails if it would refuse `claim`. It changes nothing.
+    async fn check_claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Ok(())
+    }
+
+    /// Carries out `claim` on the disk with this label, and returns once that is open. Further disks are given it before the first is.
+    async fn claim(&self, _: &Label, _: &Claim) -> Result<()> {
+        Err(Error::Failed { disk: self.name().into(), why: "it takes no claims".into() })
     }
 
     /// Waits while the store takes this process's connections, and yet its data doesn't get through, as with a wrong MTU.

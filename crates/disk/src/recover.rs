@@ -204,7 +204,7 @@ async fn recover_up_to(
         return Err(damaged(format!("both copies of the journal batch at {} are damaged", pos.0)));
     }
     if written.is_some_and(|written| written.is_beyond(volume.id(), pos)) {
-        return Err(cut_short(pos));
+        return Err(Error::CutShort(pos));
     }
     check_signposts(volume, &state, &mut bad_copies, &mut repairs).await?;
     bad_copies.extend(bad_superblocks.into_iter().filter(|_| !state.accounts.checkpointing));
@@ -240,14 +240,6 @@ fn replay(batch: &Batch, pos: JournalPos, format: u32, state: &mut State) -> Res
             .map_err(|why| damaged(format!("the journal batch at {} is wrong: {why}", pos.0)))?;
     }
     Ok(())
-}
-
-/// For a journal that ends at `end`, though somebody has heard of more.
-pub fn cut_short(JournalPos(end): JournalPos) -> Error {
-    Error::Volume(format!(
-        "the journal batch at {end} was acknowledged, and no trace of it is left; restore the volume's disks, \
-         or give up the last syncs with `shoal store --accept-rollback` on the first"
-    ))
 }
 
 fn damaged(what: String) -> Error {

@@ -35,7 +35,8 @@ impl Mounted {
         if !for_pages {
             self.node.note_caller(ino, asker.thread);
             self.collect(ino, bytes).await;
-            let parts = self.node.read_parts(ino, offset, len, Reader::Program).await?;
+            let reading = self.node.read_parts(ino, offset, len, Reader::Program);
+            let parts = crate::killed::unless_killed(self.node.env(), asker.thread, reading).await?;
             self.resizers.outwait(self.node.env(), ino, asker.thread).await;
             return Ok(parts);
         }

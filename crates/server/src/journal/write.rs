@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::future::{OptionFuture, try_join_all};
+use shoal_disk::witness::Witness;
 use shoal_disk::{Result, Volume, Writes, Written};
 use shoal_env::{Env, Mark};
 use shoal_format::ExtentSet;
@@ -24,9 +25,6 @@ pub struct Writer {
     pub notes: Arc<Notes>,
     pub publisher: Publisher,
 }
-
-/// Is called when a batch is flushed, before that is acknowledged.
-pub type Witness = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// Calls `on_published` with each batch and the runs that it frees, before anybody who waits for it goes on.
 pub async fn write_batches(
@@ -65,15 +63,15 @@ pub async fn write_batches(
         // And damage may take that too, so the store and this server's machine remember.
         let written = Written::new(volume.id(), term, end);
         volume.arbiter().hear(written);
-        let witnessing = witness.as_ref().map(|witness| witness());
+        let witnessing = witness.as_ref().map(|witness| witness.note(&**volume.arbiter()));
         let anchoring = try_join_all(volume.disks().map(|disk| disk.anchor()));
-        let (receipt, told, _, anchored) = futures::join!(
+        let (receipt, told, noted, anchored) = futures::join!(
             OptionFuture::from(receipt),
             volume.arbiter().tell(written),
             OptionFuture::from(witnessing),
             anchoring
         );
-        receipt.transpose().and(told).and(anchored)?;
+        receipt.transpose().and(told).and(anchored).and(noted.transpose())?;
 
         let runs =
             publisher.publish(&records, end, env.now()).expect("each record was judged when it was queued");

@@ -277,6 +277,10 @@ pub async fn find_wardens(members: Arc<Members>) -> shoal_disk::Result<()> {
         for list in [&wardens.gone, &wardens.leaving] {
             list.lock().retain(|who| ports.contains_key(who));
         }
+        // In a copy, the earlier nodes are the original's, and have nothing of this volume in their kernels.
+        if let Some(copy) = members.volume.arbiter().copy() {
+            ports.retain(|who, _| *who > copy.last_node);
+        }
         members.with_roster(|roster| ports.retain(|who, _| members.is_missed(roster, *who)));
         for (who, port) in ports {
             if let Entry::Vacant(sought) = wardens.sought.lock().entry(who) {

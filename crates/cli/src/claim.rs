@@ -1,0 +1,65 @@
+//! `shoal claim`: the operator's word on which disk is the volume.
+
+use anyhow::Result;
+use clap::Args;
+use futures::executor::block_on;
+use shoal_cluster::Bar;
+use shoal_env::Threads;
+use shoal_format::Incarnation;
+use shoal_format::witness::{self, ClaimKind, Fork};
+
+use crate::reach::{Reach, copy_name};
+use crate::{Exit, print};
+
+#[derive(Args)]
+#[command(after_help = "The claims:
+  latest      The disk has moved, or witnesses are lost. Refused if one that is present has seen more
+  restore     The disks are a backup, or a copy that is to take the volume's place. All that came after is given up,
+              and running nodes are shut out
+  copy NAME   The disks are a copy, to be used beside the volume by processes that are given --copy NAME
+
+Start the stores and one server first, and name every disk of a copy or a backup. A claim that was interrupted must be given again.")]
+pub struct Claim {
+    /// latest, restore, or copy NAME
+    #[arg(value_name = "CLAIM", required = true, num_args = 1..=2)]
+    words: Vec<String>,
+    /// A witness that is gone for good, by the name or the id that `shoal status` gives
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    without: Vec<String>,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+pub fn parse(words: &[String], without: Vec<String>) -> Result<witness::Claim> {
+    let kind = match Vec::from_iter(words.iter().map(String::as_str))[..] {
+        ["latest"] => ClaimKind::Latest,
+        ["restore"] => ClaimKind::Restore,
+        ["copy", name] => {
+            let name = copy_name(name).map_err(|why| Exit::with(Exit::USAGE, why))?;
+            ClaimKind::Copy(Fork { name, id: rand::random(), last_node: Incarnation(0) })
+        }
+        _ => {
+            return Err(Exit::with(Exit::USAGE, "a claim is `latest`, `restore` or `copy NAME`; see --help"));
+        }
+    };
+    Ok(witness::Claim { kind, without })
+}
+
+impl Claim {
+    pub fn run(self) -> Result<()> {
+        let claim = parse(&self.words, self.without)?;
+        let (env, devices) = self.reach.config()?.connect(Threads::NODE)?;
+        let waiting = Bar::spinner("Waiting for the witnesses");
+        block_on(shoal_disk::witness::claim(&env, &devices, &claim))?;
+        drop(waiting);
+        print(&match claim.kind {
+            ClaimKind::Latest => "The volume is open.\n".into(),
+            ClaimKind::Restore => {
+                "The volume is open, as these disks have it. Mount it again on every node.\n".into()
+            }
+            ClaimKind::Copy(Fork { name, .. }) => {
+                format!("The copy is open, to processes with --copy {name}.\n")
+            }
+        })
+    }
+}
