@@ -3,29 +3,24 @@
 //! Each request (`requests`) becomes a call on the node, or a few (`mounted`).
 //!
 //! The kernel checks permissions, and asks for names and attributes each time that it needs them.
-//! It caches no file data except for mappings (`revoker`), so reads and writes are coherent across
-//! nodes without any invalidation. Searches come in by `ioctl` (`control`), which tells us who asks.
+//! Reads and writes pass its cache by, so they are coherent across nodes without any invalidation.
+//! Mapped pages are on a second mount (`pages`). Searches come in by `ioctl` (`control`), which tells us who asks.
 
 mod accounts;
-mod anchors;
 mod apart;
 mod appenders;
 mod attach;
 mod background;
-mod bell;
 mod budget;
 mod callers;
 mod claims;
 mod clearers;
 mod control;
 mod convert;
-mod copiers;
 mod credentials;
-mod direct_reads;
 mod droppers;
 mod endless;
 mod entrance;
-mod fillers;
 mod former_ends;
 mod fusermount;
 mod gates;
@@ -37,7 +32,6 @@ mod killed;
 mod known;
 mod last_requests;
 mod last_setters;
-mod late_reads;
 mod linger;
 mod listing;
 mod locks;
@@ -53,11 +47,10 @@ mod outbox;
 mod outside;
 mod own_lookup;
 mod owners;
-mod page_copies;
 mod page_readers;
+mod pages;
 mod passers;
 mod peeker;
-mod pinned;
 mod port;
 mod probe;
 mod raising;
@@ -87,14 +80,14 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, mpsc};
 
 use fuser::{Config, Filesystem, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use shoal_node::Node;
-use tracing::{debug, error, warn};
+use tracing::{error, warn};
 
 pub use crate::attach::{ensure_empty, force_unmount, open_abort, remount, resolve, unseal};
 pub use crate::control::{counts, query, query_after, retag, search, status};
@@ -103,6 +96,7 @@ pub use crate::mount_table::is_outside_shoal;
 use crate::mounted::Mounted;
 use crate::open_files::OpenFiles;
 pub use crate::options::{Options, Restrictions, VOLUME_XATTR};
+pub use crate::pages::pinned::run_tester as run_page_tester;
 pub use crate::peeker::run as run_peeker;
 pub use crate::requests::negotiate;
 use crate::requests::{Requests, Terms};
@@ -145,7 +139,7 @@ pub struct Mount {
 
 impl Mount {
     /// Returns when the mount can be used. It replaces a dead one. `program` must call [`run_warden`].
-    /// Our own, given `peeker`, must call [`run_peeker`], and given `last-warden`, [`run_last_warden`].
+    /// Our own, given `peeker`, must call [`run_peeker`]; given `page-tester`, [`run_page_tester`]; and given `last-warden`, [`run_last_warden`].
     pub fn new(node: Node, at: &Path, options: Options, program: Command) -> io::Result<Mount> {
         let at = resolve(at)?;
         if probe::can_sendfile_give_zeros() {
@@ -169,17 +163,15 @@ impl Mount {
         let terms = Terms::new(options, placed.on_block_device);
         let mounted =
             Mounted::new(node.clone(), revoker.clone(), warden.clone(), linger.clone(), rings.clone(), terms);
-        let session = serve(Requests::new(mounted), connection)?;
+        let requests = Requests::new(mounted);
+        let session = serve(requests.clone(), connection)?;
+        requests.offer_mappings(session.as_fd());
         revoker.start(&session)?;
         linger.start(session.as_fd())?;
         node.attach_cache(revoker.clone());
 
         let (identity, (ending, ended)) = (attach::identify(&at)?, oneshot::channel());
         revoker.entrance.device.get_or_init(|| identity.device);
-        if let Err(error) = attach::limit_dirty_pages(identity) {
-            debug!(%error, "can't limit the mount's dirty pages");
-        }
-        revoker.mounted.get().and_then(Weak::upgrade).inspect(|it| it.keep_way_to_bell());
         let ((starting, started), ours) = (mpsc::channel(), warden.clone());
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let outcome = warden.start(program, &node, session.as_fd(), identity.device, &revoker);

@@ -46,10 +46,11 @@ use shoal_format::{Ino, Settings};
 pub use crate::cut_off::cut_off;
 pub use crate::error::{Error, Result};
 pub use crate::fs::{
-    Actor, Attr, Caller, Existing, KeptLock, Listing, New, Owner, Permissions, Place, Powers, Rename, Retag,
-    SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts, WriteBack, Written,
+    Actor, Attr, Caller, Change, Existing, InPlace, KeptLock, Listing, New, Owner, Permissions, Place,
+    Powers, Reader, Rename, Retag, SetAttr, SetTime, Tagger, Told, Turn, Usage, Whence, Whereabouts,
+    WriteBack, Written,
 };
-pub use crate::locks::{Cached, OuterCache, Revocation, Using};
+pub use crate::locks::{Cached, OuterCache, Revocation, Side, Using};
 pub use crate::meters::{Cause, Meters, Reading};
 pub use crate::operator::{order, status};
 pub use crate::rings::{Applicant, Offer, Ring};
@@ -68,6 +69,8 @@ pub use shoal_format::wire::{Aim, Use};
 pub struct Node {
     core: Arc<Core>,
     _tasks: Arc<Mutex<[Task<()>; 4]>>,
+    /// This copy is an [`InPlace`]'s, and makes the pieces of its change.
+    is_in_place: bool,
 }
 
 impl Node {
@@ -86,7 +89,7 @@ impl Node {
             env.start(Lane::Bulk, commit::run(core.clone())),
             env.start(Lane::Bulk, orphans::run(core.clone())),
         ];
-        let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)) };
+        let node = Node { core, _tasks: Arc::new(Mutex::new(tasks)), is_in_place: false };
         node.core.wait(|state| state.has_lease(env.now()).then_some(())).await?;
         Ok(node)
     }

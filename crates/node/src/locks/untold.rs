@@ -32,6 +32,8 @@ impl State {
     /// If so, the telling is under way.
     pub fn must_wait(&mut self, untold: Untold) -> bool {
         match untold {
+            // A change in place is shown only once it is whole (`fs/in_place.rs`).
+            Untold::Anywhere(ino) if self.promises.pages.has(ino, &PageUse::Changing) => true,
             Untold::Unseen(ino) => {
                 self.onlookers.0.contains_key(&ino) || self.promises.pages.has(ino, &PageUse::Clearing)
             }

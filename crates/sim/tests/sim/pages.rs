@@ -5,11 +5,13 @@ use std::sync::Mutex;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use shoal_node::{Cached, OuterCache, Revocation};
+use shoal_node::{Cached, OuterCache, Reader, Revocation};
 use shoal_server::Work;
 use shoal_sim::model::Op;
 
 use super::*;
+
+const FAULT: Reader = Reader::Twin { page: 4096, may_store: true };
 
 /// Keeps pages until the scenario lets them go.
 #[derive(Clone, Default)]
@@ -17,7 +19,7 @@ struct Kernel(Arc<Mutex<Vec<Revocation>>>);
 
 impl OuterCache for Kernel {
     fn revoke(&self, revocation: Revocation) {
-        if matches!(revocation.what(), Cached::Pages { .. }) {
+        if !matches!(revocation.what(), Cached::Acls(_)) {
             self.0.lock().unwrap().push(revocation);
         }
     }
@@ -30,18 +32,37 @@ impl OuterCache for Kernel {
 }
 
 impl Kernel {
-    /// Has `node` map a new file for writing, and read its page.
-    async fn with_page(node: &Client) -> (Self, Ino) {
+    /// Has `node` map a new file for writing.
+    async fn with_file(node: &Client) -> (Self, Ino) {
         let (kernel, ino) = (Self::default(), tagged_file(node, "mapped").await);
         node.sync().await.unwrap();
         node.node.attach_cache(kernel.clone());
         node.node.add_writable(ino);
-        node.node.read_parts(ino, 0, 4096, true).await.unwrap();
         (kernel, ino)
     }
 
+    /// And read its page.
+    async fn with_page(node: &Client) -> (Self, Ino) {
+        let (kernel, ino) = Self::with_file(node).await;
+        node.node.read_parts(ino, 0, 4096, FAULT).await.unwrap();
+        (kernel, ino)
+    }
+
+    /// No page is pinned, so that wait ends at once.
+    fn unpin(&self) {
+        let is_for_pins = |it: &mut Revocation| matches!(it.what(), Cached::Pins(_));
+        let waits = Vec::from_iter(self.0.lock().unwrap().extract_if(.., is_for_pins));
+        waits.into_iter().for_each(Revocation::done);
+    }
+
+    /// The drops that it has been asked for.
+    fn asked(&self) -> Vec<Revocation> {
+        self.unpin();
+        std::mem::take(&mut *self.0.lock().unwrap())
+    }
+
     fn drop_pages(&self) {
-        let asked = std::mem::take(&mut *self.0.lock().unwrap());
+        let asked = self.asked();
         assert!(!asked.is_empty());
         asked.into_iter().for_each(Revocation::done);
     }
@@ -49,12 +70,12 @@ impl Kernel {
     /// Reads a small file's page, and meanwhile drops those that it is asked to. Takes their files out of `kept`.
     async fn fault(&self, node: &Client, ino: Ino, kept: &mut Vec<Ino>) -> Result<(), Error> {
         node.node.add_writable(ino);
-        let mut reading = pin!(node.node.read_parts(ino, 0, 4096, true));
+        let mut reading = pin!(node.node.read_parts(ino, 0, 4096, FAULT));
         loop {
             if let Ok(read) = node.node.env().timeout(SECOND / 100, &mut reading).await {
                 return read.map(|_| kept.push(ino));
             }
-            for revocation in std::mem::take(&mut *self.0.lock().unwrap()) {
+            for revocation in self.asked() {
                 kept.retain(|kept| !matches!(revocation.what(), Cached::Pages { ino, .. } if ino == *kept));
                 revocation.done();
             }
@@ -100,7 +121,7 @@ fn another_files_write_back_passes_the_backlog_while_a_recall_waits() {
         let other = tagged_file(&mapper, "other").await;
         let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
         mapper.node.add_writable(other);
-        mapper.node.read_parts(other, 0, 4096, true).await.unwrap();
+        mapper.node.read_parts(other, 0, 4096, FAULT).await.unwrap();
         cluster.hold(Work::Merging, true);
         while cluster.status().await.unwrap().backlog.pressure < 1.0 {
             tagged_file(&reader, &format!("{:?}", cluster.world.elapsed())).await;
@@ -155,12 +176,12 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
     play(0..2, Shape { settings: Settings::default(), ..small() }, async |cluster, [mapper, filler]| {
         let (contents, zeros) =
             (Blob::noise(&mut cluster.world.random(), MIB as usize), vec![0; MIB as usize]);
-        let (_kernel, ino) = Kernel::with_page(&mapper).await;
+        let (_kernel, ino) = Kernel::with_file(&mapper).await;
         mapper.write(ino, 0, contents.clone()).await.unwrap();
         mapper.call(Op::Resize { ino, size: 8 * MIB }).await.unwrap();
         mapper.sync().await.unwrap();
         for mebibyte in 0..5 {
-            mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true).await.unwrap();
+            mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT).await.unwrap();
         }
         let tiny = tagged_file(&mapper, "in its inode").await;
         mapper.node.add_writable(tiny);
@@ -184,7 +205,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
             mapper.sync().await.unwrap();
         };
         fill_up().await;
-        assert_eq!(mapper.node.read_parts(ino, 5 * MIB, MIB as usize, true).await, Err(Error::NoSpace));
+        assert_eq!(mapper.node.read_parts(ino, 5 * MIB, MIB as usize, FAULT).await, Err(Error::NoSpace));
         // To the last sector.
         cluster.judge.model.lock().may_be_full = true;
         let mut size = 0;
@@ -192,7 +213,7 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
             size += 4096;
         }
         cluster.judge.model.lock().may_be_full = false;
-        mapper.node.read_parts(tiny, 0, 4096, true).await.unwrap();
+        mapper.node.read_parts(tiny, 0, 4096, FAULT).await.unwrap();
         // More than the whole reserve, while others take all that they can get.
         for _ in 0..12 {
             write_back(0, contents.0.clone()).await;
@@ -304,10 +325,11 @@ fn so_do_stores_that_come_only_after_every_file_has_been_touched() {
 #[test]
 fn reading_a_vast_hole_through_a_mapping_takes_little_space() {
     play(0..1, small(), async |cluster, [mapper]| {
-        let ((kernel, ino), clock) = (Kernel::with_page(&mapper).await, cluster.outside.env());
+        let ((kernel, ino), clock) = (Kernel::with_file(&mapper).await, cluster.outside.env());
         mapper.call(Op::Resize { ino, size: 100 * MIB }).await.unwrap();
         for mebibyte in 0..100 {
-            let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, true));
+            kernel.unpin();
+            let mut reading = pin!(mapper.node.read_parts(ino, mebibyte * MIB, MIB as usize, FAULT));
             if let Ok(read) = clock.timeout(SECOND, &mut reading).await {
                 read.unwrap();
             } else {

@@ -54,11 +54,11 @@ class Pages:
         start_waiting([lambda page=page: libc.madvise(self.at(page), each * mmap.PAGESIZE, mmap.MADV_WILLNEED) for page in pages])
 
 
-def allow_dirty_bytes(mount, count):
-    """As on a mount that can't set its own limit."""
-    device = os.stat(mount).st_dev
-    name = f"{os.major(device)}:{os.minor(device)}{'-fuseblk' if os.major(device) else ''}"
-    write(f"/sys/class/bdi/{name}/max_bytes", b"%d" % count)
+def allow_dirty_bytes(node, count):
+    """As on a mount that can't set its own limit. The hidden mount is the one that has no block device."""
+    held = subprocess.check_output(f"grep -hs fuse_connection /proc/{node}/fdinfo/* || true", shell=True, text=True)
+    (hidden,) = {number for line in held.splitlines() if (number := int(line.split()[1])) < 1 << 20}
+    write(f"/sys/class/bdi/0:{hidden}/max_bytes", b"%d" % count)
 
 
 def start_waiting(calls):
@@ -159,13 +159,13 @@ def stores_that_were_held_behind_a_fence_undo_nothing_and_end_the_mount():
 
 
 def a_mount_ends_if_its_pages_cannot_go_though_its_node_runs():
-    """During a truncation the kernel sends no write-backs, so the node can't answer them."""
-    allow_dirty_bytes(M[0], 128 * MiB)
+    """Its answers to the write-backs don't get out."""
+    allow_dirty_bytes(pid_of("node-0"), 128 * MiB)
     node, pages, clean = pid_of("node-0"), Pages(6000), range(0, 6000, 100)
     same({pages.read(page) for page in range(6000)}, {b"o"})
-    with cut_off(node):
+    with holder_of_answers(node) as hold_answers, cut_off(node):
         pages.store(page for page in range(6000) if page not in clean)
-        start_waiting([lambda: libc.ftruncate(pages.ours, ctypes.c_long(6001 * mmap.PAGESIZE))])
+        hold_answers()
         pages.overwrite(clean)
         same(pages.cached(clean), [])
     with fails("ENOTCONN"):

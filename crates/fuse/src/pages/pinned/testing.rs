@@ -1,0 +1,217 @@
+//! When a file's suspects are tested, and for how long a drop waits for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use shoal_env::{Instant, Mark};
+use shoal_format::Ino;
+use tracing::warn;
+
+use super::Pins;
+use super::suspects::Suspects;
+use super::tester::{Tester, Verdict};
+use crate::pages::faults::{EVERYTHING, write_back};
+
+const MOST_TESTERS: usize = 8;
+/// A test waits for pages that are locked or being written back. After this it counts as refused.
+pub const TEST_PATIENCE: Duration = Duration::from_secs(2);
+/// Between the tests of a drop that waits. It doubles.
+const FIRST_NAP: Duration = Duration::from_micros(100);
+const LONGEST_NAP: Duration = Duration::from_millis(20);
+/// A read of our own that takes longer may be waiting for another node, whose drop may be waiting for this one.
+const STUCK_READ: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Testing {
+    testers: Mutex<Testers>,
+    one_is_free: Condvar,
+    /// The threads and processes whose reads of twins must fail, since they want only what is cached.
+    own: Mutex<BTreeSet<u32>>,
+    /// How many of the reads that this mount is answering began at each time.
+    reads: Mutex<BTreeMap<Instant, usize>>,
+}
+
+#[derive(Default)]
+struct Testers {
+    idle: Vec<Tester>,
+    busy: usize,
+}
+
+impl Testing {
+    pub fn is_own(&self, thread: u32) -> bool {
+        self.own.lock().contains(&thread)
+    }
+
+    pub fn as_own_thread<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.as_own(nix::unistd::gettid().as_raw() as u32, call)
+    }
+
+    pub fn as_own<T>(&self, thread: u32, call: impl FnOnce() -> T) -> T {
+        self.own.lock().insert(thread);
+        let outcome = call();
+        self.own.lock().remove(&thread);
+        outcome
+    }
+
+    /// A tester with which `call` fails isn't used again.
+    pub fn with_tester<T>(
+        &self,
+        patience: Option<Duration>,
+        call: impl FnOnce(&mut Tester) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut testers = self.testers.lock();
+        self.one_is_free.wait_while(&mut testers, |testers| testers.busy == MOST_TESTERS);
+        testers.busy += 1;
+        let idle = testers.idle.pop();
+        drop(testers);
+        let ready = |mut tester: Tester| tester.wait_until_idle(patience).map(|()| tester);
+        let tester = idle.and_then(|it| ready(it).ok()).map_or_else(|| ready(Tester::start()?), Ok);
+        let outcome = tester.and_then(|mut it| Ok((call(&mut it)?, it)));
+        let mut testers = self.testers.lock();
+        testers.busy -= 1;
+        self.one_is_free.notify_one();
+        outcome.map(|(found, tester)| {
+            testers.idle.push(tester);
+            found
+        })
+    }
+}
+
+/// Lasts until an invalidation has returned.
+pub struct Dropping {
+    pins: Arc<Pins>,
+    ino: Ino,
+}
+
+impl Drop for Dropping {
+    fn drop(&mut self) {
+        self.pins.find_orphans(self.ino, 0..0);
+        self.pins.with(self.ino, Suspects::end_drop);
+    }
+}
+
+/// Lasts until a read has been answered.
+pub struct OwnRead {
+    pins: Arc<Pins>,
+    began: Instant,
+}
+
+impl Drop for OwnRead {
+    fn drop(&mut self) {
+        let mut reads = self.pins.testing.reads.lock();
+        let count = reads.remove(&self.began).expect("it was counted");
+        reads.extend((count > 1).then_some((self.began, count - 1)));
+    }
+}
+
+impl Pins {
+    /// Fails, and says why, if pinned pages can't be told from others here. It blocks.
+    pub fn probe() -> io::Result<()> {
+        Tester::start()?.probe()
+    }
+
+    /// For a direct read from this mount, which may be into a mapping.
+    pub fn own_read(self: &Arc<Self>) -> OwnRead {
+        let began = self.now();
+        *self.testing.reads.lock().entry(began).or_default() += 1;
+        OwnRead { pins: self.clone(), began }
+    }
+
+    /// Writes a twin back, and waits for its pages to be unpinned. Its faults must be answered meanwhile, since a read
+    /// may have pinned some pages and be waiting for others.
+    ///
+    /// It waits for a lease at most: any program can keep a page for ever, as by `vmsplice`.
+    pub async fn before_drop(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+        let (pins, twin) = (self.clone(), twin.clone());
+        let wait = move || {
+            let (until, mut nap) = (pins.now() + pins.node.lease().1, FIRST_NAP);
+            loop {
+                // Afterwards a new pin needs a write fault, and so causes another write-back. Whoever fails one reports that.
+                let _ = write_back(&twin, EVERYTHING);
+                let turn = pins.enter(ino, &twin, |it| it.turn.clone());
+                let _turn = turn.write();
+                let is_clear = pins.test(ino);
+                let oldest_read = pins.testing.reads.lock().keys().next().copied();
+                let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
+                if is_clear != Some(false) || is_stuck || pins.now() >= until {
+                    pins.enter(ino, &twin, |it| {
+                        it.drops += 1;
+                        (is_clear != Some(true)).then(|| it.doubt_all());
+                    });
+                    return Dropping { pins, ino };
+                }
+                drop(_turn);
+                pins.node.env().mark(Mark::PinAwaited);
+                std::thread::sleep(nap);
+                nap = LONGEST_NAP.min(2 * nap);
+            }
+        };
+        self.node.env().blocking(wait).await
+    }
+
+    /// Comes before each call that invalidates a twin's pages. One that sleeps at a page can outlast its purpose, and
+    /// must not go on during a test. It blocks.
+    pub fn before_invalidating(self: &Arc<Self>, ino: Ino, twin: &Arc<File>) -> Dropping {
+        let turn = self.enter(ino, twin, |it| it.turn.clone());
+        let _turn = turn.read();
+        self.with(ino, |it| it.drops += 1);
+        Dropping { pins: self.clone(), ino }
+    }
+
+    /// It blocks.
+    pub(super) fn test_unless_busy(&self, ino: Ino) {
+        if let Some(turn) = self.with(ino, |it| it.turn.clone())
+            && let Some(_turn) = turn.try_write()
+        {
+            self.test(ino);
+        }
+    }
+
+    /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
+    fn test(&self, ino: Ino) -> Option<bool> {
+        let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
+        let twin = match state {
+            // An earlier invalidation may still be asleep at a page, which it is about to get.
+            Some((_, 1..)) => return Some(false),
+            Some((Some(twin), 0)) => twin,
+            _ => return Some(true),
+        };
+        let mut tested = None;
+        let verdict = self.testing.with_tester(Some(TEST_PATIENCE), |tester| {
+            self.find_orphans(ino, 0..0);
+            // A new fault's empty page can be in an orphan's place before we have its read. `cachestat` counts that.
+            let is_swept = self.lapses.may_have_swept(&self.node);
+            if let Some(unsure) = self.with(ino, |it| it.unsure(is_swept)).filter(|it| !it.is_empty()) {
+                tester.unfilled(&twin, unsure)?.into_iter().for_each(|run| self.find_orphans(ino, run));
+                tester.wait_until_idle(Some(TEST_PATIENCE))?;
+            }
+            if self.lapses.allow_test(&self.node) {
+                tested = self.with(ino, |it| it.begin_test());
+            }
+            // A test of nothing keeps the tester in step.
+            self.testing.as_own(tester.process, || tester.test(&twin, &tested.clone().unwrap_or_default()))
+        });
+        let verdict =
+            verdict.inspect_err(|error| warn!(%error, "can't test whether mapped pages are pinned"));
+        self.with(ino, |it| it.tested = self.now());
+        let tested = tested?;
+        let verdict = verdict.unwrap_or_else(|_| {
+            let references =
+                self.take_references(ino, &twin, &Vec::from_iter(tested.iter().cloned().flatten()));
+            Verdict { refused: tested.clone(), absent: tested.clone(), references }
+        });
+        let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
+        let is_clear = verdict.refused.is_empty();
+        // Otherwise only reclaim takes a page away, and that takes none which is pinned.
+        if self.try_with(ino, |it| it.end_test(&wanted, verdict, self.now())) == Some(true)
+            && self.lapses.may_have_swept(&self.node)
+        {
+            self.lose(ino, "the lease ran out while its pages were being tested");
+        }
+        Some(is_clear)
+    }
+}
