@@ -146,10 +146,21 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [56](56-a-package-and-a-guide-that-is-run.md): A test runs the commands of the deployment guide.
 - [57](57-python-at-the-librarys-speed.md): Python has `Mount` for any user, and `Node` for ingesting in bulk.
 
+## Release 0.2.0
+
+- [A drop of mapped pages spares direct reads](decisions/careful-drop.md)
+- [Ceph's libraries are loaded at run time](decisions/ceph-libraries-at-run-time.md)
+- [Format 10: room for later work, and one way in from 7, 8 and 9](decisions/format-10.md)
+- [One build, and one queue of tests that share nothing](decisions/one-queue-of-tests.md)
+- [Mapped pages live on a hidden mount](decisions/pages-on-a-hidden-mount.md)
+- [The trials of old disks, told in claims](decisions/trials-of-claims.md)
+- [On Ceph the pool is the witness](decisions/witnesses-on-ceph.md)
+- [Witnesses say which disk is the volume](decisions/witnesses-say-which-disk-is-the-volume.md)
+
 ## Bugs
 
-L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang or needless error, K the kernel's own, and T a test that failed by chance.
-[The known issues](../README.md#known-issues) say which are still open.
+L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang or needless error, K the kernel's own, N one of any kind that plain use met in `96f414a`, and T a test that failed by chance.
+[The known issues](../docs/known-issues.md) say which are still open.
 
 - [What the fixes cost](bug-costs.md)
 - [L1](bug-L01-failed-flush.md): one failed flush at a store later ruined the volume
@@ -482,3 +493,22 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T175](bug-T175-reader-that-seldom-finds-bytes.md): a test of truncations depended on luck to end in time
 - [T306](bug-T306-trials-on-a-slow-disk.md): five trials failed when the machine's disk was slow
 - [T480](bug-T480-late-stop-in-a-trial.md): a trial could deadlock itself if a stop came late
+- [L60, L73, L102 and L222: full volumes that couldn't be emptied](bugs/L60-L73-L102-full-volumes-of-earlier-formats.md)
+- [N6: a year found no dates, and a backward range found nothing](bugs/N06-years-and-backward-ranges.md)
+- [N7: the status reported health while a dead store hung every sync](bugs/N07-status-and-a-dead-disk.md)
+- [N8: rot in a file's data raised no alarm](bugs/N08-rot-in-file-data.md)
+- [N9: a pattern that matched nothing became a tag](bugs/N09-path-taken-for-a-tag.md)
+- [N1: fsynced files landed beneath a mount that was restarted](bugs/N1-files-beneath-a-restarted-mount.md)
+- [N10: a replica could answer a fence](bugs/N10-a-replica-answers-the-fence.md)
+- [N11 and N17: a leader that serves nobody, and a server that is ready too soon](bugs/N11-leader-that-serves-nobody.md)
+- [N12: four seconds of read errors made every standby exit](bugs/N12-passing-read-errors.md)
+- [N14: SIGKILL didn't end a program that waited during an outage](bugs/N14-kill-during-an-outage.md)
+- [N15: overlayfs gives `ESTALE` for a copied-up file on another node](bugs/N15-overlay-mounted-again.md)
+- [N2: restarting one part at a time on another release lost files](bugs/N2-releases-mixed-by-mistake.md)
+- [N3: a listing that a new descriptor resumed skipped names](bugs/N3-offsets-in-directories.md)
+- [N4: a search gave one path twice](bugs/N4-path-given-twice.md)
+- [N5: a busy directory's times changed when it didn't](bugs/N5-times-of-a-busy-directory.md)
+- [T600: a test of giving up damaged more than it meant to](bugs/T600-damage-in-a-middle-level.md)
+- [T601: the benchmark's report missed what happened last](bugs/T601-report-that-missed-a-fence.md)
+- [T602: ten tests stood still together, and three left a node behind](bugs/T602-tests-that-stood-still-together.md)
+- [T603: six tests and a trial that failed together on a slow machine](bugs/T603-slow-machine-and-long-races.md)
