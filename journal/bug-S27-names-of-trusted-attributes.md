@@ -25,3 +25,5 @@ The kernel filters nothing from the answer. There are then three choices, for a 
 | An error | Learns that there is one, and can't list the others | `cp -a`, `tar` and `rsync -X` fail, and so does an overlay's copying up |
 
 A node in a container, which serves the host's root, is the usual case of this, so either of the last two would break what works today.
+
+**An independent check tried to refute this, by reading, and found no way.** It is listed as the platform's.

@@ -46,3 +46,6 @@ So a fix must keep every caller on every node from holding that entry while the 
 Closing each node's gates before the rename would narrow it for the rest. That costs each rename of a directory another round trip to all who hold its name, and would still give up after a second.
 
 What is left is an error where none is due, and never a wrong path.
+
+**An independent check found no whole fix, by reading.** It noted that the evidence covers only names with no timeout. With a long timeout for directories a `stat` wouldn't revalidate the old name, though a `mkdir` of it would.
+Names may get timeouts for speed, so W142 stays among our own bugs until that has been tried.

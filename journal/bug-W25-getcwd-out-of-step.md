@@ -29,3 +29,7 @@ Two programs that only called `getcwd` disagreed in 7,943 of 8,754 renames.
 would forbid renaming every directory above it, which works on a local file system and works here. Stopping the programs meanwhile would be a new way of watching callers, and can't reach those outside the PID namespace.
 
 **What this doesn't cover.** The [cases in which `getcwd` lags after the change has returned](../docs/posix.md#files-that-are-replaced-removed-or-moved). Those come from not waiting without limit for a kernel that can't follow.
+
+**An independent check refuted step 2, by reading.** A daemon has a third move: it can first put the directory, on every kernel, under a hidden path that is longer than `PATH_MAX`.
+`getcwd` then gives `ENAMETOOLONG`, and the GNU C library falls back on walking `..`, which the daemon can hold until the rename is made. Callers of the raw system call would get that error.
+It is untried. So W25 stays among our own bugs.

@@ -232,9 +232,9 @@ fn on_a_full_volume_every_store_is_written_back_and_a_hole_is_refused_at_its_fau
 #[test]
 fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
     const BYTES: usize = 1000;
-    const FILES: u64 = 6000;
+    const FILES: u64 = 24_000;
     // With such a lease the kernel may keep the pages of them all.
-    let settings = Settings { inline_data_bytes: 1024, lease: 15 * SECOND, ..Settings::default() };
+    let settings = Settings { inline_data_bytes: 1024, lease: 60 * SECOND, ..Settings::default() };
     play(0..1, Shape { settings, ..small() }, async |cluster, [mapper]| {
         let ((kernel, _), node, mut files) = (Kernel::with_page(&mapper).await, &mapper.node, Vec::new());
         for number in 0..FILES {
@@ -247,7 +247,7 @@ fn stores_to_small_files_on_a_full_volume_leave_the_reserve_alone() {
         }
         let fault = async |ino| kernel.fault(&mapper, ino, &mut Vec::new()).await;
         // These get their pages while there is space.
-        let (early, late) = files.split_at(1000);
+        let (early, late) = files.split_at(4000);
         for &ino in early {
             fault(ino).await.unwrap();
         }
