@@ -55,6 +55,12 @@ reached the original's leader, and `evict` would have too. Four trials of copies
 A leader used to give its note 100 ms, and then acknowledge without it. Now it waits, and resigns after five seconds. The first plan was to exit instead, which a busy local disk would have turned into dead servers.
 The store gives the lead only to a server whose witness is reporting, so one whose directory hangs stays out by itself.
 
+An independent check found three more.
+
+- An old disk of format 8 stayed closed, but the message named the store, which kept no notes then, and suggested `claim latest`. The server's evidence was never shown. It now comes first.
+- A server that was stopped on purpose stayed on the roster for ten seconds, so a script that moved a server and then restarted everything left the volume closed. It now takes its leave. The model lets a member be dropped at any time while another leads.
+- `shoal up` on a directory of format 7 or 8 with an added disk asks for that disk's name or a claim. That stays: such a directory can't be told from its snapshot, and a wrong guess destroys the original. The last release asked for the name too.
+
 ## What it costs
 
 - If the first store and a listed server fail together, the volume waits for that server or a claim.

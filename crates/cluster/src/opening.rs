@@ -70,8 +70,9 @@ impl<'a> Opening<'a> {
         })?;
         ensure!(
             manifest.outside.is_empty() && has_added_disk.is_none(),
-            "the cluster in {} may have been copied or moved there, and has disks outside it. If it is the original, give \
-             --claim latest. If it is a copy, give --claim copy NAME, and name its copies of those disks with --store",
+            "the cluster in {} may have been copied or moved there, and has disks outside it. (Releases of \
+             formats 7 and 8 recorded nothing that tells.) \
+             If it is the original, give --claim latest. If it is a copy, give --claim copy NAME, and name its copies of those disks with --store",
             dir.display()
         );
         Ok(())

@@ -22,8 +22,8 @@ pub struct Attendance {
     pub upgrade: Option<u32>,
     began: Instant,
     reports: Vec<(Report, Instant, Weak<Link>)>,
-    /// When each last said, in this round, that its note is up to date.
-    last_heard: BTreeMap<WitnessId, Instant>,
+    /// When each last said, in this round, that its note is up to date. `None` if it has since said that it is leaving.
+    last_heard: BTreeMap<WitnessId, Option<Instant>>,
 }
 
 impl Attendance {
@@ -41,8 +41,15 @@ impl Attendance {
         self.reports.retain(|(old, when, _)| {
             now - *when < PRESENCE && (old.id, &old.address) != (report.id, &report.address)
         });
-        if report.stance == Stance::Signed {
-            self.last_heard.insert(report.id, now);
+        match report.stance {
+            Stance::Signed => _ = self.last_heard.insert(report.id, Some(now)),
+            // Unless another server has the same directory.
+            Stance::Leaving if self.reports.iter().any(|(other, ..)| other.id == report.id) => return,
+            Stance::Leaving => {
+                self.last_heard.insert(report.id, None);
+                return;
+            }
+            _ => {}
         }
         self.reports.push((report, now, link));
     }
@@ -65,7 +72,9 @@ impl Attendance {
 
     /// A member that is to be dropped.
     pub fn gone(&self, call: &RollCall, now: Instant) -> Option<WitnessId> {
-        let is_silent = |id: &WitnessId| now - *self.last_heard.get(id).unwrap_or(&self.began) >= ABSENCE;
+        let is_silent = |id: &WitnessId| {
+            self.last_heard.get(id).unwrap_or(&Some(self.began)).is_none_or(|heard| now - heard >= ABSENCE)
+        };
         call.roster.members.keys().copied().find(|id| is_silent(id) && call.may_drop(*id))
     }
 }

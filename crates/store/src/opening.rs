@@ -8,7 +8,7 @@ use std::time::Duration;
 use shoal_env::Lane;
 use shoal_format::VolumeId;
 use shoal_format::reservation::Answer;
-use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Report, RollCall, Roster, Signing, Step};
+use shoal_format::witness::{Claim, ClaimKind, Fork, Phase, Report, RollCall, Roster, Signing, Stance, Step};
 
 use crate::Refusal;
 use crate::gate::{Gate, Inner, Session};
@@ -33,9 +33,9 @@ impl Gate {
                 let Inner { state, attendance, .. } = &*self.inner.lock();
                 (attendance.round, state.roster.as_ref().is_some_and(|it| it.members.contains_key(&id)))
             };
-            let before = (round, standing().1);
+            let (before, is_leaving) = ((round, standing().1), report.stance == Stance::Leaving);
             self.hear_report(session, report).await?;
-            let next = self.changed.when(|| standing() != before);
+            let next = self.changed.when(|| is_leaving || standing() != before);
             let _ = self.shared.env.timeout(REPORT_INTERVAL, next).await;
         }
         Ok(Answer { call: self.roll_call().map(Box::new), ..self.answer(false) })

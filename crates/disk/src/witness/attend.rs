@@ -202,6 +202,7 @@ impl Witness {
                 if call.phase == Phase::Open && ours.stance == Stance::Signed {
                     *self.0.open_call.lock() = Some(call);
                 }
+                *self.0.report.lock() = ours.address.is_some().then(|| ours.clone());
                 report = Some(ours);
             }
         };

@@ -15,7 +15,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_env::Env;
 use shoal_format::VolumeId;
-use shoal_format::witness::{FormerNotes, Line, Member, Note, Notes, Phase, RollCall, Stance, WitnessId};
+use shoal_format::witness::{
+    FormerNotes, Line, Member, Note, Notes, Phase, Report, RollCall, Stance, WitnessId,
+};
 
 pub use self::claim::claim;
 pub use self::first::Labelled;
@@ -68,6 +70,8 @@ struct Inner {
     is_dirty: AtomicBool,
     /// The last in which the disk was open.
     open_call: Mutex<Option<Arc<RollCall>>>,
+    /// A server's last.
+    report: Mutex<Option<Report>>,
 }
 
 impl Inner {
@@ -99,8 +103,17 @@ impl Inner {
 
 impl Witness {
     pub fn new(env: &Env, notebook: Arc<dyn Notebook>, member: Member, copy: Option<String>) -> Self {
-        let (writing, is_dirty, open_call) = Default::default();
-        Self(Arc::new(Inner { env: env.clone(), notebook, member, copy, writing, is_dirty, open_call }))
+        let (writing, is_dirty, open_call, report) = Default::default();
+        Self(Arc::new(Inner {
+            env: env.clone(),
+            notebook,
+            member,
+            copy,
+            writing,
+            is_dirty,
+            open_call,
+            report,
+        }))
     }
 
     async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&Inner) -> T + Send + 'static) -> T {
@@ -199,10 +212,12 @@ impl Witness {
         }
     }
 
-    /// For a process that is stopping: a last note, if that is quickly done.
+    /// For a process that is stopping: a last note, if that is quickly done. A server also takes its leave of the roster.
     pub async fn finish(&self, first: &dyn Disk) {
         let noting = async {
-            let asking = self.0.env.timeout(PAUSE, first.attend(None));
+            let leave = self.0.report.lock().take().map(|last| Report { stance: Stance::Leaving, ..last });
+            let patience = if leave.is_some() { INTERVAL / 2 } else { PAUSE };
+            let asking = self.0.env.timeout(patience, first.attend(leave));
             if let Ok(Ok(Some(call))) = asking.await
                 && self.0.open_call.lock().as_ref().is_some_and(|known| known.round == call.round)
             {

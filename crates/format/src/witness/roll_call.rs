@@ -277,7 +277,7 @@ impl RollCall {
         }
     }
 
-    /// Whether a member that has long been silent may be dropped: another leads, and has noted all that it can know.
+    /// Whether a member that has left, or has long been silent, may be dropped: another leads, and has noted all that it can know.
     pub fn may_drop(&self, id: WitnessId) -> bool {
         self.phase == Phase::Open
             && self.roster.members.get(&id).is_some_and(|member| member.role == Role::Server)
@@ -295,6 +295,7 @@ impl RollCall {
         let mut counted =
             present.clone().filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
         let why = present.clone().find_map(why_old).or_else(|| self.why_disproved());
+        let why = why.or_else(|| counted.clone().find_map(why_doubted));
         let why = why.or_else(|| counted.clone().find_map(why_unable));
         let closed = |why: &str| format!("the volume is closed: {why}");
         let if_latest = |why: &str| closed(&format!("{why}. If this is the latest disk: shoal claim latest"));
@@ -308,10 +309,6 @@ impl RollCall {
                 closed("it is from an earlier release, and waits for a server of this one")
             }
             _ => match counted.find(|report| report.stance != Stance::Vouches) {
-                Some(Report { member, stance: Stance::Doubts, .. }) => if_latest(&format!(
-                    "under an earlier release, {} saw this disk further on, or another in its place",
-                    member.name
-                )),
                 Some(report) => {
                     if_latest(&format!("{} has no note of this disk's last use", report.member.name))
                 }
@@ -343,6 +340,17 @@ fn list<'a>(members: impl Iterator<Item = (WitnessId, &'a Member)>) -> String {
 
 fn why_old(Report { member, stance, .. }: &Report) -> Option<String> {
     stance.objection(&member.name)
+}
+
+/// Those notes don't tell the volume from its copies, so they prove nothing.
+fn why_doubted(Report { member, stance, .. }: &Report) -> Option<String> {
+    (*stance == Stance::Doubts).then(|| {
+        format!(
+            "this disk is old, by the notes of an earlier release: {} has seen it further on, or another in its place. \
+             Put the latest back. Only if that other disk was a copy, or is to be given up: shoal claim latest",
+            member.name
+        )
+    })
 }
 
 fn why_unable(Report { member, stance, .. }: &Report) -> Option<String> {

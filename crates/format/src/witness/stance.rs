@@ -43,6 +43,8 @@ pub enum Stance {
     Busy(String),
     /// It can't take part, for this reason.
     Unable(String),
+    /// Its process is stopping, so the roster need not wait for it to come back.
+    Leaving,
 }
 
 impl Stance {
