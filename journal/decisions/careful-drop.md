@@ -76,6 +76,8 @@ An `msync` can still wait for a merge that waits for a `write`'s change in place
   A test that began then let go of a page that was being dropped. Asynchronous reads beside two busy nodes lost a page within 15 s in 4 runs of 4, on a loaded machine. Now every invalidation keeps tests off until it returns.
   The warden's do the same after a lapse and tell nobody, so no test begins for a second, and for ten a page that vanishes in a test fails the sync.
 - **"`cachestat` says whether our page is still there."** It also counts the empty page that a new fault has put in its place. So before a test, suspects that seem to have survived an invalidation are checked by `mincore`. This was found by reading.
+- **"A write in place goes into the page that we hold."** A late invalidation can have taken that, and `pwrite` makes a new page with no read. The orphan's base was moved to the new bytes, so its old ones looked late, and were merged over the write.
+  An independent check found it, and `write-after-a-store` failed 8 runs of 8 under load. Now the base takes what the held page really shows, and a page that is written whole is taken anew: 0 of 8.
 - **"A fault can always wait for the merge of its page."** Not while a change in place waits for that fault. Such a fault gets the late bytes laid over its copy, and the merge follows.
 - **"A refusal says which page."** It doesn't. The tester halves a refused range, for 24 tries or 50 ms at most, so that one pinned page doesn't leave thousands watched.
 
@@ -102,4 +104,6 @@ Old and new builds were run by turns, three times each, on four cores of a very 
 - Shared mappings through `O_RDWR` need `CAP_SYS_NICE` and a kernel with NUMA.
 - Each write-back takes a `splice` on another thread, and a copy of its pages. Each test copies them once more, and its `munmap` writes the file back, so a page that is stored to all the time is written every 5 s and not every 30.
 - After a lapse, all that was written back in the last seconds is watched while the file stays mapped. Every close, unlock and sync on that mount then compares those pages.
-- What is left is the platform's: after a read that outlasts the wait, and before the next look at its page, another node sees the old bytes.
+- After a read whose page was dropped, and before the next look at that page, another node sees the old bytes. So does the reader's own load, if a neighbour faulted the page in again during the read.
+  It takes no slow read: six processes on two nodes that read into slices of the same pages met it in 3 runs of 3. For a read from the same mount that is a step back, since the old guards knew its buffer.
+  Untried: while watches are young, answer this mount's reads under the watched files' locks, with those pages dropped and their faults held until the merge.

@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::FileHandle;
 use futures::channel::oneshot;
-use futures::future::{Either, OptionFuture, join, join_all, select};
+use futures::future::{Either, OptionFuture, join, select};
+use futures::{FutureExt, StreamExt, stream};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Reader, Result, Revocation, Side};
@@ -22,6 +23,8 @@ use crate::mounted::Mounted;
 use crate::sweep::Inode;
 
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
+/// Each that is being written back takes a thread.
+const FILES_AT_ONCE: usize = 64;
 
 /// Returns once the dirty pages among these have been written back.
 pub(super) fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
@@ -81,12 +84,9 @@ impl Mounted {
     /// arrival, in which the kernel has copied their bytes.
     pub async fn take_pages(&self, lent: &Lent, offset: u64, data: Bytes, is_write_back: bool) -> Result<()> {
         let (ino, twin) = (lent.ino, lent.file().ok_or(Error::Stale)?);
-        let holding = is_write_back.then(|| self.pins.written_back(ino, &twin, offset, &data));
-        if !is_write_back {
-            self.pins.overwritten(ino, offset, &data);
-        }
+        let holding = self.pins.written((ino, &twin), offset, &data, is_write_back);
         let writing = self.held.write_back(&self.node, (ino, offset), data, lent.queue_write());
-        join(writing, OptionFuture::from(holding)).await.0
+        join(writing, holding).await.0
     }
 
     /// Returns once the file has the stores that were made to these bytes. A failure is for the next sync to report.
@@ -137,7 +137,8 @@ impl Mounted {
 
     pub async fn collect_all(&self) {
         let files = self.node.files_with_stores();
-        join_all(files.into_iter().map(|ino| self.collect_stores(ino, EVERYTHING))).await;
+        let collect = |ino| self.collect_stores(ino, EVERYTHING).map(drop);
+        stream::iter(files).for_each_concurrent(FILES_AT_ONCE, collect).await;
         self.pins.settle_all().await;
     }
 

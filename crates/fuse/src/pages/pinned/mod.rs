@@ -120,15 +120,20 @@ impl Pins {
         change(suspects)
     }
 
-    /// For each write-back from a twin, as it arrives. It must not be answered until this resolves.
-    pub fn written_back(
+    /// For each write from a twin, as it arrives: a write-back, or else bytes that the node has put in its pages. It must not
+    /// be answered until this resolves.
+    pub fn written(
         self: &Arc<Self>,
-        ino: Ino,
-        twin: &Arc<File>,
+        (ino, twin): (Ino, &Arc<File>),
         offset: u64,
         data: &[u8],
+        is_write_back: bool,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let wanted = self.enter(ino, twin, |it| it.note_write_back(offset / page_size(), data));
+        let wanted = if is_write_back {
+            self.enter(ino, twin, |it| it.note_write_back(offset / page_size(), data))
+        } else {
+            self.try_with(ino, |it| it.note_overwritten(offset, data)).unwrap_or_default()
+        };
         let (pins, twin) = (self.clone(), twin.clone());
         async move {
             if !wanted.is_empty() {
@@ -145,11 +150,6 @@ impl Pins {
     fn take_references(&self, ino: Ino, twin: &File, pages: &[u64]) -> References {
         let taken = self.testing.as_own_thread(|| References::take(twin, pages.iter().copied()));
         taken.inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
-    }
-
-    /// The node has put these bytes in the twin's pages, and in the file.
-    pub fn overwritten(&self, ino: Ino, offset: u64, data: &[u8]) {
-        self.with(ino, |it| it.note_overwritten(offset, data));
     }
 
     /// For each read from a twin, as it arrives. If this is false, the read must fail at once.
@@ -244,7 +244,7 @@ impl Pins {
                 let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
                 it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
             };
-            if self.with(ino, is_due) == Some(true) {
+            if self.with(ino, is_due) == Some(true) && self.testing.has_room() {
                 let pins = self.clone();
                 env.blocking(move || pins.test_unless_busy(ino)).await;
             }

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use rangemap::RangeSet;
 use shoal_env::Instant;
 
-use super::references::{Page, References, absent, page_size, runs};
+use super::references::{Page, References, absent, page_size, pages_of, runs};
 use super::tester::Verdict;
 use super::watch::{Base, Watch};
 
@@ -87,14 +87,34 @@ impl Suspects {
         wanted
     }
 
-    pub fn note_overwritten(&mut self, offset: u64, data: &[u8]) {
-        let end = offset + data.len() as u64;
-        for (page, suspect) in self.pages.range_mut(super::references::pages_of(offset..end)) {
-            let start = page * page_size();
-            let (from, to) = (offset.max(start), end.min(start + page_size()));
-            let new = &data[(from - offset) as usize..(to - offset) as usize];
-            Arc::make_mut(&mut suspect.base)[(from - start) as usize..][..new.len()].copy_from_slice(new);
+    /// Gives the pages that need a reference.
+    ///
+    /// A write makes a page with no read, so it may have gone into a new one while we hold an orphan. What that shows
+    /// there must not pass for late bytes. And a new page that is whole is used from now on, so we take it instead.
+    pub fn note_overwritten(&mut self, offset: u64, data: &[u8]) -> io::Result<Vec<Page>> {
+        let (end, mut whole) = (offset + data.len() as u64, Vec::new());
+        let pages = pages_of(offset..end);
+        let within = |page: Page| offset.max(page * page_size())..end.min((page + 1) * page_size());
+        let part = |page, from: u64| (within(page).start - from) as usize..(within(page).end - from) as usize;
+        for (&page, suspect) in self.pages.range_mut(pages.clone()) {
+            let new = &data[part(page, offset)];
+            Arc::make_mut(&mut suspect.base)[part(page, page * page_size())].copy_from_slice(new);
+            if new.len() as u64 == page_size() && suspect.hold == Hold::Held {
+                suspect.hold = Hold::Coming;
+                whole.push(page);
+            }
         }
+        if !whole.is_empty() {
+            let keep = |page| whole.binary_search(&page).is_err().then_some(0);
+            std::mem::take(&mut self.references).deal(&mut [&mut self.references], keep)?;
+        }
+        self.references.duplicate(&pages)?.look(&pages, |page, shown| {
+            let part = part(page, page * page_size());
+            self.pages
+                .entry(page)
+                .and_modify(|it| Arc::make_mut(&mut it.base)[part.clone()].copy_from_slice(&shown[part]));
+        })?;
+        Ok(whole)
     }
 
     /// Takes in the references to those of the `wanted` pages that are still in this state. Gives those that it lacks.
@@ -287,7 +307,7 @@ mod tests {
     fn whoever_invalidates_a_suspect_it_is_watched_while_the_file_is_mapped() {
         let ((mut suspects, file), began) = (written(), Instant::default());
         put(&file, 1, 5, b"written");
-        suspects.note_overwritten(page_size() + 5, b"written");
+        suspects.note_overwritten(page_size() + 5, b"written").unwrap();
         put(&file, 2, 5, b"landed");
         file.set_len(page_size()).unwrap();
         assert_eq!(suspects.find_orphans(0..0, began).unwrap(), 2);
@@ -328,6 +348,18 @@ mod tests {
         let wanted = suspects.note_verdict(&tested, &verdict);
         assert!(!suspects.end_test(&wanted, verdict, now).unwrap());
         assert_eq!((suspects.count(), late(&suspects)), (0, vec![2]));
+    }
+
+    #[test]
+    fn a_write_that_has_missed_an_orphan_makes_none_of_its_bytes_late() {
+        let ((mut suspects, file), size) = (written(), page_size());
+        file.set_len(0).unwrap();
+        let data = vec![9; size as usize + 7];
+        put(&file, 1, 0, &data);
+        let wanted = suspects.note_overwritten(size, &data).unwrap();
+        suspects.hold_written(&wanted, References::take(&file, wanted.clone()).unwrap()).unwrap();
+        assert_eq!(suspects.find_orphans(0..3, Instant::default()).unwrap(), 3);
+        assert_eq!((wanted, late(&suspects)), (vec![1], vec![]));
     }
 
     #[test]

@@ -42,6 +42,11 @@ struct Testers {
 }
 
 impl Testing {
+    /// A test that can wait does, so that thousands of files don't each keep a thread in the queue.
+    pub fn has_room(&self) -> bool {
+        self.testers.lock().busy < MOST_TESTERS
+    }
+
     pub fn is_own(&self, thread: u32) -> bool {
         self.own.lock().contains(&thread)
     }
