@@ -34,6 +34,10 @@ Then the version is raised, because an earlier store reads the new state well en
 **Format 7 opens without a claim.** The design asked for one wherever old notes are missing. That release kept none, so every upgrade from it would have stopped, and its own servers would have served the same disk.
 Each format is asked for just the notes that it kept. The cost: a backup of format 7 that is put on machines which have never seen the volume is served. Any witness that has seen more still objects.
 
+That was a wrong guess at first for volumes with added disks. It was made to let N13's upgrade pass with no step. An independent check then rehearsed an upgrade on a copy of the first disk alone, which opened, followed
+its signpost, and overwrote the original's added disk. Nothing on a disk of format 7 tells the two cases apart. The times of birth of a store's files would catch `cp`, but no snapshot. So such a volume needs its added disks named, or one claim,
+and N13 is a message and a step where it was a dead server. Format 8's stores kept no notes either, so a server's old notes vouch only at the address that they were made for. Where the notes of every address speak against a disk, `claim latest` is refused.
+
 ## What the design had missed
 
 - **A disk that opens by itself can't be claimed.** If the state directories go back with the disk, it opens as soon as the server that must witness the claim appears, and mounts that know more refuse it for ever.

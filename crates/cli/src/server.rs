@@ -137,7 +137,11 @@ impl Server {
                         tracing::warn!("{why}");
                         set_ready();
                     };
-                    let attending = witness.join(&first, &address, self.await_claim, on_closed);
+                    let awaits_claim = match self.await_claim {
+                        true => Some("a server was started to wait for `shoal claim`".into()),
+                        false => first.why_unproven(&devices).await?,
+                    };
+                    let attending = witness.join(&first, &address, awaits_claim, on_closed);
                     let attending = if_slow(&env, set_ready, attending).await?;
                     // Only now, since a restore shuts out whoever has opened the disks before it.
                     let volume = Volume::open(&devices, Access::Observer, 0).await?;

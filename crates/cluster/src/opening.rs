@@ -130,7 +130,10 @@ impl<'a> Opening<'a> {
 
 /// An earlier release may have kept no notes in this directory. Then it would have served the disk too.
 fn claim_of_upgrade(call: &RollCall) -> Option<Claim> {
-    let is_calm = call.reports.iter().all(|it| matches!(it.stance, Stance::Vouches | Stance::Unknown));
+    let is_calm = call
+        .reports
+        .iter()
+        .all(|it| it.awaits_claim.is_none() && matches!(it.stance, Stance::Vouches | Stance::Unknown));
     (call.upgrade.is_some_and(|format| format < FORMAT_VERSION) && call.is_stuck() && is_calm)
         .then(|| Claim { kind: ClaimKind::Latest, without: Vec::new() })
 }

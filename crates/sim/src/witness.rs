@@ -86,7 +86,7 @@ pub async fn once_open(
     machine: Machine,
     run: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Error> {
-    let attending = witness.join(&first, &machine.to_string(), false, |why| tracing::info!("{why}")).await?;
+    let attending = witness.join(&first, &machine.to_string(), None, |why| tracing::info!("{why}")).await?;
     futures::select_biased! {
         ran = run.fuse() => ran,
         error = attending.fuse() => Err(error),

@@ -162,7 +162,7 @@ fn count_fragments(volume: &Volume) -> Result<u64> {
 
 /// Takes the lead, and zeroes the root.
 async fn damage_free_tree(witness: &Witness, volume: &Volume, devices: &[Arc<dyn Device>]) -> Result<()> {
-    let _attending = witness.join(&Labelled::first(devices).await?, "nobody", false, |_| ()).await?;
+    let _attending = witness.join(&Labelled::first(devices).await?, "nobody", None, |_| ()).await?;
     let term = volume.arbiter().lead().await?.term.next();
     ensure!(volume.arbiter().take_lead(term, "nobody", None).await?, "a server still runs");
     let volume = Volume::open(devices, Access::Leader(term), 0).await?;

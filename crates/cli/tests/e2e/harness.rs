@@ -142,14 +142,6 @@ impl Scratch {
         (store, address.trim().to_owned())
     }
 
-    /// For disks that were unpacked without their witnesses, once a server runs: gives the claim that the status asks for, if any.
-    pub fn claim_latest(&self, flags: &str) {
-        let status = self.run(&format!("shoal status {flags}"));
-        if let Some((_, without)) = String::from_utf8_lossy(&status.stderr).split_once("shoal claim latest") {
-            self.ok(&format!("shoal claim latest {} {flags}", without.trim()));
-        }
-    }
-
     pub fn status(&self) -> Value {
         self.json("shoal status --dir D --json")
     }

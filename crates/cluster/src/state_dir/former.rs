@@ -7,27 +7,55 @@
 //! | Either name, ending in `-replaced` | That a restored disk has been served since |
 //! | `volume-VOLUME-ADDRESS-DISK` | That a server knew the volume by that id |
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use shoal_disk::Progress;
-use shoal_format::witness::{FormerNotes, Note, Role};
+use shoal_format::witness::{FormerNotes, FormerPlace, Note, Role};
 use shoal_format::{VolumeId, superblock};
 
-pub fn read(dir: &Path, role: Role, volume: VolumeId, disk: u64) -> FormerNotes {
+pub fn read(dir: &Path, role: Role, volume: VolumeId, disk: u64, address: &str) -> FormerNotes {
+    if role == Role::Store {
+        let notes = read_note(&dir.join(format!("store-{disk:016x}"))).into_iter().collect();
+        let is_replaced = dir.join(format!("store-{disk:016x}-replaced")).exists();
+        return FormerNotes {
+            places: vec![FormerPlace { notes, is_replaced, is_here: true }],
+            is_complete: false,
+        };
+    }
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let names = Vec::from_iter(entries.filter_map(|entry| entry.file_name().into_string().ok()));
-    let prefix = if role == Role::Store { format!("store-{disk:016x}") } else { format!("{disk:016x}-") };
-    let ours = Vec::from_iter(names.iter().filter(|name| name.starts_with(&prefix)));
-    let is_note = |name: &&&String| match role {
-        Role::Store => ***name == prefix,
-        _ => name.rsplit('-').next().is_some_and(|number| number.parse::<u32>().is_ok()),
-    };
-    let notes = ours.iter().filter(is_note).filter_map(|name| read_note(&dir.join(name))).collect();
+    let prefix = format!("{disk:016x}-");
+    let mut found = BTreeMap::<_, (Vec<Note>, bool)>::new();
+    for name in &names {
+        let Some((place, ending)) = name.strip_prefix(&prefix).and_then(|rest| rest.rsplit_once('-')) else {
+            continue;
+        };
+        if ending == "replaced" {
+            found.entry(place).or_default().1 = true;
+        } else if ending.parse::<u32>().is_ok()
+            && let Some(note) = read_note(&dir.join(name))
+        {
+            found.entry(place).or_default().0.push(note);
+        }
+    }
     let family = format!("volume-{:016x}-", volume.0);
-    let knows_only_others = ours.is_empty() && names.iter().any(|name| name.starts_with(&family));
-    let is_marked = ours.iter().any(|name| name.ends_with("-replaced"));
-    FormerNotes { notes, is_replaced: is_marked || role == Role::Server && knows_only_others }
+    // It knows the volume only by other ids, which may be earlier or later.
+    if !names.iter().any(|name| name.starts_with(&prefix))
+        && names.iter().any(|name| name.starts_with(&family))
+    {
+        return FormerNotes {
+            places: vec![FormerPlace { is_replaced: true, ..FormerPlace::default() }],
+            is_complete: false,
+        };
+    }
+    let places = found.into_iter().map(|(place, (notes, is_replaced))| FormerPlace {
+        notes: notes.into_iter().collect(),
+        is_replaced,
+        is_here: place == address.replace('/', "_"),
+    });
+    FormerNotes { places: places.collect(), is_complete: true }
 }
 
 fn read_note(path: &Path) -> Option<Note> {

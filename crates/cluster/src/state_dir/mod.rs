@@ -248,7 +248,7 @@ impl Notebook for StateDir {
         self.on_shelf(line, look).unwrap_or(false)
     }
 
-    fn former_notes(&self, volume: VolumeId, disk: u64) -> FormerNotes {
-        self.dir.as_ref().map(|dir| former::read(dir, self.role, volume, disk)).unwrap_or_default()
+    fn former_notes(&self, volume: VolumeId, disk: u64, address: &str) -> FormerNotes {
+        self.dir.as_ref().map(|dir| former::read(dir, self.role, volume, disk, address)).unwrap_or_default()
     }
 }

@@ -22,7 +22,9 @@ struct Post {
     /// A server's. Another volume's store may come to stand at the address.
     volume: Option<VolumeId>,
     /// Until the disk has opened.
-    awaits_claim: bool,
+    awaits_claim: Option<String>,
+    /// The first disk's address.
+    store: String,
     noted: Option<(Line, Note)>,
     /// The timeline and the boot's id of the last note that was made durable.
     signed: Option<(Line, u64, u64)>,
@@ -31,14 +33,14 @@ struct Post {
 impl Inner {
     /// Whatever goes wrong is part of the report.
     fn report(&self, call: &RollCall, post: &mut Post) -> Report {
-        post.awaits_claim &= call.phase != Phase::Open;
+        post.awaits_claim.take_if(|_| call.phase == Phase::Open);
         let mut report = Report {
             round: call.round,
             id: WitnessId(0),
             member: self.member.clone(),
             address: post.address.clone(),
             copy: self.copy.clone(),
-            awaits_claim: post.awaits_claim,
+            awaits_claim: post.awaits_claim.clone(),
             stance: Stance::Unknown,
             timeline: 0,
             written: None,
@@ -62,9 +64,9 @@ impl Inner {
             Phase::Signing(signing) if !signing.roster.members.contains_key(&report.id) => Stance::Unknown,
             Phase::Signing(_) | Phase::Open => self.sign(call, post)?,
             Phase::Vouching if call.upgrade.is_some() => {
-                let former = self.notebook.former_notes(volume, call.past.now.disk);
+                let former = self.notebook.former_notes(volume, call.past.now.disk, &post.store);
                 let stance = former.amend(call.stance(&notes), &call.past);
-                report.written = former.notes.written(0).filter(|_| stance == Stance::Vouches);
+                report.written = former.written().filter(|_| stance == Stance::Vouches);
                 stance
             }
             Phase::Vouching | Phase::Disproved => call.stance(&notes),
@@ -117,12 +119,12 @@ impl Witness {
     }
 
     /// For a server at `address`. Returns once the disk is open, and has us on its roster. Until then `on_closed` is told of
-    /// each new reason. The task goes on attending, and ends if this server must.
+    /// each new reason. The task goes on attending, and ends if this server must. With `awaits_claim`, a reason, only a claim opens the disk.
     pub async fn join(
         &self,
         first: &Labelled,
         address: &str,
-        awaits_claim: bool,
+        awaits_claim: Option<String>,
         mut on_closed: impl FnMut(&str),
     ) -> Result<Task<Error>> {
         let env = &self.0.env;
@@ -158,7 +160,7 @@ impl Witness {
             Ok(())
         };
         let (address, volume) = (Some(address.into()), Some(first.label.volume));
-        let post = Post { address, volume, awaits_claim, ..Post::default() };
+        let post = Post { address, volume, awaits_claim, store: first.disk.name().into(), ..Post::default() };
         let (witness, disk) = (self.clone(), first.disk.clone());
         let attending = env.start(Lane::Prompt, async move { witness.attend(&*disk, post, judge).await });
         let mut said = String::new();

@@ -8,7 +8,7 @@ use shoal_format::superblock::Label;
 
 use super::{PAUSE, Witness};
 use crate::label::require_label;
-use crate::{Device, Disk, Error, Result};
+use crate::{Device, Disk, Error, Result, read_signpost};
 
 /// A disk that is [open as a witness](Device::open_as_witness).
 #[derive(Clone)]
@@ -35,6 +35,27 @@ impl Labelled {
         let disk = device.open_as_witness().await?;
         let label = require_label(&*disk).await?;
         Ok(Self { device, disk, label })
+    }
+
+    /// For a first disk, which was found among `devices`: why it needs a claim though nobody objects to it. Format 7 kept no notes,
+    /// so a copy passes for the volume. That harms nothing else, unless its signposts lead to the original's added disks.
+    pub async fn why_unproven(&self, devices: &[Arc<dyn Device>]) -> Result<Option<String>> {
+        if !self.disk.attend(None).await?.is_some_and(|call| call.has_no_notes()) {
+            return Ok(None);
+        }
+        let named = Self::open_all(devices).await?;
+        for Self { disk, label, .. } in &named {
+            if let Some(signpost) = read_signpost(&**disk, label).await?
+                && named.iter().all(|other| other.label != signpost.label)
+            {
+                return Ok(Some(format!(
+                    "format 7 can't show whether this is a copy, so the disk that was added at {} may be another volume's. \
+                     Name this volume's with --store, or if this is the original: shoal claim latest",
+                    signpost.address
+                )));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn why_closed(&self) -> Result<Option<String>> {

@@ -49,8 +49,8 @@ pub trait Notebook: Send + Sync {
         false
     }
 
-    /// About the first disk with this id.
-    fn former_notes(&self, _: VolumeId, _disk: u64) -> FormerNotes {
+    /// About the first disk with this id, which this process reaches at `address`.
+    fn former_notes(&self, _: VolumeId, _disk: u64, _address: &str) -> FormerNotes {
         FormerNotes::default()
     }
 }

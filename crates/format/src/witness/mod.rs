@@ -16,7 +16,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::roll_call::{Phase, Report, RollCall, Signing, Step};
-pub use self::stance::{FormerNotes, Notes, Past, Stance};
+pub use self::stance::{FormerNotes, FormerPlace, Notes, Past, Stance};
 use crate::reservation::{Progress, Written};
 use crate::{Incarnation, VolumeId};
 

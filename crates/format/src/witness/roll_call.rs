@@ -72,8 +72,8 @@ pub struct Report {
     pub address: Option<String>,
     /// The process's `--copy`.
     pub copy: Option<String>,
-    /// The operator has started it for a claim, so the disk must not open by itself first.
-    pub awaits_claim: bool,
+    /// Why the disk must not open by itself, whoever vouches for it.
+    pub awaits_claim: Option<String>,
     pub stance: Stance,
     /// The highest that it has noted, of the disk's line or of the volume's own.
     pub timeline: u64,
@@ -165,7 +165,7 @@ impl RollCall {
     pub fn next_step(&self) -> Option<Step> {
         let all_say = |roster: &Roster, stance| roster.members.keys().all(|id| self.says(*id, &stance));
         match &self.phase {
-            Phase::Vouching if self.awaits_claim() => None,
+            Phase::Vouching if self.awaits_claim().is_some() => None,
             Phase::Vouching => {
                 let roster = match self.upgrade {
                     Some(format) => self.first_roster(format)?,
@@ -188,8 +188,13 @@ impl RollCall {
         }
     }
 
-    fn awaits_claim(&self) -> bool {
-        self.present(self.copy.as_ref()).any(|report| report.awaits_claim)
+    fn awaits_claim(&self) -> Option<&str> {
+        self.present(self.copy.as_ref()).find_map(|report| report.awaits_claim.as_deref())
+    }
+
+    /// Whether the disk is of a format that nobody kept notes of.
+    pub fn has_no_notes(&self) -> bool {
+        self.upgrade.is_some_and(|format| format < SERVERS_NOTE_SINCE)
     }
 
     /// Whether the disk stays closed until another witness comes, or a claim.
@@ -305,6 +310,7 @@ impl RollCall {
                 closed(&format!("waiting for {} to sign", list(late.map(|(id, member)| (*id, member)))))
             }
             _ if self.absent().next().is_some() => closed(&self.waiting_for_absent("latest")),
+            _ if self.awaits_claim().is_some() => closed(self.awaits_claim().unwrap_or_default()),
             _ if self.upgrade.is_some() && !self.can_sign(&ClaimKind::Latest) => {
                 closed("it is from an earlier release, and waits for a server of this one")
             }
@@ -312,7 +318,6 @@ impl RollCall {
                 Some(report) => {
                     if_latest(&format!("{} has no note of this disk's last use", report.member.name))
                 }
-                None if self.awaits_claim() => closed("a server was started to wait for `shoal claim`"),
                 None => closed("its store is starting"),
             },
         }))

@@ -37,7 +37,7 @@ pub enum Stance {
     SawMore,
     /// It objects: it has signed a claim that the disk doesn't know of.
     Overtaken,
-    /// An earlier release's notes speak against the disk. Any claim overrules those.
+    /// An earlier release's notes speak against the disk, but may be of a copy. Any claim overrules those.
     Doubts,
     /// It would vouch, but for this reason only a claim of a copy may go ahead.
     Busy(String),
@@ -115,22 +115,40 @@ impl Notes {
     }
 }
 
-/// What releases from before the roster left in a state directory about one disk.
+/// What releases from before the roster left in a state directory about one disk. They kept notes for each address.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct FormerNotes {
+    pub places: Vec<FormerPlace>,
+    /// The disk's own address would be among those, so if all speak against it, none is merely a copy's.
+    pub is_complete: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FormerPlace {
     pub notes: Notes,
-    /// They have seen another disk take its place.
+    /// Another disk has taken this one's place.
     pub is_replaced: bool,
+    /// The disk is at this address now. At any other it may be a copy that has reached the same notes.
+    pub is_here: bool,
 }
 
 impl FormerNotes {
     /// For a disk that has no roster yet. `stance` is that of the present release's notes.
     pub fn amend(&self, stance: Stance, past: &Past) -> Stance {
-        match self.notes.stance(0, 0, past) {
+        let objects = |place: &FormerPlace| place.is_replaced || place.notes.stance(0, 0, past).objects();
+        let vouches =
+            |place: &FormerPlace| place.is_here && place.notes.stance(0, 0, past) == Stance::Vouches;
+        match self.places.iter().filter(|place| objects(place)).count() {
             _ if stance.objects() => stance,
-            former if former.objects() || self.is_replaced => Stance::Doubts,
-            Stance::Vouches => Stance::Vouches,
-            _ => stance,
+            0 if self.places.iter().any(vouches) => Stance::Vouches,
+            0 => stance,
+            count if count == self.places.len() && self.is_complete => Stance::SawMore,
+            _ => Stance::Doubts,
         }
+    }
+
+    /// How far the journal must reach.
+    pub fn written(&self) -> Option<Written> {
+        self.places.iter().filter_map(|place| place.notes.written(0)).max_by_key(|written| written.end)
     }
 }
