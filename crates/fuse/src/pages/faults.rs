@@ -67,7 +67,7 @@ impl Mounted {
         let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
         let read = || async {
             if may_merge {
-                let merging = Box::pin(self.pins.settle(ino, bytes.clone()));
+                let merging = Box::pin(self.try_settle(lent, bytes.clone()));
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
             let parts = node.read_parts(ino, bytes.start, len, reader).await?;
@@ -117,8 +117,9 @@ impl Mounted {
         is_written
     }
 
-    /// For an `msync`, which holds the twin's lock. A change in place may be waiting for that, and any merge for the change.
-    pub async fn collect_for_msync(&self, lent: &Lent) -> Result<()> {
+    /// Merges late bytes, for one that the holder of the twin's lock may be waiting for: an `msync`, or a fault on a page
+    /// that `MADV_REMOVE` wants. It gives up, with false, if a change in place asks for that lock, since any merge waits for the change.
+    async fn try_settle(&self, lent: &Lent, bytes: Range<u64>) -> bool {
         let (env, ino) = (self.node.env(), lent.ino);
         let blocking = async {
             while !lent.is_being_written.load(SeqCst) {
@@ -127,8 +128,16 @@ impl Mounted {
         };
         // It has a task of its own, so that it is never left half done.
         let (pins, (settling, settled)) = (self.pins.clone(), oneshot::channel::<()>());
-        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, EVERYTHING).await, settling)) });
-        if let (Either::Right(_), Some(twin)) = (select(settled, pin!(blocking)).await, lent.file()) {
+        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, bytes).await, settling)) });
+        matches!(select(settled, pin!(blocking)).await, Either::Left(_))
+    }
+
+    /// For an `msync`, which holds the twin's lock.
+    pub async fn collect_for_msync(&self, lent: &Lent) -> Result<()> {
+        let ino = lent.ino;
+        if !self.try_settle(lent, EVERYTHING).await
+            && let Some(twin) = lent.file()
+        {
             self.pins.settle_by_storing(ino, twin).await?;
         }
         self.collect_stores(ino, EVERYTHING).await;
