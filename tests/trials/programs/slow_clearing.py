@@ -28,6 +28,14 @@ def map_often(file):
     os.close(writing), signal.pause()
 
 
+def cached(file, view, count):
+    """The file's first bytes, by each way that goes through the kernel's cache. `view` is writable, and its pages hold them all."""
+    loaded, (source, sink) = ctypes.string_at(ctypes.addressof(ctypes.c_char.from_buffer(view)), count), os.pipe()
+    sent = os.read(source, count) if os.sendfile(sink, file, 0, count) else b""
+    os.close(source), os.close(sink)
+    return {"load": loaded, "sendfile": sent}
+
+
 def is_kept(ours, theirs, case):
     with open(ours, "wb") as new:
         new.write(b"x" * LONG)
@@ -58,19 +66,22 @@ def is_kept(ours, theirs, case):
     while kernels_size(file) != SHORT:
         time.sleep(0.0002)
     os.write(log, b"y" * 100)
+    expected, found = b"x" * 4500 + b"z" + b"x" * 499 + b"y" * 100, {}
     if is_private:
-        os.pwrite(file, b"z", 4500), view[4500]
+        os.pwrite(file, b"z", 4500)
+        found = {f"first {way}": data for way, data in cached(file, view, len(expected)).items()}
     else:
         view[4500] = ord("z")
     is_over.set(), [thread.join() for thread in threads], view.flush()
+    found |= cached(file, view, len(expected))
     for child in children:
         os.kill(child, signal.SIGKILL), os.waitpid(child, 0)
     with open(theirs, "rb") as seen:
-        found = seen.read()
-    if found != b"x" * 4500 + b"z" + b"x" * 499 + b"y" * 100:
-        print(f"{case}: of {len(found)} bytes {found.count(0)} are zeros, and the store's is {found[4500:4501]}", flush=True)
-        return False
-    return True
+        found["read"] = seen.read()
+    wrong = {way: data for way, data in found.items() if data != expected}
+    for way, data in wrong.items():
+        print(f"{case}, {way}: of {len(data)} bytes {data.count(0)} are zeros, and the store's is {data[4500:4501]}", flush=True)
+    return not wrong
 
 
 if __name__ == "__main__":
