@@ -28,6 +28,10 @@ def map_often(file):
     os.close(writing), signal.pause()
 
 
+def must_lack_twins(file):
+    assert libc.mmap(None, LONG, mmap.PROT_READ, mmap.MAP_SHARED, file, 0) == -1, "mappings go to a twin, and hold nothing up"
+
+
 def cached(file, view, count):
     """The file's first bytes, by each way that goes through the kernel's cache. `view` is writable, and its pages hold them all."""
     loaded, (source, sink) = ctypes.string_at(ctypes.addressof(ctypes.c_char.from_buffer(view)), count), os.pipe()

@@ -1,0 +1,15 @@
+# older_linux.py FEATURE COMMAND...: runs it as on a Linux that lacks SO_PASSRIGHTS (`passrights`, 6.16) or FUSE's `passthrough` (6.9).
+import ctypes, errno, os, struct, sys
+
+setsockopt, ioctl, second_argument, third_argument = 54, 16, 24, 32
+SO_PASSRIGHTS, FUSE_DEV_IOC_BACKING_OPEN, PR_SET_SECCOMP = 83, 0x4010E501, 22
+call, argument, value, error = {
+    "passrights": (setsockopt, third_argument, SO_PASSRIGHTS, errno.ENOPROTOOPT),
+    "passthrough": (ioctl, second_argument, FUSE_DEV_IOC_BACKING_OPEN, errno.ENOTTY),
+}[sys.argv[1]]
+load, equals, give, fail, allow = 0x20, 0x15, 0x06, 0x50000 | error, 0x7FFF0000
+rules = [(load, 0, 0, 0), (equals, 0, 3, call), (load, 0, 0, argument), (equals, 0, 1, value)]
+rules += [(give, 0, 0, fail), (give, 0, 0, allow)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, 2, struct.pack("HP", len(rules), ctypes.addressof(code))) == 0
+os.execv(sys.argv[2], sys.argv[2:])
