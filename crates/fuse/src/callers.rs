@@ -61,7 +61,7 @@ pub fn words(thread: u32, address: u64, count: usize) -> Option<Vec<u64>> {
 /// `RWF_NOAPPEND`. `None` unless the call is one whose flags we can see.
 pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
     use libc::{RWF_APPEND, RWF_NOAPPEND};
-    match own_call_of(thread)? {
+    match own_call_of(thread).unwrap_or((-1, [0; 6])) {
         (libc::SYS_pwritev2, [.., flags]) if flags as i32 & (RWF_APPEND | RWF_NOAPPEND) != 0 => {
             Some(flags as i32 & RWF_APPEND != 0)
         }
@@ -70,8 +70,16 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
             _,
         )
         | (libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _) => Some(is_open_so),
-        _ => None,
+        // The kernel's own writers, such as a loop device, use neither flag.
+        _ => is_kernels(thread).then_some(is_open_so),
     }
+}
+
+/// Whether a thread is the kernel's own. A worker of `io_uring` isn't.
+fn is_kernels(thread: u32) -> bool {
+    let stat = read(thread, "stat").unwrap_or_default();
+    let flags = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(6)?.parse::<u32>().ok());
+    flags.is_some_and(|flags| flags & libc::PF_KTHREAD as u32 != 0)
 }
 
 /// Whether a write is seen to be asynchronous, and we can't rule out that it has `RWF_NOAPPEND`.

@@ -11,10 +11,11 @@
 //! a probe that is behind another request. A write may also hold the inode's lock before it sends one, asleep at a page
 //! whose read is waiting for the writer.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, capabilities};
@@ -68,7 +69,7 @@ pub struct FormerEnds {
 
 #[derive(Default)]
 struct File {
-    handles: u32,
+    handles: BTreeSet<u64>,
     /// Those whose callers hold the inode's lock.
     requests: u32,
 }
@@ -83,12 +84,13 @@ impl Drop for UnderLock<'_> {
 }
 
 impl FormerEnds {
-    pub fn add_handle(&self, ino: Ino) {
-        self.files.lock().entry(ino).or_default().handles += 1;
+    pub fn add_handle(&self, ino: Ino, handle: FileHandle) {
+        self.files.lock().entry(ino).or_default().handles.insert(handle.0);
     }
 
-    pub fn remove_handle(&self, ino: Ino) {
-        self.change(ino, |file| file.handles -= 1);
+    /// It need not have been added.
+    pub fn remove_handle(&self, ino: Ino, handle: FileHandle) {
+        self.change(ino, |file| file.handles.remove(&handle.0));
     }
 
     /// For as long as a request lasts whose caller holds the inode's lock.
@@ -134,7 +136,7 @@ impl FormerEnds {
         let files = &mut *self.files.lock();
         let file = files.get_mut(&ino)?;
         let result = change(file);
-        if file.handles == 0 && file.requests == 0 {
+        if file.handles.is_empty() && file.requests == 0 {
             files.remove(&ino);
         }
         Some(result)

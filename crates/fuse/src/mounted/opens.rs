@@ -85,7 +85,7 @@ impl Mounted {
         }
         use_of(handle).inspect(|how| self.node.add_use(ino, *how));
         if has(handle, MAY_HIDE) {
-            self.revoker.former_ends.add_handle(ino);
+            self.revoker.former_ends.add_handle(ino, handle);
         } else if needs_no_size(handle) {
             self.node.add_appender(ino);
         }
@@ -95,6 +95,13 @@ impl Mounted {
         }
         self.shares.add(uid, reads.then_some(ino), handle.0);
         (handle, writes && self.kept_sizes.add_writer(ino) && (!appends || has(handle, MAY_HIDE)))
+    }
+
+    /// For a read or a write. An opener that we could see may have handed its file to a thread that we can't, as to a loop device's.
+    pub fn note_user(&self, ino: Ino, handle: FileHandle, thread: u32) {
+        if thread == 0 && writes(handle) && !has(handle, APPENDS) {
+            self.revoker.former_ends.add_handle(ino, handle);
+        }
     }
 
     /// Comes before an `open` has done anything. A file that it will make has no number yet.
@@ -186,10 +193,11 @@ impl Mounted {
         if appends {
             self.revoker.open_files.remove_appender(ino);
         }
-        if has(handle, MAY_HIDE) {
-            self.revoker.former_ends.remove_handle(ino);
-        } else if needs_no_size(handle) {
+        if needs_no_size(handle) {
             self.node.remove_appender(ino);
+        }
+        if writes || has(handle, MAY_HIDE) {
+            self.revoker.former_ends.remove_handle(ino, handle);
         }
         if writes {
             self.kept_sizes.remove_writer(ino);

@@ -312,11 +312,14 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, request: &Request, file: INodeNo, _: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        &self, request: &Request, file: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
         by: Option<LockOwner>, reply: ReplyData,
     ) {
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
+        if !for_pages {
+            self.mounted.note_user(ino(file), handle, asker.thread);
+        }
         let requests = self.for_read(len).ahead_if(for_pages);
         let reading = (!for_pages).then(|| self.mounted.pins.own_read());
         answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
@@ -329,6 +332,7 @@ impl Filesystem for Requests {
     ) {
         self.mounted.use_handle(ino(file), by);
         let (asker, len, data) = (Asker::of(request), data.len() as u32, Bytes::copy_from_slice(data));
+        self.mounted.note_user(ino(file), by, asker.thread);
         answer!(self, reply, |fs| fs.write(asker, (ino(file), by), offset, data, how, flags).await,
             |()| reply.written(len));
     }
