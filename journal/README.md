@@ -504,6 +504,7 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [N12: four seconds of read errors made every standby exit](bugs/N12-passing-read-errors.md)
 - [N14: SIGKILL didn't end a program that waited during an outage](bugs/N14-kill-during-an-outage.md)
 - [N15: overlayfs gives `ESTALE` for a copied-up file on another node](bugs/N15-overlay-mounted-again.md)
+- [N16: a loop device's write fails at its image's former end](bugs/N16-loop-device-on-a-grown-file.md)
 - [N2: restarting one part at a time on another release lost files](bugs/N2-releases-mixed-by-mistake.md)
 - [N3: a listing that a new descriptor resumed skipped names](bugs/N3-offsets-in-directories.md)
 - [N4: a search gave one path twice](bugs/N4-path-given-twice.md)
