@@ -34,6 +34,10 @@ Then the version is raised, because an earlier store reads the new state well en
 **Format 7 opens without a claim.** The design asked for one wherever old notes are missing. That release kept none, so every upgrade from it would have stopped, and its own servers would have served the same disk.
 Each format is asked for just the notes that it kept. The cost: a backup of format 7 that is put on machines which have never seen the volume is served. Any witness that has seen more still objects.
 
+That was a wrong guess at first for volumes with added disks. It was made to let N13's upgrade pass with no step. An independent check then rehearsed an upgrade on a copy of the first disk alone, which opened, followed
+its signpost, and overwrote the original's added disk. Nothing on a disk of format 7 tells the two cases apart. The times of birth of a store's files would catch `cp`, but no snapshot. So such a volume needs its added disks named, or one claim,
+and N13 is a message and a step where it was a dead server. Format 8's stores kept no notes either, so a server's old notes vouch only at the address that they were made for. Where the notes of every address speak against a disk, `claim latest` is refused.
+
 ## What the design had missed
 
 - **A disk that opens by itself can't be claimed.** If the state directories go back with the disk, it opens as soon as the server that must witness the claim appears, and mounts that know more refuse it for ever.
@@ -54,6 +58,12 @@ reached the original's leader, and `evict` would have too. Four trials of copies
 
 A leader used to give its note 100 ms, and then acknowledge without it. Now it waits, and resigns after five seconds. The first plan was to exit instead, which a busy local disk would have turned into dead servers.
 The store gives the lead only to a server whose witness is reporting, so one whose directory hangs stays out by itself.
+
+An independent check found three more.
+
+- An old disk of format 8 stayed closed, but the message named the store, which kept no notes then, and suggested `claim latest`. The server's evidence was never shown. It now comes first.
+- A server that was stopped on purpose stayed on the roster for ten seconds, so a script that moved a server and then restarted everything left the volume closed. It now takes its leave. The model lets a member be dropped at any time while another leads.
+- `shoal up` on a directory of format 7 or 8 with an added disk asks for that disk's name or a claim. That stays: such a directory can't be told from its snapshot, and a wrong guess destroys the original. The last release asked for the name too.
 
 ## What it costs
 

@@ -72,8 +72,8 @@ pub struct Report {
     pub address: Option<String>,
     /// The process's `--copy`.
     pub copy: Option<String>,
-    /// The operator has started it for a claim, so the disk must not open by itself first.
-    pub awaits_claim: bool,
+    /// Why the disk must not open by itself, whoever vouches for it.
+    pub awaits_claim: Option<String>,
     pub stance: Stance,
     /// The highest that it has noted, of the disk's line or of the volume's own.
     pub timeline: u64,
@@ -165,7 +165,7 @@ impl RollCall {
     pub fn next_step(&self) -> Option<Step> {
         let all_say = |roster: &Roster, stance| roster.members.keys().all(|id| self.says(*id, &stance));
         match &self.phase {
-            Phase::Vouching if self.awaits_claim() => None,
+            Phase::Vouching if self.awaits_claim().is_some() => None,
             Phase::Vouching => {
                 let roster = match self.upgrade {
                     Some(format) => self.first_roster(format)?,
@@ -188,8 +188,13 @@ impl RollCall {
         }
     }
 
-    fn awaits_claim(&self) -> bool {
-        self.present(self.copy.as_ref()).any(|report| report.awaits_claim)
+    fn awaits_claim(&self) -> Option<&str> {
+        self.present(self.copy.as_ref()).find_map(|report| report.awaits_claim.as_deref())
+    }
+
+    /// Whether the disk is of a format that nobody kept notes of.
+    pub fn has_no_notes(&self) -> bool {
+        self.upgrade.is_some_and(|format| format < SERVERS_NOTE_SINCE)
     }
 
     /// Whether the disk stays closed until another witness comes, or a claim.
@@ -277,7 +282,7 @@ impl RollCall {
         }
     }
 
-    /// Whether a member that has long been silent may be dropped: another leads, and has noted all that it can know.
+    /// Whether a member that has left, or has long been silent, may be dropped: another leads, and has noted all that it can know.
     pub fn may_drop(&self, id: WitnessId) -> bool {
         self.phase == Phase::Open
             && self.roster.members.get(&id).is_some_and(|member| member.role == Role::Server)
@@ -295,6 +300,7 @@ impl RollCall {
         let mut counted =
             present.clone().filter(|report| self.upgrade.is_some() || members.contains_key(&report.id));
         let why = present.clone().find_map(why_old).or_else(|| self.why_disproved());
+        let why = why.or_else(|| counted.clone().find_map(why_doubted));
         let why = why.or_else(|| counted.clone().find_map(why_unable));
         let closed = |why: &str| format!("the volume is closed: {why}");
         let if_latest = |why: &str| closed(&format!("{why}. If this is the latest disk: shoal claim latest"));
@@ -304,18 +310,14 @@ impl RollCall {
                 closed(&format!("waiting for {} to sign", list(late.map(|(id, member)| (*id, member)))))
             }
             _ if self.absent().next().is_some() => closed(&self.waiting_for_absent("latest")),
+            _ if self.awaits_claim().is_some() => closed(self.awaits_claim().unwrap_or_default()),
             _ if self.upgrade.is_some() && !self.can_sign(&ClaimKind::Latest) => {
                 closed("it is from an earlier release, and waits for a server of this one")
             }
             _ => match counted.find(|report| report.stance != Stance::Vouches) {
-                Some(Report { member, stance: Stance::Doubts, .. }) => if_latest(&format!(
-                    "under an earlier release, {} saw this disk further on, or another in its place",
-                    member.name
-                )),
                 Some(report) => {
                     if_latest(&format!("{} has no note of this disk's last use", report.member.name))
                 }
-                None if self.awaits_claim() => closed("a server was started to wait for `shoal claim`"),
                 None => closed("its store is starting"),
             },
         }))
@@ -343,6 +345,17 @@ fn list<'a>(members: impl Iterator<Item = (WitnessId, &'a Member)>) -> String {
 
 fn why_old(Report { member, stance, .. }: &Report) -> Option<String> {
     stance.objection(&member.name)
+}
+
+/// Those notes don't tell the volume from its copies, so they prove nothing.
+fn why_doubted(Report { member, stance, .. }: &Report) -> Option<String> {
+    (*stance == Stance::Doubts).then(|| {
+        format!(
+            "this disk is old, by the notes of an earlier release: {} has seen it further on, or another in its place. \
+             Put the latest back. Only if that other disk was a copy, or is to be given up: shoal claim latest",
+            member.name
+        )
+    })
 }
 
 fn why_unable(Report { member, stance, .. }: &Report) -> Option<String> {

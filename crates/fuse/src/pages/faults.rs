@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::FileHandle;
 use futures::channel::oneshot;
-use futures::future::{Either, OptionFuture, join, join_all, select};
+use futures::future::{Either, OptionFuture, join, select};
+use futures::{FutureExt, StreamExt, stream};
 use shoal_env::Lane;
 use shoal_format::Ino;
 use shoal_node::{Error, Reader, Result, Revocation, Side};
@@ -22,6 +23,8 @@ use crate::mounted::Mounted;
 use crate::sweep::Inode;
 
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
+/// Each that is being written back takes a thread.
+const FILES_AT_ONCE: usize = 64;
 
 /// Returns once the dirty pages among these have been written back.
 pub(super) fn write_back(twin: &File, bytes: Range<u64>) -> io::Result<()> {
@@ -64,7 +67,7 @@ impl Mounted {
         let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
         let read = || async {
             if may_merge {
-                let merging = Box::pin(self.pins.settle(ino, bytes.clone()));
+                let merging = Box::pin(self.try_settle(lent, bytes.clone()));
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
             let parts = node.read_parts(ino, bytes.start, len, reader).await?;
@@ -81,12 +84,9 @@ impl Mounted {
     /// arrival, in which the kernel has copied their bytes.
     pub async fn take_pages(&self, lent: &Lent, offset: u64, data: Bytes, is_write_back: bool) -> Result<()> {
         let (ino, twin) = (lent.ino, lent.file().ok_or(Error::Stale)?);
-        let holding = is_write_back.then(|| self.pins.written_back(ino, &twin, offset, &data));
-        if !is_write_back {
-            self.pins.overwritten(ino, offset, &data);
-        }
+        let holding = self.pins.written((ino, &twin), offset, &data, is_write_back);
         let writing = self.held.write_back(&self.node, (ino, offset), data, lent.queue_write());
-        join(writing, OptionFuture::from(holding)).await.0
+        join(writing, holding).await.0
     }
 
     /// Returns once the file has the stores that were made to these bytes. A failure is for the next sync to report.
@@ -117,8 +117,9 @@ impl Mounted {
         is_written
     }
 
-    /// For an `msync`, which holds the twin's lock. A change in place may be waiting for that, and any merge for the change.
-    pub async fn collect_for_msync(&self, lent: &Lent) -> Result<()> {
+    /// Merges late bytes, for one that the holder of the twin's lock may be waiting for: an `msync`, or a fault on a page
+    /// that `MADV_REMOVE` wants. It gives up, with false, if a change in place asks for that lock, since any merge waits for the change.
+    async fn try_settle(&self, lent: &Lent, bytes: Range<u64>) -> bool {
         let (env, ino) = (self.node.env(), lent.ino);
         let blocking = async {
             while !lent.is_being_written.load(SeqCst) {
@@ -127,8 +128,16 @@ impl Mounted {
         };
         // It has a task of its own, so that it is never left half done.
         let (pins, (settling, settled)) = (self.pins.clone(), oneshot::channel::<()>());
-        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, EVERYTHING).await, settling)) });
-        if let (Either::Right(_), Some(twin)) = (select(settled, pin!(blocking)).await, lent.file()) {
+        env.detach(Lane::Prompt, async move { drop((pins.settle(ino, bytes).await, settling)) });
+        matches!(select(settled, pin!(blocking)).await, Either::Left(_))
+    }
+
+    /// For an `msync`, which holds the twin's lock.
+    pub async fn collect_for_msync(&self, lent: &Lent) -> Result<()> {
+        let ino = lent.ino;
+        if !self.try_settle(lent, EVERYTHING).await
+            && let Some(twin) = lent.file()
+        {
             self.pins.settle_by_storing(ino, twin).await?;
         }
         self.collect_stores(ino, EVERYTHING).await;
@@ -137,7 +146,8 @@ impl Mounted {
 
     pub async fn collect_all(&self) {
         let files = self.node.files_with_stores();
-        join_all(files.into_iter().map(|ino| self.collect_stores(ino, EVERYTHING))).await;
+        let collect = |ino| self.collect_stores(ino, EVERYTHING).map(drop);
+        stream::iter(files).for_each_concurrent(FILES_AT_ONCE, collect).await;
         self.pins.settle_all().await;
     }
 
