@@ -14,7 +14,7 @@ use fuser::FileHandle;
 use futures::channel::oneshot;
 use futures::future::{Either, OptionFuture, join, select};
 use futures::{FutureExt, StreamExt, stream};
-use shoal_env::Lane;
+use shoal_env::{Lane, Mark};
 use shoal_format::Ino;
 use shoal_node::{Error, Reader, Result, Revocation, Side};
 
@@ -61,8 +61,8 @@ impl Mounted {
         if !self.pins.admit_read(ino, bytes.clone(), thread) {
             return Err(Error::Retry);
         }
-        // A merge would wait for that change.
-        let may_merge = node.note_fault(ino, bytes.clone());
+        // A merge would wait for a change in place, and that for the twin's lock, whose holder may be waiting for this page.
+        let may_merge = node.note_fault(ino, bytes.clone()) && !may_store && !node.may_have_stores(ino);
         self.twins.open_own(node.env(), lent).await?;
         let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
         let read = || async {
@@ -71,13 +71,42 @@ impl Mounted {
                 node.before_reading_pages((ino, Side::Twin), bytes.clone(), merging).await;
             }
             let parts = node.read_parts(ino, bytes.start, len, reader).await?;
-            Ok(Box::pin(self.pins.overlay(ino, bytes.clone(), parts)).await)
+            Box::pin(self.merge_into_fault(lent, bytes.clone(), parts)).await
         };
         let mut parts =
             self.give_pages((ino, Inode::Twin(lent.number())), thread, bytes.clone(), read).await?;
         let lacking = len - parts.iter().map(Bytes::len).sum::<usize>();
         parts.extend((lacking > 0).then(|| vec![0; lacking].into()));
         Ok(parts)
+    }
+
+    /// Puts late bytes in the `parts` that a fault is about to get. If those can be stored to, the file gets them first, as a write-back.
+    async fn merge_into_fault(
+        &self,
+        lent: &Lent,
+        bytes: Range<u64>,
+        parts: Vec<Bytes>,
+    ) -> Result<Vec<Bytes>> {
+        let late = self.pins.find_late(lent.ino, bytes.clone()).await;
+        if late.is_empty() {
+            return Ok(parts);
+        }
+        let (mut data, mut is_changed) = (parts.concat(), false);
+        for late in &late {
+            is_changed |=
+                late.merge_into(data.get_mut((late.offset - bytes.start) as usize..).unwrap_or_default());
+        }
+        let data = Bytes::from(data);
+        if self.node.may_have_stores(lent.ino) {
+            if is_changed {
+                self.node.env().mark(Mark::LateBytesMerged);
+                self.held
+                    .write_back(&self.node, (lent.ino, bytes.start), data.clone(), lent.queue_write())
+                    .await?;
+            }
+            late.iter().for_each(|late| _ = late.note_merged());
+        }
+        Ok(vec![data])
     }
 
     /// For a write-back, or else a change of our own that has been put into the twin. They are made in the order of their

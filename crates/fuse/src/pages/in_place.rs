@@ -4,10 +4,12 @@
 //! write to the twin, which comes back to us and is made in the file. So each byte changes once in the page, and a
 //! store that follows can't be undone. Only whole pages that lose all their contents are dropped.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,9 +18,14 @@ use shoal_format::Ino;
 use shoal_format::limits::MAX_FILE_SIZE;
 use shoal_node::{Attr, Change, Error, InPlace, Node, Place, Reader, Result, Side, Written};
 
-use super::pinned::{Host, Late};
+use super::EVERYTHING;
+use super::pinned::{Host, Late, Obstacle, OwnRead};
 use crate::mounted::Mounted;
 use crate::warden::Lease;
+
+/// A read's answer waits so often for a drop to end, before it takes that file's lock to be sure.
+const DROP_NAPS: u32 = 20;
+const DROP_NAP: Duration = Duration::from_millis(1);
 
 fn page_size() -> u64 {
     rustix::param::page_size() as u64
@@ -137,6 +144,48 @@ impl Changing<'_> {
     async fn clear(&self, pages: Range<u64>) {
         self.held.clear(pages).await;
         OptionFuture::from(self.mounted.held.last()).await;
+    }
+
+    async fn drop_held(&self, pages: Range<u64>) {
+        self.held.drop_held(pages).await;
+        OptionFuture::from(self.mounted.held.last()).await;
+    }
+
+    async fn merge(&self, late: Vec<Late>) -> Result<()> {
+        let (Mounted { node, twins, pins, .. }, ino, mut in_twin) = (self.mounted, self.ino, Vec::new());
+        let first = late.iter().map(|late| late.offset).min().unwrap_or(0);
+        self.held.hold_faults(0..MAX_FILE_SIZE);
+        for late in late.into_iter().filter(|late| late.offset < self.held.size) {
+            let page = late.offset..late.offset + page_size();
+            if node.may_have_stores(ino) && self.held.first_given(page.clone()).is_some() {
+                in_twin.push(late);
+                continue;
+            }
+            self.drop_held(page).await;
+            let mut page =
+                node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge).await?.concat();
+            if late.merge_into(&mut page) {
+                self.held.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
+            }
+            // Before any fault, after which a program could put the old bytes back.
+            late.note_merged();
+        }
+        self.held.hold_faults(0..0);
+        if let Some(twin) = twins.of_file(ino).and_then(|lent| lent.file()).filter(|_| !in_twin.is_empty()) {
+            pins.store(twin, &in_twin, false).await?;
+            in_twin.iter().for_each(|late| _ = late.note_merged());
+            self.mounted.collect_stores(ino, first..u64::MAX).await;
+        }
+        node.drop_tail((ino, Side::Visible), first).await;
+        Ok(())
+    }
+
+    /// Whatever fails here is left to the file's next merge.
+    async fn merge_all(self) {
+        let late = self.mounted.pins.find_late(self.ino, EVERYTHING).await;
+        if !late.is_empty() {
+            let _ = self.merge(late).await;
+        }
     }
 
     async fn write(&self, place: Place, data: &Bytes, drop_privileges: bool) -> Result<Option<Written>> {
@@ -274,30 +323,44 @@ impl Mounted {
     }
 
     async fn merge(&self, ino: Ino, late: Vec<Late>) -> Result<()> {
-        let (changing, mut in_twin) = (self.begin_in_place(ino, Change::Other).await?, Vec::new());
-        let first = late.iter().map(|late| late.offset).min().unwrap_or(0);
-        for late in late.into_iter().filter(|late| late.offset < changing.held.size) {
-            let page = late.offset..late.offset + page_size();
-            if self.node.may_have_stores(ino) && changing.held.first_given(page.clone()).is_some() {
-                in_twin.push(late);
-                continue;
-            }
-            changing.clear(page).await;
-            let read = self.node.read_parts(ino, late.offset, page_size() as usize, Reader::Merge);
-            let mut page = read.await?.concat();
-            if late.merge_into(&mut page) {
-                changing.held.node.write_once(ino, Place::At(late.offset), page.into(), false).await?;
+        self.begin_in_place(ino, Change::Other).await?.merge(late).await
+    }
+
+    /// Has `send` answer a direct read. If that may fill pages that have left their twins, nobody can use those files until it has been merged.
+    pub async fn land(&self, read: OwnRead, send: impl FnOnce()) {
+        // `None` for a file that can't be changed. They are taken in order, as on every node.
+        let (mut held, mut naps) = (BTreeMap::<Ino, Option<Changing>>::new(), 0);
+        loop {
+            let obstacle = match read.clear_to_answer(|ino| held.contains_key(&ino)) {
+                Ok(_answering) => break send(),
+                Err(obstacle) => obstacle,
+            };
+            match obstacle {
+                Obstacle::Drop(_) if naps < DROP_NAPS && held.is_empty() => {
+                    naps += 1;
+                    self.node.env().sleep(DROP_NAP).await;
+                }
+                Obstacle::Drop(ino) | Obstacle::Watch(ino) => {
+                    let later = Vec::from_iter(held.split_off(&ino).into_keys());
+                    for ino in [ino].into_iter().chain(later) {
+                        held.insert(ino, Box::pin(self.hold_watched(&read, ino)).await.ok());
+                    }
+                }
             }
         }
-        changing.clear(0..0).await;
-        if let Some(twin) =
-            self.twins.of_file(ino).and_then(|lent| lent.file()).filter(|_| !in_twin.is_empty())
-        {
-            self.pins.store(twin, &in_twin, false).await?;
-            self.collect_stores(ino, first..u64::MAX).await;
+        drop(read);
+        for changing in held.into_values().flatten() {
+            Box::pin(changing.merge_all()).await;
         }
-        self.node.drop_tail((ino, Side::Visible), first).await;
-        Ok(())
+    }
+
+    async fn hold_watched(&self, read: &OwnRead, ino: Ino) -> Result<Changing<'_>> {
+        let changing = self.begin_in_place(ino, Change::Other).await?;
+        changing.held.hold_faults(0..MAX_FILE_SIZE);
+        for bytes in read.watched(ino) {
+            changing.drop_held(bytes).await;
+        }
+        Ok(changing)
     }
 }
 

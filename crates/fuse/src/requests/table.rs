@@ -318,9 +318,11 @@ impl Filesystem for Requests {
         // A read on behalf of no process is the page cache's.
         let (asker, len, for_pages) = (Asker::of(request), len as usize, by.is_none());
         let requests = self.for_read(len).ahead_if(for_pages);
-        let reading = (!for_pages).then(|| self.mounted.pins.own_read());
-        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
-            |parts| { send_parts(reply, &parts); drop(reading) });
+        let reading = (!for_pages).then(|| self.mounted.pins.own_read(asker.thread));
+        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await, |parts| match reading {
+            Some(reading) => fs.land(reading, || send_parts(reply, &parts)).await,
+            None => send_parts(reply, &parts),
+        });
     }
 
     fn write(

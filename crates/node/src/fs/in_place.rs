@@ -106,7 +106,17 @@ impl InPlace {
 
     /// Drops the twin's pages of these bytes, whole ones, and gives it none until the next call here.
     pub async fn clear(&self, bytes: Range<u64>) {
-        self.spare(Some(Spared { bytes: bytes.clone(), holds_faults: true }));
+        self.hold_faults(bytes.clone());
+        self.drop_held(bytes).await;
+    }
+
+    /// Gives the twin no page of these bytes until the next call here. The file may then change beneath those that it has.
+    pub fn hold_faults(&self, bytes: Range<u64>) {
+        self.spare(Some(Spared { bytes, holds_faults: true }));
+    }
+
+    /// Drops the twin's pages of these bytes, whose faults are being held.
+    pub async fn drop_held(&self, bytes: Range<u64>) {
         if self.first_given(bytes.clone()).is_some() {
             self.node.core.drop_pages((self.ino, Side::Twin), bytes.clone()).await;
             self.node.core.with(|state| state.promises.strike_given(self.ino, bytes));

@@ -10,9 +10,11 @@
 //!   of our own, or near a time without a lease (`lapses`).
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
+//!   Those of a read from this mount are merged before anybody can look (`own_reads`).
 
 mod lapses;
 mod line;
+mod own_reads;
 mod references;
 mod stores;
 mod suspects;
@@ -27,7 +29,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use shoal_env::{Instant, Lane, Mark, Signal};
@@ -36,6 +37,8 @@ use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
 use self::lapses::Lapses;
+use self::own_reads::OwnReads;
+pub use self::own_reads::{Obstacle, OwnRead};
 use self::references::{References, page_size, pages_of};
 use self::suspects::Suspects;
 pub use self::tester::run as run_tester;
@@ -75,12 +78,13 @@ pub struct Pins {
     news: Signal,
     testing: Testing,
     lapses: Lapses,
+    own_reads: OwnReads,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
-        let (files, news, testing, lapses) = Default::default();
-        let pins = Arc::new(Self { node, host: Box::new(host), files, news, testing, lapses });
+        let (files, news, testing, lapses, own_reads) = Default::default();
+        let pins = Arc::new(Self { node, host: Box::new(host), files, news, testing, lapses, own_reads });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {
             while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
@@ -183,7 +187,8 @@ impl Pins {
         self.with(ino, |it| it.note_unmapped(self.now()));
     }
 
-    async fn find_late(&self, ino: Ino, bytes: Range<u64>) -> Vec<Late> {
+    /// The pages among these in which bytes have landed that the file lacks, oldest first.
+    pub async fn find_late(&self, ino: Ino, bytes: Range<u64>) -> Vec<Late> {
         let pages = pages_of(bytes);
         if self.with(ino, |it| it.suspects_any(&pages)) == Some(true) {
             self.find_orphans(ino, 0..0);
@@ -212,19 +217,6 @@ impl Pins {
                 return;
             }
         }
-    }
-
-    /// Puts in these `parts` of the file, which a fault is about to get, the late bytes that it couldn't wait to have merged.
-    pub async fn overlay(&self, ino: Ino, bytes: Range<u64>, parts: Vec<Bytes>) -> Vec<Bytes> {
-        let late = self.find_late(ino, bytes.clone()).await;
-        if late.is_empty() {
-            return parts;
-        }
-        let mut data = parts.concat();
-        for late in late {
-            late.merge_into(data.get_mut((late.offset - bytes.start) as usize..).unwrap_or_default());
-        }
-        vec![data.into()]
     }
 
     pub async fn settle_all(&self) {

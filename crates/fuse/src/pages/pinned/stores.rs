@@ -51,9 +51,15 @@ impl Pins {
 
     /// Merges late bytes into the twin's own pages, which are then dirty. Their faults must not wait for a merge.
     pub async fn store(self: &Arc<Self>, twin: Arc<File>, late: &[Late], may_time_out: bool) -> Result<()> {
-        let (pins, exchanges) = (self.clone(), late.iter().flat_map(Late::exchanges).collect());
+        let (pins, late) = (self.clone(), late.to_vec());
         let store = move || {
-            pins.testing.with_tester(may_time_out.then_some(TEST_PATIENCE), |it| it.store(&twin, exchanges))
+            let store = |exchanges| {
+                pins.testing
+                    .with_tester(may_time_out.then_some(TEST_PATIENCE), |it| it.store(&twin, exchanges))
+            };
+            // A fault that is under way merges its page itself, and a program may store there at once. So that comes first.
+            store(late.iter().map(|late| Exchange { offset: late.offset, ..Exchange::default() }).collect())?;
+            store(late.iter().flat_map(Late::exchanges).collect())
         };
         match self.node.env().blocking(store).await {
             Ok(lacking) if lacking.is_empty() => Ok(()),

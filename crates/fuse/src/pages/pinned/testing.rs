@@ -1,13 +1,13 @@
 //! When a file's suspects are tested, and for how long a drop waits for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use shoal_env::{Instant, Mark};
+use shoal_env::Mark;
 use shoal_format::Ino;
 use tracing::warn;
 
@@ -22,8 +22,6 @@ pub const TEST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between the tests of a drop that waits. It doubles.
 const FIRST_NAP: Duration = Duration::from_micros(100);
 const LONGEST_NAP: Duration = Duration::from_millis(20);
-/// A read of our own that takes longer may be waiting for another node, whose drop may be waiting for this one.
-const STUCK_READ: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Testing {
@@ -31,8 +29,6 @@ pub struct Testing {
     one_is_free: Condvar,
     /// The threads and processes whose reads of twins must fail, since they want only what is cached.
     own: Mutex<BTreeSet<u32>>,
-    /// How many of the reads that this mount is answering began at each time.
-    reads: Mutex<BTreeMap<Instant, usize>>,
 }
 
 #[derive(Default)]
@@ -99,31 +95,10 @@ impl Drop for Dropping {
     }
 }
 
-/// Lasts until a read has been answered.
-pub struct OwnRead {
-    pins: Arc<Pins>,
-    began: Instant,
-}
-
-impl Drop for OwnRead {
-    fn drop(&mut self) {
-        let mut reads = self.pins.testing.reads.lock();
-        let count = reads.remove(&self.began).expect("it was counted");
-        reads.extend((count > 1).then_some((self.began, count - 1)));
-    }
-}
-
 impl Pins {
     /// Fails, and says why, if pinned pages can't be told from others here. It blocks.
     pub fn probe() -> io::Result<()> {
         Tester::start()?.probe()
-    }
-
-    /// For a direct read from this mount, which may be into a mapping.
-    pub fn own_read(self: &Arc<Self>) -> OwnRead {
-        let began = self.now();
-        *self.testing.reads.lock().entry(began).or_default() += 1;
-        OwnRead { pins: self.clone(), began }
     }
 
     /// Writes a twin back, and waits for its pages to be unpinned. Its faults must be answered meanwhile, since a read
@@ -140,13 +115,13 @@ impl Pins {
                 let turn = pins.enter(ino, &twin, |it| it.turn.clone());
                 let _turn = turn.write();
                 let is_clear = pins.test(ino);
-                let oldest_read = pins.testing.reads.lock().keys().next().copied();
-                let is_stuck = oldest_read.is_some_and(|began| began + STUCK_READ < pins.now());
+                let is_stuck = pins.own_reads.is_one_stuck(pins.now());
                 if is_clear != Some(false) || is_stuck || pins.now() >= until {
                     pins.enter(ino, &twin, |it| {
                         it.drops += 1;
                         (is_clear != Some(true)).then(|| it.doubt_all());
                     });
+                    pins.own_reads.outwait_answers();
                     return Dropping { pins, ino };
                 }
                 drop(_turn);
@@ -164,6 +139,7 @@ impl Pins {
         let turn = self.enter(ino, twin, |it| it.turn.clone());
         let _turn = turn.read();
         self.with(ino, |it| it.drops += 1);
+        self.own_reads.outwait_answers();
         Dropping { pins: self.clone(), ino }
     }
 

@@ -32,6 +32,10 @@ impl Watch {
         self.bases.lock().len()
     }
 
+    pub fn pages(&self) -> Vec<Page> {
+        self.bases.lock().keys().copied().collect()
+    }
+
     pub fn overlaps(&self, pages: &Range<Page>) -> bool {
         self.bases.lock().range(pages.clone()).next().is_some()
     }
@@ -101,10 +105,15 @@ impl Late {
         bases.get(&(self.offset / page_size())).is_none_or(|base| !Arc::ptr_eq(base, &self.base))
     }
 
-    /// These bytes are not to be merged again. False if another merge came first, which may have had fewer of them.
-    pub(super) fn note_merged(&self) -> bool {
+    /// These bytes are not to be merged again. False if the file may lack some, since another merge came first with others.
+    pub fn note_merged(&self) -> bool {
         let mut bases = self.watch.bases.lock();
-        !self.is_overtaken(&bases) && bases.insert(self.offset / page_size(), self.bytes.clone()).is_some()
+        let is_first = !self.is_overtaken(&bases);
+        let Some(base) = bases.get_mut(&(self.offset / page_size())) else { return true };
+        if is_first {
+            *base = self.bytes.clone();
+        }
+        *base == self.bytes
     }
 }
 
@@ -126,7 +135,7 @@ mod tests {
         let (first, second) = (watch.look(&all).unwrap().remove(0), watch.look(&all).unwrap().remove(0));
         assert_eq!(first.stretches(&now), [(size + 10, &b"ab"[..]), (size + 13, b"de")]);
         assert!(first.note_merged());
-        assert!(second.stretches(&now).is_empty() && !second.note_merged());
+        assert!(second.stretches(&now).is_empty() && second.note_merged());
         assert!(watch.look(&all).unwrap().is_empty());
     }
 }
