@@ -68,6 +68,20 @@ and a counter that two nodes raise leaves one at nearly every drop. To fail sync
 
 An `msync` can still wait for a merge that waits for a `write`'s change in place, which waits for that `msync`. It sees that our `pwrite` is outstanding, and then has the bytes stored itself.
 
+### Must late bytes be late?
+
+We took the moment between a read's end and its merge for rare, and the platform's. An independent check showed otherwise, with one process on each of two nodes: a `read` into the mapping, then a load or a store.
+The page had come back during the read, so no fault merged it. The load gave old bytes, and a store of the old value was undone by the merge. Each trial failed 4 runs of 4, and the old guards had passed them.
+
+| Option | Outcome |
+|---|---|
+| Hold faults on watched pages until the read has been answered | A read can't be seen while it is still pinning, and a page that was only stored to has no read. Each handover would wait for a timeout |
+| Look up the read's buffer in `/proc` | That is what bred the bugs |
+| **Answer this mount's reads under the watched files' locks,** with those pages dropped and faults held until the merge | Chosen: 0 of 4 each. When a read is answered all its pins exist, and it can be only in a watch that is newer than its thread's last read |
+
+That does nothing for a read from a local disk, where 15 rounds of about 900 lost their store. The page had come back by the reader's *own* read-ahead: we refuse that over watched pages, but a stretch of one page looks like a fault.
+To refuse it once is no answer, since with `MADV_RANDOM` that is a `SIGBUS`. But a thread that reads ahead goes on to the page that it needs, and then we evict its last one by `POSIX_FADV_DONTNEED`, which spares mapped pages: 0 of about 1,200.
+
 ## Wrong guesses
 
 - **"A page that was cleaned during its read is dirty again when the read returns."** It isn't. The block layer hands that to a work queue (`bio_check_pages_dirty`). `sync-just-after-a-direct-read` lost 2 reads of 600, synced,
@@ -78,7 +92,8 @@ An `msync` can still wait for a merge that waits for a `write`'s change in place
 - **"`cachestat` says whether our page is still there."** It also counts the empty page that a new fault has put in its place. So before a test, suspects that seem to have survived an invalidation are checked by `mincore`. This was found by reading.
 - **"A write in place goes into the page that we hold."** A late invalidation can have taken that, and `pwrite` makes a new page with no read. The orphan's base was moved to the new bytes, so its old ones looked late, and were merged over the write.
   An independent check found it, and `write-after-a-store` failed 8 runs of 8 under load. Now the base takes what the held page really shows, and a page that is written whole is taken anew: 0 of 8.
-- **"A fault can always wait for the merge of its page."** Not while a change in place waits for that fault. Such a fault gets the late bytes laid over its copy, and the merge follows.
+- **"A fault can always wait for the merge of its page."** That waits for any change in place, which waits for the twin's inode lock, which `MADV_REMOVE` holds while it waits for the fault: `remove-beside-a-read` hung 4 runs of 4.
+  Now a fault on a writable twin merges its own page, and sends that down the path of write-backs. At first it only laid the late bytes over its copy, but then the merge that followed could undo a store.
 - **"A refusal says which page."** It doesn't. The tester halves a refused range, for 24 tries or 50 ms at most, so that one pinned page doesn't leave thousands watched.
 
 ## What each part gains
@@ -104,6 +119,6 @@ Old and new builds were run by turns, three times each, on four cores of a very 
 - Shared mappings through `O_RDWR` need `CAP_SYS_NICE` and a kernel with NUMA.
 - Each write-back takes a `splice` on another thread, and a copy of its pages. Each test copies them once more, and its `munmap` writes the file back, so a page that is stored to all the time is written every 5 s and not every 30.
 - After a lapse, all that was written back in the last seconds is watched while the file stays mapped. Every close, unlock and sync on that mount then compares those pages.
-- After a read whose page was dropped, and before the next look at that page, another node sees the old bytes. So does the reader's own load, if a neighbour faulted the page in again during the read.
-  It takes no slow read: six processes on two nodes that read into slices of the same pages met it in 3 runs of 3. For a read from the same mount that is a step back, since the old guards knew its buffer.
-  Untried: while watches are young, answer this mount's reads under the watched files' locks, with those pages dropped and their faults held until the merge.
+- After a drop that leaves a watch, each thread's next read on that mount takes the watched file's lock, whatever it reads and wherever to.
+- A mapped file takes a descriptor, and two more while it has suspects. With a hard limit of 1,024 that the node may not raise, 800 mapped files with stores made `syncfs` fail, though nothing was lost. That isn't mended.
+- What is left is the platform's: after a read from elsewhere whose page was dropped, and before the next look at that page, others see the old bytes.

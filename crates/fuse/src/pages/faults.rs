@@ -64,6 +64,8 @@ impl Mounted {
         // A merge would wait for a change in place, and that for the twin's lock, whose holder may be waiting for this page.
         let may_merge = node.note_fault(ino, bytes.clone()) && !may_store && !node.may_have_stores(ino);
         self.twins.open_own(node.env(), lent).await?;
+        let twin = lent.file().ok_or(Error::Stale)?;
+        Box::pin(self.pins.undo_read_ahead((ino, twin), bytes.clone(), thread)).await;
         let reader = Reader::Twin { page: rustix::param::page_size() as u64, may_store };
         let read = || async {
             if may_merge {

@@ -25,12 +25,14 @@ mod watch;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 use shoal_env::{Instant, Lane, Mark, Signal};
 use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
@@ -46,6 +48,7 @@ pub use self::tester::run as run_tester;
 pub use self::testing::Dropping;
 use self::testing::Testing;
 pub use self::watch::Late;
+use self::watch::Watch;
 
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
@@ -158,15 +161,35 @@ impl Pins {
 
     /// For each read from a twin, as it arrives. If this is false, the read must fail at once.
     pub fn admit_read(&self, ino: Ino, bytes: Range<u64>, thread: u32) -> bool {
-        let (pages, now) = (pages_of(bytes), self.now());
+        let pages = pages_of(bytes);
         if self.with(ino, |it| it.suspects_any(&pages)) == Some(true) {
             self.find_orphans(ino, pages.clone());
         }
-        let is_watched = |it: &mut Suspects| {
-            it.watches().any(|watch| now < watch.since + NO_READ_AHEAD && watch.overlaps(&pages))
-        };
-        let is_ahead = pages.end - pages.start > 1 && self.with(ino, is_watched) == Some(true);
+        let is_ahead = pages.end - pages.start > 1 && self.is_newly_watched(ino, &pages);
         !is_ahead && !self.testing.is_own(thread)
+    }
+
+    fn is_newly_watched(&self, ino: Ino, pages: &Range<u64>) -> bool {
+        let is_new = |watch: &Watch| self.now() < watch.since + NO_READ_AHEAD;
+        self.with(ino, |it| it.watches().any(|watch| is_new(watch) && watch.overlaps(pages))) == Some(true)
+    }
+
+    /// Comes before a read that has been admitted is answered.
+    ///
+    /// Reading ahead can ask for a single page, which looks like a fault. But then its thread goes on to the page that it needs.
+    /// So the page that it last got is evicted, if that is watched. The kernel spares one that is mapped.
+    pub async fn undo_read_ahead(&self, (ino, twin): (Ino, Arc<File>), bytes: Range<u64>, thread: u32) {
+        let pages = pages_of(bytes);
+        let is_watched = self.is_newly_watched(ino, &pages);
+        let swap = |it: &mut Suspects| match is_watched {
+            true => it.last_reread.insert(thread, pages.start),
+            false => it.last_reread.remove(&thread),
+        };
+        if let Some(page) = self.with(ino, swap).flatten().filter(|page| *page < pages.start) {
+            let evict =
+                move || fadvise(twin, page * page_size(), NonZero::new(page_size()), Advice::DontNeed);
+            let _ = self.node.env().blocking(evict).await;
+        }
     }
 
     fn find_orphans(&self, ino: Ino, asked: Range<u64>) {

@@ -20,6 +20,7 @@ const AFTER_UNMAPPING: Duration = Duration::from_secs(30);
 /// A page that two nodes store to by turns leaves a raced watch at nearly every drop, so only the last are kept.
 const MOST_RACED: usize = 256;
 const RACED_AT_LEAST: Duration = Duration::from_secs(1);
+const MOST_THREADS: usize = 4096;
 /// What a watch's pipe counts as, in pages.
 const PIPE_WEIGHT: usize = 16;
 
@@ -46,6 +47,8 @@ pub struct Suspects {
     references: References,
     /// The pages of the present test that the kernel has asked for anew, with their bases.
     reread: BTreeMap<Page, Base>,
+    /// For each thread whose last read from the twin was of a watched page, that page.
+    pub last_reread: BTreeMap<u32, Page>,
     pub tested: Instant,
     /// Is held exclusively through each test.
     pub turn: Arc<RwLock<()>>,
@@ -59,8 +62,20 @@ pub struct Suspects {
 
 impl Suspects {
     pub fn new(now: Instant) -> Self {
-        let (twin, pages, references, reread, turn, drops, has_survivors, watches) = Default::default();
-        Self { twin, pages, references, reread, tested: now, turn, drops, has_survivors, watches }
+        let (twin, pages, references, reread, last_reread, turn, drops, has_survivors, watches) =
+            Default::default();
+        Self {
+            twin,
+            pages,
+            references,
+            reread,
+            last_reread,
+            tested: now,
+            turn,
+            drops,
+            has_survivors,
+            watches,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -268,6 +283,9 @@ impl Suspects {
 
     /// Ends the watches that have had their time, if they were merged at `now`.
     pub fn expire(&mut self, now: Instant) {
+        if self.last_reread.len() > MOST_THREADS {
+            self.last_reread.clear();
+        }
         let mut raced = self.watches().filter(|watch| watch.is_raced).count();
         self.watches.retain(|(watch, unmapped)| {
             let is_surplus = watch.is_raced && raced > MOST_RACED && watch.since + RACED_AT_LEAST < now;
