@@ -89,6 +89,7 @@ The others were kept by reasoning alone. They can go once `sendfile` passes the 
 - **`msync` and `MADV_REMOVE` hold the twin's inode lock, and `pwrite` wants it.** Nothing that they wait for may wait for a change in place.
   That includes faults: `MADV_REMOVE` locks each of its pages after our answer. A fault waited for a merge, the merge for a `write` that had begun since, and that for the lock. An independent check hung one node so within 5 s
   (`remove-beside-a-read`). Now a fault stops waiting, as `msync` does, once our `pwrite` is outstanding. Refusing `MADV_REMOVE` would have been one line, and a break.
+- **Without a lease a twin's pages go even during a change in place.** Its `pwrite` then looked like a write-back whose lock had gone, and it and later syncs gave `EIO` (the promises' profile `rivals`, in an outage of the stores). Now the change begins again.
 - **A creator that has its answer is still in `open`, with the directory locked,** until the twin's `OPEN` is answered. So the warden aborts the hidden mount *before* it waits for a dead node's setters.
 - **A description counts as lingering until its locks have begun to end,** not until its `RELEASE` is read. The two mounts have a thread each.
 - **While a change is in place, no other may touch the file.** The kernel's inode lock isn't enough: merges of late bytes, and a `CREATE` that finds the file and truncates it, come without it.

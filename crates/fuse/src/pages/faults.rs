@@ -115,6 +115,10 @@ impl Mounted {
     /// arrival, in which the kernel has copied their bytes.
     pub async fn take_pages(&self, lent: &Lent, offset: u64, data: Bytes, is_write_back: bool) -> Result<()> {
         let (ino, twin) = (lent.ino, lent.file().ok_or(Error::Stale)?);
+        // Without a lease a twin's pages go even during a change in place, which must then begin again.
+        if !is_write_back && !self.node.has_twin_pages(ino) {
+            return Err(Error::Retry);
+        }
         let holding = self.pins.written((ino, &twin), offset, &data, is_write_back);
         let writing = self.held.write_back(&self.node, (ino, offset), data, lent.queue_write());
         join(writing, holding).await.0

@@ -64,6 +64,7 @@ impl Changing<'_> {
         OptionFuture::from(held.last()).await;
         written.map_err(|error| match error.raw_os_error() {
             Some(libc::ENOSPC) => Error::NoSpace,
+            Some(libc::EAGAIN) => Error::Mapped,
             _ => Error::StoreLost(Error::Stale.into()),
         })
     }
