@@ -70,8 +70,9 @@ impl<'a> Opening<'a> {
         })?;
         ensure!(
             manifest.outside.is_empty() && has_added_disk.is_none(),
-            "the cluster in {} may have been copied or moved there, and has disks outside it. If it is the original, give \
-             --claim latest. If it is a copy, give --claim copy NAME, and name its copies of those disks with --store",
+            "the cluster in {} may have been copied or moved there, and has disks outside it. (Releases of \
+             formats 7 and 8 recorded nothing that tells.) \
+             If it is the original, give --claim latest. If it is a copy, give --claim copy NAME, and name its copies of those disks with --store",
             dir.display()
         );
         Ok(())
@@ -129,7 +130,10 @@ impl<'a> Opening<'a> {
 
 /// An earlier release may have kept no notes in this directory. Then it would have served the disk too.
 fn claim_of_upgrade(call: &RollCall) -> Option<Claim> {
-    let is_calm = call.reports.iter().all(|it| matches!(it.stance, Stance::Vouches | Stance::Unknown));
+    let is_calm = call
+        .reports
+        .iter()
+        .all(|it| it.awaits_claim.is_none() && matches!(it.stance, Stance::Vouches | Stance::Unknown));
     (call.upgrade.is_some_and(|format| format < FORMAT_VERSION) && call.is_stuck() && is_calm)
         .then(|| Claim { kind: ClaimKind::Latest, without: Vec::new() })
 }
