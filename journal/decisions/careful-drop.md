@@ -107,3 +107,9 @@ Old and new builds were run by turns, three times each, on four cores of a very 
 - After a read whose page was dropped, and before the next look at that page, another node sees the old bytes. So does the reader's own load, if a neighbour faulted the page in again during the read.
   It takes no slow read: six processes on two nodes that read into slices of the same pages met it in 3 runs of 3. For a read from the same mount that is a step back, since the old guards knew its buffer.
   Untried: while watches are young, answer this mount's reads under the watched files' locks, with those pages dropped and their faults held until the merge.
+
+## A test that times out beside `MADV_REMOVE`
+
+`CALLS='remove read write punch msync send load' ./test remove-beside-a-read` hung one node in 4 runs of 64. A test timed out, and the node then took its pages back by a `splice`, which slept without end.
+By reading: `MADV_REMOVE` had taken a suspect, a new fault kept its page locked, a punch held that fault, and the punch's drop waited for the test.
+Now unfilled pages are left out, and the rest are waited for with a bound, after which the next sync fails. The file still stalls for the test's 2 s.

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use rangemap::RangeSet;
 use shoal_env::{Instant, Mark};
 use shoal_format::Ino;
 use tracing::warn;
 
 use super::Pins;
+use super::references::References;
 use super::suspects::Suspects;
 use super::tester::{Tester, Verdict};
 use crate::pages::faults::{EVERYTHING, write_back};
@@ -168,7 +170,7 @@ impl Pins {
     }
 
     /// It blocks.
-    pub(super) fn test_unless_busy(&self, ino: Ino) {
+    pub(super) fn test_unless_busy(self: &Arc<Self>, ino: Ino) {
         if let Some(turn) = self.with(ino, |it| it.turn.clone())
             && let Some(_turn) = turn.try_write()
         {
@@ -176,8 +178,21 @@ impl Pins {
         }
     }
 
+    /// For a test that has failed, maybe at a page that `MADV_REMOVE` took and a new fault keeps locked. That fault can be
+    /// waiting for a drop, and the drop for our turn. So such pages are left out, and the wait for the others has a bound.
+    fn take_filled(self: &Arc<Self>, ino: Ino, twin: &Arc<File>, tested: &RangeSet<u64>) -> References {
+        let unfilled = self.testing.with_tester(Some(TEST_PATIENCE), |it| it.unfilled(twin, tested.clone()));
+        let unfilled = BTreeSet::from_iter(unfilled.unwrap_or_default().into_iter().flatten());
+        let pages = Vec::from_iter(tested.iter().cloned().flatten().filter(|page| !unfilled.contains(page)));
+        let (pins, twin, (give, taken)) = (self.clone(), twin.clone(), std::sync::mpsc::channel());
+        self.node
+            .env()
+            .spawn_blocking(Box::new(move || drop(give.send(pins.take_references(ino, &twin, &pages)))));
+        taken.recv_timeout(TEST_PATIENCE).inspect_err(|error| self.lose(ino, error)).unwrap_or_default()
+    }
+
     /// Says whether all the file's suspects were cleared, or `None` if no test can be made now. The caller has the turn.
-    fn test(&self, ino: Ino) -> Option<bool> {
+    fn test(self: &Arc<Self>, ino: Ino) -> Option<bool> {
         let state = self.with(ino, |it| (it.twin.clone().filter(|_| it.count() > 0), it.drops));
         let twin = match state {
             // An earlier invalidation may still be asleep at a page, which it is about to get.
@@ -205,8 +220,7 @@ impl Pins {
         self.with(ino, |it| it.tested = self.now());
         let tested = tested?;
         let verdict = verdict.unwrap_or_else(|_| {
-            let references =
-                self.take_references(ino, &twin, &Vec::from_iter(tested.iter().cloned().flatten()));
+            let references = self.take_filled(ino, &twin, &tested);
             Verdict { refused: tested.clone(), absent: tested.clone(), references }
         });
         let wanted = self.with(ino, |it| it.note_verdict(&tested, &verdict)).unwrap_or_default();
