@@ -321,9 +321,11 @@ impl Filesystem for Requests {
             self.mounted.note_user(ino(file), handle, asker.thread);
         }
         let requests = self.for_read(len).ahead_if(for_pages);
-        let reading = (!for_pages).then(|| self.mounted.pins.own_read());
-        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await,
-            |parts| { send_parts(reply, &parts); drop(reading) });
+        let reading = (!for_pages).then(|| self.mounted.pins.own_read(asker.thread));
+        answer!(requests, reply, |fs| fs.read(asker, ino(file), offset, len, for_pages).await, |parts| match reading {
+            Some(reading) => fs.land(reading, || send_parts(reply, &parts)).await,
+            None => send_parts(reply, &parts),
+        });
     }
 
     fn write(
