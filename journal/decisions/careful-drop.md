@@ -122,3 +122,9 @@ Old and new builds were run by turns, three times each, on four cores of a very 
 - After a drop that leaves a watch, each thread's next read on that mount takes the watched file's lock, whatever it reads and wherever to.
 - A mapped file takes a descriptor, and two more while it has suspects. With a hard limit of 1,024 that the node may not raise, 800 mapped files with stores made `syncfs` fail, though nothing was lost. That isn't mended.
 - What is left is the platform's: after a read from elsewhere whose page was dropped, and before the next look at that page, others see the old bytes.
+
+## A test that times out beside `MADV_REMOVE`
+
+`CALLS='remove read write punch msync send load' ./test remove-beside-a-read` hung one node in 4 runs of 64. A test timed out, and the node then took its pages back by a `splice`, which slept without end.
+By reading: `MADV_REMOVE` had taken a suspect, a new fault kept its page locked, a punch held that fault, and the punch's drop waited for the test.
+Now unfilled pages are left out, and the rest are waited for with a bound, after which the next sync fails. The file still stalls for the test's 2 s.
