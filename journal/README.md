@@ -156,6 +156,7 @@ An entry tells how things stood when it was written, and a later one may overrul
 - [The trials of old disks, told in claims](decisions/trials-of-claims.md)
 - [On Ceph the pool is the witness](decisions/witnesses-on-ceph.md)
 - [Witnesses say which disk is the volume](decisions/witnesses-say-which-disk-is-the-volume.md)
+- [What independent checks found in the hidden mount and the witnesses](decisions/checks-of-the-redesigns.md)
 
 ## Bugs
 
@@ -513,3 +514,4 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T601: the benchmark's report missed what happened last](bugs/T601-report-that-missed-a-fence.md)
 - [T602: ten tests stood still together, and three left a node behind](bugs/T602-tests-that-stood-still-together.md)
 - [T603: six tests and a trial that failed together on a slow machine](bugs/T603-slow-machine-and-long-races.md)
+- [H600: mapped files use up a node's descriptors](bugs/H600-descriptors-of-mapped-files.md)
