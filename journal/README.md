@@ -148,6 +148,7 @@ An entry tells how things stood when it was written, and a later one may overrul
 
 ## Release 0.2.0
 
+- [What its fixes cost the main job](cost-of-0.2.0.md)
 - [A drop of mapped pages spares direct reads](decisions/careful-drop.md)
 - [Ceph's libraries are loaded at run time](decisions/ceph-libraries-at-run-time.md)
 - [Format 10: room for later work, and one way in from 7, 8 and 9](decisions/format-10.md)
