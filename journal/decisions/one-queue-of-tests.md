@@ -71,3 +71,12 @@ No test's limits, timing or workload changed here, and none was removed. Tests t
 - A mount polls for its next request only on a machine with a core to spare, which a full run never is.
 - A bug that only the release build has, with its LTO and no assertions, waits for the soak.
 - Isolation takes about 0.3 s a test.
+
+## Full runs
+
+| Commit | Cores | Build | In all | Outcome |
+|---|---|---|---|---|
+| `5d0cea47` | 24, on a machine that was busy | 439 s | 1,681 s | 1,534 passed. One scenario failed, [for a cause that is mended](checks-of-the-redesigns.md) |
+| `a4396748` | 32, with nothing else running | 228 s | 1,124 s | All 1,547 passed |
+
+Both were from fresh clones, on a machine that had Debian's packages and the crates already. `./test --soak` has not yet been run as a whole.
