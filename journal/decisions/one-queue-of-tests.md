@@ -80,3 +80,4 @@ No test's limits, timing or workload changed here, and none was removed. Tests t
 | `a4396748` | 32, with nothing else running | 228 s | 1,124 s | All 1,547 passed |
 
 Both were from fresh clones, on a machine that had Debian's packages and the crates already. `./test --soak` has not yet been run as a whole.
+On `a4396748` the ten trials of earlier releases passed once, with real builds of all three. Eighteen trials of this release's fixes passed five times each.
