@@ -76,7 +76,7 @@ pub fn appends(thread: u32, is_open_so: bool) -> Option<bool> {
 }
 
 /// Whether a thread is the kernel's own. A worker of `io_uring` isn't.
-fn is_kernels(thread: u32) -> bool {
+pub fn is_kernels(thread: u32) -> bool {
     let stat = read(thread, "stat").unwrap_or_default();
     let flags = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(6)?.parse::<u32>().ok());
     flags.is_some_and(|flags| flags & libc::PF_KTHREAD as u32 != 0)

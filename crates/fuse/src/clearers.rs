@@ -152,12 +152,12 @@ impl Clearers {
         self.looks.lock().of(ino).collect()
     }
 
-    /// The looks that may yet make zeros of data in these `parts`, which begin at `offset`.
+    /// The looks that may yet make zeros of data in these `parts`, which begin at `offset`. Pages that lie wholly beyond a size are only dropped.
     pub fn threatening(&self, ino: Ino, offset: u64, parts: &[Bytes]) -> Vec<Look> {
         let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         let has_data_beyond = |size: u64| {
             let bytes = parts.iter().flat_map(|part| part.iter());
-            size < end && bytes.skip(size.saturating_sub(offset) as usize).any(|byte| *byte != 0)
+            offset < size && size < end && bytes.skip((size - offset) as usize).any(|byte| *byte != 0)
         };
         self.looks_at(ino).into_iter().filter(|look| has_data_beyond(look.size)).collect()
     }

@@ -18,6 +18,13 @@ def kernels_size(file):
     return struct.unpack_from("Q", found, 40)[0]
 
 
+def send_once(sink, file, offset, count):
+    """Python's own call hides `EINTR`."""
+    if (sent := libc.sendfile(sink, file, ctypes.byref(ctypes.c_long(offset)), ctypes.c_size_t(count))) < 0:
+        raise OSError(ctypes.get_errno(), "sendfile")
+    return sent
+
+
 def map_often(file):
     reading, writing = os.pipe()
     if child := os.fork():

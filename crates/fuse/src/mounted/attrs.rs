@@ -89,6 +89,7 @@ impl Mounted {
         }
         if set.size.is_some() {
             self.pins.settle(ino, EVERYTHING).await;
+            Box::pin(self.let_looks_finish(ino)).await;
         }
         if let (Some(size), None, Some(by)) = (set.size, set.mode, by) {
             self.use_handle(ino, by);

@@ -27,6 +27,8 @@ use crate::{callers, outside};
 const NAP: Duration = Duration::from_micros(250);
 /// How long a program waits for our look. Without root that may need a directory's lock which the program holds.
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
+/// How long a truncation waits for one.
+const LONGEST_CLEARING: Duration = Duration::from_millis(500);
 /// The kernel disregards a look that crosses a change.
 const LOOKS: usize = 3;
 
@@ -121,6 +123,12 @@ impl Mounted {
         (attr, clearing)
     }
 
+    /// Comes before a truncation. After that a read of the last page waits for its answer, and a look that sleeps at that page would
+    /// have to give its lock up (`clearers`). The kernel disregards further looks, so a read that needs one holds this up for its whole time.
+    pub(super) async fn let_looks_finish(&self, ino: Ino) {
+        let _ = self.node.env().timeout(LONGEST_CLEARING, self.node.outwait_clearings(ino)).await;
+    }
+
     /// Comes after a handle for reading has been made, and before it is given.
     pub(super) async fn outwait_unguarded(&self, ino: Ino) {
         let looks =
@@ -132,7 +140,14 @@ impl Mounted {
 
     /// Reads pages, but gives no data that a look may yet clear. There is none unless that has lost the file's lock.
     /// If it sleeps at a page the read fails: it can't go on before the answer, and would clear the page after it.
-    pub(super) async fn read_uncleared(&self, ino: Ino, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+    /// A call that has moved earlier pages then gives their count.
+    pub(super) async fn read_uncleared(
+        &self,
+        thread: u32,
+        ino: Ino,
+        offset: u64,
+        len: usize,
+    ) -> Result<Vec<Bytes>> {
         let (env, mut stages) = (self.node.env(), Vec::new());
         loop {
             let parts = self.node.read_parts(ino, offset, len, Reader::Cache).await?;
@@ -141,7 +156,9 @@ impl Mounted {
             if looks.is_empty() {
                 return Ok(parts);
             } else if looks.iter().any(|look| stages.contains(&(*look, Stage::AtPage))) {
-                return Err(Error::Retry);
+                // A program takes `EAGAIN` for a full socket, and may wait for ever. The kernel's NFS server retries only after that.
+                let is_kernel = env.blocking(move || callers::is_kernels(thread)).await;
+                return Err(if is_kernel { Error::Retry } else { Error::Interrupted });
             }
             let looks = self.clearers.looks_at(ino);
             let finding = async {

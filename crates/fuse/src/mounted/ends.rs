@@ -48,7 +48,7 @@ impl Mounted {
     ) -> Result<Vec<Bytes>> {
         let (node, mut turn) = (&self.node, None::<Stillness>);
         for tries in 0..TRIES {
-            let parts = self.read_uncleared(ino, offset, len).await?;
+            let parts = self.read_uncleared(asker.thread, ino, offset, len).await?;
             let found: usize = parts.iter().map(Bytes::len).sum();
             if found < len {
                 self.kept_sizes.offer(ino, offset + found as u64);
