@@ -6,7 +6,7 @@ import ctypes, mmap, os, signal, struct, sys, threading, time
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 threading.excepthook = lambda error: sys.excepthook(*error[:3])
-libc = ctypes.CDLL(None)
+libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 EMPTY_PATH, DONT_SYNC, SIZE = 0x1000, 0x4000, 0x200
 LONG, SHORT, MAPPINGS, PROCESSES = 16384, 5000, 50_000, 4
