@@ -12,3 +12,5 @@ By reading, it can also happen if the look has slept for a lease. And without ro
 
 **Test.** The trial `sendfile-beside-a-stuck-clearing` is expected to fail. [The hidden mount](decisions/pages-on-a-hidden-mount.md) ended this for mappings that have a twin, so `store-beside-a-stuck-clearing` passes.
 It remains for the visible file's pages: on mounts without twins `sendfile` gave `EAGAIN`, and a private load `SIGBUS`, in 3 runs of 3. With twins, `sendfile` takes the same path, but we know of no way to hold the look up for a test.
+
+**Later** the case with no fault was mended, and the error became `EINTR`: see [W600](bugs/W600-splice-that-stops-short.md).
