@@ -42,7 +42,7 @@ def must_lack_twins(file):
 def cached(file, view, count):
     """The file's first bytes, by each way that goes through the kernel's cache. `view` is writable, and its pages hold them all."""
     loaded, (source, sink) = ctypes.string_at(ctypes.addressof(ctypes.c_char.from_buffer(view)), count), os.pipe()
-    sent = os.read(source, count) if os.sendfile(sink, file, 0, count) else b""
+    sent = os.read(source, count) if send_once(sink, file, 0, count) else b""
     os.close(source), os.close(sink)
     return {"load": loaded, "sendfile": sent}
 

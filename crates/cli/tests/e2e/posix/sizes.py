@@ -21,10 +21,17 @@ def by_copy(fd, offset):
         return os.pread(copy.fileno(), os.copy_file_range(fd, copy.fileno(), 1 << 20, offset), 0)
 
 
+def send_once(sink, fd, offset, count):
+    """Python's own call hides `EINTR`."""
+    sent = libc.sendfile(sink, fd, ctypes.byref(ctypes.c_long(offset)), ctypes.c_size_t(count))
+    checked(min(sent, 0))
+    return sent
+
+
 def by_sendfile(fd, offset):
     out, into = os.pipe()
     with open(out, "rb") as pipe:
-        os.sendfile(into, fd, offset, 1 << 15)
+        send_once(into, fd, offset, 1 << 15)
         os.close(into)
         return pipe.read()
 

@@ -19,6 +19,7 @@ from cluster import same, write
 from ends import mount_without_root
 from memory import PAGE, load, mapped, rw, store, unmap
 from pages import paused
+from sizes import send_once
 
 A, B = M[:2]
 
@@ -63,7 +64,7 @@ def random_calls_on_two_nodes_with_lasting_mappings_match_a_copy_in_memory():
                 found = os.pread(file, length, at)
             case "send":
                 os.lseek(sink, 0, os.SEEK_SET)
-                found = os.pread(sink, os.sendfile(sink, file, at, length), 0)
+                found = os.pread(sink, send_once(sink, file, at, length), 0)
             case "truncate":
                 os.ftruncate(file, at), put(at, b"")
                 del data[at:]
@@ -151,7 +152,7 @@ def every_call_sees_another_nodes_append_beside_a_mapping():
     view = mapped(file, MiB)
     calls = [
         lambda at: len(aio.read(file, 1000, at)),
-        lambda at: os.sendfile(sink, file, at, 1000),
+        lambda at: send_once(sink, file, at, 1000),
         lambda at: os.copy_file_range(file, copy, 1000, at, 0),
         lambda at: load(view, at, 1000).count(b"x"),
     ]
@@ -172,7 +173,7 @@ def sendfile_never_gives_older_bytes_than_a_load_has():
     def look():
         view, sink = mapped(file := os.open(f"{A}/file", os.O_RDONLY), PAGE, mmap.PROT_READ), os.memfd_create("sink")
         while (loaded := load(view, 0)) != b"\xff":
-            os.lseek(sink, 0, os.SEEK_SET), os.sendfile(sink, file, 0, 1)
+            os.lseek(sink, 0, os.SEEK_SET), send_once(sink, file, 0, 1)
             assert (sent := os.pread(sink, 1, 0)) >= loaded, (sent, loaded)
 
     together((count,), (look,))
