@@ -1,4 +1,4 @@
-# W142: after a directory was renamed, `getcwd` in it gave `ENOENT` for good (open for a moment, if another node renames it)
+# W142: after a directory was renamed, `getcwd` in it gave `ENOENT` for good (mended, but for a moment that is the kernel's own)
 
 **How it showed.** An independent tester of the clients found it. One program looked at a path again and again, and another renamed a directory on that path. After one rename in four, a third that was in the directory got `ENOENT` from `getcwd`,
 until something looked the new name up. It took only one node. Another node's `RENAME_EXCHANGE` did it with no program looking.
@@ -9,7 +9,7 @@ For an exchange, the mount's own two lookups did that to each other.
 **Fix.** The mount notes each answer that may have that effect (`fuse/droppers.rs`), waits until its caller has run, and looks the directory's present name up (`fuse/mounted/droppers.rs`). A notice of a move is answered after that, or after 200 ms.
 
 Such a request can reach us long after the move, and looks like any other lookup. So the mount remembers the names that directories have left, and suspects each thread whose previous request came before the move was seen to be over.
-For callers outside its PID namespace it can't wait, so it looks four times in three seconds.
+For callers outside its PID namespace it can't wait, so it looks again and again, ever less often, for as long as the kernel has the directory.
 
 **The moment.** Between the drop and our lookup, `getcwd` still gives `ENOENT`. With two programs looking as fast as they could, that followed one rename in six on their own node, and none of a hundred on another.
 No answer avoids the drop. The kernel keeps the name only after `EINTR` or `ENOMEM`, which fail the caller, or if it is told that the directory is still there, which is false. And a caller can be held up before it has even sent its request.
@@ -19,7 +19,9 @@ A waiter can hold a lock that the rename needs, so that ends after a second. It 
 
 It doesn't serve for another node's rename. This node hears of that only once it is made, and a lookup that is then on its way must be told that the name has gone.
 
-By reading, the name stays lost if an unseen caller gets no processor for three seconds, if a user's mount has no way to the directory, or if a caller gets none while 16 directories leave that name or 4,096 are moved.
+**Lost for good.** At first the looks ended after three seconds, and a caller that was starved for longer lost the name for good. So, by reading, did one that was starved while 16 directories left that name, or 4,096 were moved.
+Both kinds of directory are now looked up after 3 s, and then after twice as long each time. A name is thus lost for about as long at most as its caller was starved. Nothing tells a daemon that a name was dropped, so it can do no better than to look.
+`moves::a_name_comes_back_however_late_an_unseen_caller_drops_it` holds the first kind. The name still stays lost where a user's mount has no path to the directory, since only a lookup gives it back.
 
 **Tests.** The trials `working-directory-beside-a-poller`, `unseen-working-directory-beside-a-poller` and `working-directory-gone-for-a-moment`, all seen to fail. `working-directory-gone-during-a-remote-rename` is expected to fail.
 
@@ -48,4 +50,18 @@ Closing each node's gates before the rename would narrow it for the rest. That c
 What is left is an error where none is due, and never a wrong path.
 
 **An independent check found no whole fix, by reading.** It noted that the evidence covers only names with no timeout. With a long timeout for directories a `stat` wouldn't revalidate the old name, though a `mkdir` of it would.
-Names may get timeouts for speed, so W142 stays among our own bugs until that has been tried.
+
+## Timeouts, tried
+
+On the minimal daemon, with the rename made on a second mount:
+
+| Timeout of directories' names | The old name is polled by | Renames in which `getcwd` gave `ENOENT` |
+|---|---|---|
+| None | `stat` | 671 of 734 |
+| An hour | `stat` | 0 of 740 |
+| An hour | `mkdir` | 543 of 644 |
+| An hour | `open` with `O_EXCL` | 523 of 620 |
+| 25 ms | `stat` | 3 of 65 |
+
+So a timeout makes it rarer, and doesn't end it. `LOOKUP_EXCL` always asks, with the parent locked, so the daemon can't move the name first. And each time that a timeout runs out, the old race is back.
+One that never runs out would have a paused node lead paths into a directory by a name that it has lost.

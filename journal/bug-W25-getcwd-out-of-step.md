@@ -1,4 +1,4 @@
-# W25: `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (open)
+# W25: `getcwd` lags while a directory's `rename` or `rmdir` hasn't returned (the kernel's own)
 
 **How it showed.** In the check of the promises, one node's `rmdir` failed with `ENOENT`, and 2 ms later `getcwd` on another still gave that path. The third node's `rmdir`, which had removed it, returned 3 ms after that.
 
@@ -28,8 +28,42 @@ Two programs that only called `getcwd` disagreed in 7,943 of 8,754 renames.
 **An error instead?** POSIX lets `rename` fail with `EBUSY` for a directory that is in use. But the kernel doesn't say which directories are working directories, only which it still holds. So one idle shell, or one open file, on any machine
 would forbid renaming every directory above it, which works on a local file system and works here. Stopping the programs meanwhile would be a new way of watching callers, and can't reach those outside the PID namespace.
 
-**What this doesn't cover.** The [cases in which `getcwd` lags after the change has returned](../docs/posix.md#files-that-are-replaced-removed-or-moved). Those come from not waiting without limit for a kernel that can't follow.
-
 **An independent check refuted step 2, by reading.** A daemon has a third move: it can first put the directory, on every kernel, under a hidden path that is longer than `PATH_MAX`.
-`getcwd` then gives `ENAMETOOLONG`, and the GNU C library falls back on walking `..`, which the daemon can hold until the rename is made. Callers of the raw system call would get that error.
-It is untried. So W25 stays among our own bugs.
+`getcwd` then gives `ENAMETOOLONG`, and the GNU C library falls back on walking `..`, which the daemon can hold until the rename is made.
+
+## That detour, tried
+
+On the minimal daemon, with 17 names of 255 bytes for the hidden path, and every other request held meanwhile. The counts are of renames, for one of two programs.
+
+| The programs call | Stale | `ENAMETOOLONG` |
+|---|---|---|
+| The GNU `getcwd`, with no detour | 318 of 318 | 0 |
+| The GNU `getcwd` | 0 of 253 | 0 |
+| The system call, which is all that musl does | 0 | 257 of 257 |
+| `readlink` of `/proc/self/cwd` | 0 | 256 of 256 |
+
+So it does work for one library. But `/proc/self/mountinfo` then gave the hidden path, which never existed, for a mount beneath the directory. And those errors meet a lone program at every rename above it, where today's answer is right.
+The lag takes two machines, and word between them within one call. It was rejected: it trades a rare wrong answer for another, and for common errors.
+Step 2 should read: a daemon can make `getcwd` give another path, or `ENOENT`, or `ENAMETOOLONG`, and all three are false.
+
+## After the change has returned
+
+The argument above doesn't cover these, and three were our own doing.
+
+| The lag | Now |
+|---|---|
+| The change came from the library, which didn't wait | It waits, as a mount does |
+| The node was removing a directory of its own, and so answered the notice after 0.1 s. Or it was renaming one, and the notice was of a removal | It waits. Following a removal takes none of the kernel's locks, so there is no circle |
+| A starved caller had the parent's lock in the kernel, and our lookup gave up after a second | It goes on for a lease |
+| The kernel can't follow for a lease, or its node has none | Stays. `getcwd` answers with no daemon at all, so the only other choice is that one stuck machine stops every rename of a directory for good |
+| A user's mount has no path to the new place | Stays. Only a lookup moves a name, and only root can open a directory by its number |
+| Two nodes rename directories at once | Stays; see below |
+
+**Two renames at once.** A kernel holds the parent's lock until its `RENAME` is answered, and the lookup of a new name needs that lock. On the minimal daemon, such a lookup waited and `getcwd` stayed old for as long as an unrelated `RENAME` in that parent was held.
+So each kernel can follow the other's rename only once its own is answered, and the first to be answered returns with no further request. A daemon hears of neither before both locks are taken.
+It could refuse one. But the kernel tries again only once after `ESTALE`, and can meet the same, so nodes that each publish a directory by `mv` would get errors for valid renames of different names.
+
+**Tests.** `moves::a_rename_waits_for_a_kernel_in_which_a_starved_caller_has_locked_the_parent` and `owners::the_library_moves_or_removes_a_directory_only_once_other_kernels_have_followed`.
+`nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other` now allows no lag, but it doesn't force the tenth of a second that the old code needed to fail.
+
+**Cost.** The library's `rename` and `rmdir` of a directory that other nodes may have seen take a round trip to each, and a lease if one is silent.

@@ -18,7 +18,7 @@ use shoal_format::Ino;
 
 use crate::known::Place;
 
-/// A dropper is missed if it gets no processor while so many directories are moved: in all, or from that one name.
+/// So many departures are remembered: in all, and from one name. The directories of earlier ones are [`Departures::take_forgotten`].
 const KEPT: usize = 4096;
 const KEPT_OF_A_NAME: usize = 16;
 
@@ -45,22 +45,30 @@ impl Departure {
 pub struct Departures {
     from: BTreeMap<Place, VecDeque<Arc<Departure>>>,
     order: VecDeque<Place>,
+    forgotten: BTreeSet<Ino>,
 }
 
 impl Departures {
     pub fn note(&mut self, dir: Ino, place: Place) {
         let departure = Departure { dir, over: OnceLock::new(), has_had_unseen: false.into() };
-        self.from.entry(place.clone()).or_default().push_back(Arc::new(departure));
+        let all = self.from.entry(place.clone()).or_default();
+        all.push_back(Arc::new(departure));
+        self.forgotten.extend(all.iter().nth_back(KEPT_OF_A_NAME).map(|it| it.dir));
         self.order.push_back(place);
         if self.order.len() > KEPT
             && let Some(oldest) = self.order.pop_front()
             && let Entry::Occupied(mut all) = self.from.entry(oldest)
         {
-            all.get_mut().pop_front();
+            self.forgotten.extend(all.get_mut().pop_front().map(|it| it.dir));
             if all.get().is_empty() {
                 all.remove();
             }
         }
+    }
+
+    /// The directories whose droppers we would no longer know for such.
+    pub fn take_forgotten(&mut self) -> BTreeSet<Ino> {
+        std::mem::take(&mut self.forgotten)
     }
 
     /// Those that a lookup may have crossed, other than that of the directory which it has `found`.

@@ -41,6 +41,8 @@ struct File {
     renames: u32,
     /// We have failed to look it up, and nobody has since.
     is_out_of_reach: bool,
+    /// Counts the times that it got a dropper whom we can't wait for.
+    doubts: u64,
 }
 
 impl File {
@@ -86,6 +88,7 @@ impl Known {
                 former_parents: Vec::new(),
                 renames: 0,
                 is_out_of_reach: false,
+                doubts: 0,
             });
             (file.attr, file.lookups, file.is_out_of_reach) = (attr.clone(), file.lookups + 1, false);
             let is_in_place = file.place.as_ref().is_some_and(|place| place.0 == dir && place.1 == name);
@@ -145,6 +148,22 @@ impl Known {
             .chain(present)
             .filter(|(dir, _)| tables.files.get(dir).is_some_and(|file| !file.is_out_of_reach))
             .collect()
+    }
+
+    pub fn take_forgotten_departures(&self) -> impl Iterator<Item = Ino> + use<> {
+        self.0.lock().departures.take_forgotten().into_iter()
+    }
+
+    /// The kernel may drop this directory's name at any time from now on. Gives the new [`Self::doubts`].
+    pub fn doubt(&self, ino: Ino) -> Option<u64> {
+        let files = &mut self.0.lock().files;
+        let doubts = &mut files.get_mut(&ino)?.doubts;
+        *doubts += 1;
+        Some(*doubts)
+    }
+
+    pub fn doubts(&self, ino: Ino) -> Option<u64> {
+        self.0.lock().files.get(&ino).map(|file| file.doubts)
     }
 
     pub fn note_out_of_reach(&self, ino: Ino) {

@@ -30,10 +30,17 @@ struct Tables {
 pub enum Work {
     /// An unanswered request, which its caller may have made with those locks in hand. It came at this time.
     Request(Instant),
-    /// A rename that holds them until other nodes' kernels have followed it.
-    Announcement,
+    /// A change that holds them until other nodes' kernels have followed it.
+    Announcement(Change),
     /// A lookup of our own keeps failing. Calls that would take those locks wait, in these old parents above all.
     Clearing(Vec<Ino>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Change {
+    /// Other kernels need their own such locks to follow it.
+    Rename,
+    Removal,
 }
 
 pub struct UnderWay<'a>(&'a Moves, u64);
@@ -68,7 +75,12 @@ impl Moves {
     }
 
     pub fn is_announcing(&self) -> bool {
-        self.0.lock().under_way.values().any(|work| matches!(work, Work::Announcement))
+        self.0.lock().under_way.values().any(|work| matches!(work, Work::Announcement(_)))
+    }
+
+    /// If so, the locks that our kernel holds may be waiting for those of another.
+    pub fn is_announcing_a_rename(&self) -> bool {
+        self.0.lock().under_way.values().any(|work| matches!(work, Work::Announcement(Change::Rename)))
     }
 
     /// `None` unless the way is being cleared, and then whether `dir` is one of the old parents.

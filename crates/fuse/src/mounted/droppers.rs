@@ -13,8 +13,9 @@ use crate::owners::Asker;
 use crate::{callers, outside};
 
 /// We can't know when a thread outside our process namespace has run. So we look again after each of these.
-const PAUSES_FOR_UNSEEN: [Duration; 3] =
-    [Duration::from_millis(10), Duration::from_millis(200), Duration::from_secs(3)];
+const PAUSES_FOR_UNSEEN: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+/// And then after this, and twice as long each time.
+const FIRST_LONG_PAUSE: Duration = Duration::from_secs(3);
 
 impl Mounted {
     /// For a request that `read` answers with the permissions of `ino`, which may be a directory on some path.
@@ -92,6 +93,7 @@ impl Mounted {
                 self.node.env().detach(Lane::Prompt, self.clone().outlast_droppers(dropped));
             }
         }
+        self.known.take_forgotten_departures().for_each(|dir| self.keep_naming(dir));
     }
 
     async fn outlast_droppers(self: Arc<Self>, dir: Ino) {
@@ -112,10 +114,32 @@ impl Mounted {
 
     async fn outlast_unseen(mounted: Weak<Self>, dir: Ino) {
         for pause in PAUSES_FOR_UNSEEN {
-            let Some(pausing) = mounted.upgrade().map(|it| it.node.env().sleep(pause)) else { return };
-            pausing.await;
-            let Some(mounted) = mounted.upgrade() else { return };
+            let Some(mounted) = Self::after(&mounted, pause).await else { return };
             mounted.name_again(dir).await;
         }
+        mounted.upgrade().inspect(|mounted| mounted.keep_naming(dir));
+    }
+
+    /// For a directory whose dropper may run at any time. Looks it up ever less often, for as long as the kernel has it, so that a
+    /// name is lost for about as long at most as its dropper was starved. A later call starts afresh.
+    fn keep_naming(self: &Arc<Self>, dir: Ino) {
+        let Some(doubts) = self.known.doubt(dir) else { return };
+        let mounted = Arc::downgrade(self);
+        self.node.env().detach(Lane::Prompt, async move {
+            let mut pause = FIRST_LONG_PAUSE;
+            while let Some(mounted) = Self::after(&mounted, pause).await
+                && mounted.known.doubts(dir) == Some(doubts)
+            {
+                mounted.name_again(dir).await;
+                // Unless it is in use, that ends it.
+                mounted.revoker.make_way(dir);
+                pause *= 2;
+            }
+        });
+    }
+
+    async fn after(mounted: &Weak<Self>, pause: Duration) -> Option<Arc<Self>> {
+        mounted.upgrade().map(|it| it.node.env().sleep(pause))?.await;
+        mounted.upgrade()
     }
 }

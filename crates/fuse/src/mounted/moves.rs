@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
-use shoal_env::Lane;
+use shoal_env::{Instant, Lane};
 use shoal_format::Ino;
 use shoal_node::{Error, Result, Whereabouts};
 
@@ -77,30 +77,49 @@ impl Mounted {
         Err(Error::Stale)
     }
 
-    /// For a notice. The other node's kernel has its own locks meanwhile, so we don't wait long for a rename that may wait for it.
+    /// For a notice. Returns once the kernel has followed, or has failed to for a lease, like that of a paused node.
+    ///
+    /// The other node's kernel has its own locks meanwhile. So we don't wait long for a rename of ours, which may wait for those.
     pub async fn follow_move(self: Arc<Self>, dir: Ino) {
         if !self.known.has_parent(dir) {
             return;
         }
-        let (mounted, env, (ending, mut ended)) = (self.clone(), self.node.env(), oneshot::channel::<()>());
+        let (mounted, env) = (self.clone(), self.node.env());
+        let [(finding, found), (ending, mut ended)] = [(); 2].map(|()| oneshot::channel::<()>());
+        let lease = self.node.lease().1;
+        let until = env.now() + lease;
         env.detach(Lane::Prompt, async move {
-            if mounted.is_left_astray(dir).await {
-                mounted.put_in_place(dir, 0).await;
+            let is_astray = mounted.is_left_astray(dir).await;
+            drop(finding);
+            if is_astray {
+                mounted.keep_putting_in_place(dir, until).await;
             }
             mounted.wait_for_droppers().await;
             drop(ending);
         });
-        let until = env.now() + self.node.lease().1;
+        // So far it needs none of the kernel's locks.
+        let _ = env.timeout(lease, found).await;
         while env.timeout(5 * TICK, &mut ended).await.is_err()
             && env.now() < until
-            && !self.moves.is_announcing()
+            && !self.moves.is_announcing_a_rename()
         {}
+    }
+
+    /// A try that fails slowly has met a lock of the kernel's, whose holder may only be starved. One that fails at once has no way there.
+    async fn keep_putting_in_place(&self, dir: Ino, until: Instant) {
+        let env = self.node.env();
+        loop {
+            let began = env.now();
+            if self.put_in_place(dir, 0).await || !(began + PATIENCE..until).contains(&env.now()) {
+                return;
+            }
+        }
     }
 
     /// Of any directory, since the lookup for one half of an exchange can drop the other's name.
     async fn wait_for_droppers(&self) {
         for _ in 0..HOLDS {
-            if self.droppers.are_none() || self.moves.is_announcing() {
+            if self.droppers.are_none() || self.moves.is_announcing_a_rename() {
                 return;
             }
             self.node.env().sleep(BETWEEN_LOOKS).await;

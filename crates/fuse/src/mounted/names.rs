@@ -8,7 +8,7 @@ use shoal_node::{Actor, Attr, Entry, Error, FileType, New, OuterCache, Rename, R
 
 use super::Mounted;
 use crate::gates::Closed;
-use crate::moves::Work;
+use crate::moves::{Change, Work};
 use crate::owners::Asker;
 use crate::rings::{Rings, is_ticket};
 use crate::sightings::Seen;
@@ -240,7 +240,8 @@ impl Mounted {
         {
             self.known.unname(*removed);
         }
-        self.end_change(asker, (dir, name), removed.map(|removed| vec![removed]), Vec::new()).await
+        self.end_change(asker, Change::Removal, (dir, name), removed.map(|removed| vec![removed]), Vec::new())
+            .await
     }
 
     /// The result must be kept until the answer has been sent.
@@ -283,15 +284,22 @@ impl Mounted {
                 how == Rename::Exchange,
             );
         }
-        self.end_change(asker, to, or_again(changed, source.is_in_doubt || target.is_in_doubt), misplaced)
-            .await
-            .map(|()| (unanswered, closed))
+        self.end_change(
+            asker,
+            Change::Rename,
+            to,
+            or_again(changed, source.is_in_doubt || target.is_in_doubt),
+            misplaced,
+        )
+        .await
+        .map(|()| (unanswered, closed))
     }
 
     /// Has all kernels follow the directories that have been moved or removed. Ours may have `misplaced` others too.
     async fn end_change(
         &self,
         asker: Asker,
+        change: Change,
         (dir, name): (Ino, &[u8]),
         changed: Result<Vec<Ino>>,
         mut misplaced: Vec<Ino>,
@@ -307,7 +315,7 @@ impl Mounted {
             self.node.env().detach(Lane::Prompt, self.revoker.follow_move(directory));
         }
         for directory in changed? {
-            let _announcing = self.moves.begin(Work::Announcement);
+            let _announcing = self.moves.begin(Work::Announcement(change));
             self.node.owner_known(directory).await?;
         }
         Ok(())

@@ -265,8 +265,10 @@ impl Node {
         self.core.transact(Effect::Deletes, |txn| remove(txn, actor, dir, name, false).map(drop)).await
     }
 
+    /// Returns once other nodes' kernels have dropped the name.
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.rmdir_as(Actor::ROOT, dir, name, &[]).await.map(drop)
+        let removed = self.rmdir_as(Actor::ROOT, dir, name, &[]).await?;
+        self.owner_known(removed).await.map(drop)
     }
 
     /// `seen` are the directories that its kernel may have under that name. Gives the one that was removed.

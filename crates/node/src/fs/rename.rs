@@ -28,6 +28,7 @@ pub enum Rename {
 type Place<'a> = (Ino, &'a [u8]);
 
 impl Node {
+    /// For a directory, it returns once other nodes' kernels have followed it.
     pub async fn rename(
         &self,
         dir: Ino,
@@ -36,7 +37,10 @@ impl Node {
         new_name: &[u8],
         how: Rename,
     ) -> Result<()> {
-        self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await.map(drop)
+        for moved in self.rename_as([Actor::ROOT; 2], (dir, name), (new_dir, new_name), how, &[]).await? {
+            self.owner_known(moved).await?;
+        }
+        Ok(())
     }
 
     /// `seen` are the directories that its kernel may take to be replaced. Gives those that were moved or replaced.

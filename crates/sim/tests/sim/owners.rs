@@ -24,6 +24,10 @@ impl OuterCache for Kernel {
         self.0.lock().unwrap().extend(inos);
         ready(true).boxed()
     }
+
+    fn follow_move(&self, dir: Ino) -> BoxFuture<'static, ()> {
+        self.refresh(vec![dir]).map(drop).boxed()
+    }
 }
 
 impl Kernel {
@@ -76,5 +80,19 @@ fn a_node_that_does_not_answer_may_have_any_file() {
         kernel.has_looked_at(inos[20]);
         give(&giver, inos[20], 1).await;
         assert!(kernel.has_looked_at(inos[20]));
+    });
+}
+
+#[test]
+fn the_library_moves_or_removes_a_directory_only_once_other_kernels_have_followed() {
+    play(0..4, small(), async |_, [mover, watcher]| {
+        let (dir, kernel) =
+            (mover.create(Ino::ROOT, "old", FileType::Directory).await.unwrap(), Kernel::default());
+        watcher.node.attach_cache(kernel.clone());
+        watcher.node.find(dir).await.unwrap();
+        mover.node.rename(Ino::ROOT, b"old", Ino::ROOT, b"new", shoal_node::Rename::Replace).await.unwrap();
+        assert!(kernel.has_looked_at(dir));
+        mover.node.rmdir(Ino::ROOT, b"new").await.unwrap();
+        assert!(kernel.has_looked_at(dir));
     });
 }

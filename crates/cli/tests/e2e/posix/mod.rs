@@ -95,6 +95,8 @@ scenarios! {
         a_working_directory_that_was_removed_during_a_pause_has_no_path: "--nodes 2 --servers 1",
         a_working_directory_on_a_users_mount_follows_renames_and_removals: "--nodes 2 --servers 1",
         nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other: "--nodes 2 --servers 1",
+        a_rename_waits_for_a_kernel_in_which_a_starved_caller_has_locked_the_parent: "--nodes 2 --servers 1",
+        a_name_comes_back_however_late_an_unseen_caller_drops_it: "--nodes 2 --servers 1",
         deep_moves_make_no_loop: "--nodes 2 --servers 1",
     }
     programs {
