@@ -55,13 +55,13 @@ The argument above doesn't cover these, and three were our own doing.
 | The change came from the library, which didn't wait | It waits, as a mount does |
 | The node was removing a directory of its own, and so answered the notice after 0.1 s. Or it was renaming one, and the notice was of a removal | It waits. Following a removal takes none of the kernel's locks, so there is no circle |
 | A starved caller had the parent's lock in the kernel, and our lookup gave up after a second | It goes on for a lease |
-| The kernel can't follow for a lease, or its node has none | Stays. `getcwd` answers with no daemon at all, so the only other choice is that one stuck machine stops every rename of a directory for good |
+| The kernel can't follow for a lease, or its node has none | Stays. `getcwd` answers with no daemon at all, so the only other choice is that one stuck machine stops every rename of a directory for good. On a node with a lease the bound is ours: the lock's holder may be waiting for the renamer, and the node can't tell |
 | A user's mount has no path to the new place | Stays. Only a lookup moves a name, and only root can open a directory by its number |
 | Two nodes rename directories at once | Stays; see below |
 
 **Two renames at once.** A kernel holds the parent's lock until its `RENAME` is answered, and the lookup of a new name needs that lock. On the minimal daemon, such a lookup waited and `getcwd` stayed old for as long as an unrelated `RENAME` in that parent was held.
 So each kernel can follow the other's rename only once its own is answered, and the first to be answered returns with no further request. A daemon hears of neither before both locks are taken.
-It could refuse one. But the kernel tries again only once after `ESTALE`, and can meet the same, so nodes that each publish a directory by `mv` would get errors for valid renames of different names.
+It could refuse one. The kernel tries once more after `ESTALE`, and that try could be held for its turn before it takes the lock. But that means knowing a thread's second try, which can't be done outside the PID namespace or once that try is spent. There a valid `mv` would fail.
 
 **Tests.** `moves::a_rename_waits_for_a_kernel_in_which_a_starved_caller_has_locked_the_parent` and `owners::the_library_moves_or_removes_a_directory_only_once_other_kernels_have_followed`.
 `nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other` now allows no lag, but it doesn't force the tenth of a second that the old code needed to fail.

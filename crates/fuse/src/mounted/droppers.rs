@@ -16,6 +16,7 @@ use crate::{callers, outside};
 const PAUSES_FOR_UNSEEN: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 /// And then after this, and twice as long each time.
 const FIRST_LONG_PAUSE: Duration = Duration::from_secs(3);
+const TIME_TO_FORGET: Duration = Duration::from_millis(100);
 
 impl Mounted {
     /// For a request that `read` answers with the permissions of `ino`, which may be a directory on some path.
@@ -127,12 +128,12 @@ impl Mounted {
         let mounted = Arc::downgrade(self);
         self.node.env().detach(Lane::Prompt, async move {
             let mut pause = FIRST_LONG_PAUSE;
-            while let Some(mounted) = Self::after(&mounted, pause).await
+            // A lookup makes the mount busy. So the kernel is first asked to forget the directory, unless that is in use.
+            while Self::after(&mounted, pause).await.map(|it| it.revoker.make_way(dir)).is_some()
+                && let Some(mounted) = Self::after(&mounted, TIME_TO_FORGET).await
                 && mounted.known.doubts(dir) == Some(doubts)
             {
                 mounted.name_again(dir).await;
-                // Unless it is in use, that ends it.
-                mounted.revoker.make_way(dir);
                 pause *= 2;
             }
         });

@@ -125,25 +125,27 @@ def nodes_that_remove_each_others_working_directories_do_not_wait_for_each_other
 
 
 def a_rename_waits_for_a_kernel_in_which_a_starved_caller_has_locked_the_parent():
-    os.mkdir(f"{A}/old"), os.chdir(f"{A}/old")
+    os.mkdir(f"{A}/old")
+    held = f"/proc/self/fd/{os.open(f'{A}/old', os.O_PATH)}"
     starved = Starved(pid_of("node-0"), lambda: os.utime(A))
     starved.go_on_to(b"fuse_do_setattr"), starved.answer()
     renamer, end = Child(os.rename, f"{B}/old", f"{B}/new"), time.monotonic() + 1.8
     eventually(lambda: time.monotonic() > end or not renamer.is_running())
-    assert renamer.is_running() or os.getcwd() == f"{A}/new"
+    assert renamer.is_running() or os.readlink(held) == f"{A}/new"
     starved.result(), renamer.result()
-    same(os.getcwd(), f"{A}/new")
+    same(os.readlink(held), f"{A}/new")
 
 
 def a_name_comes_back_however_late_an_unseen_caller_drops_it():
     def is_named():
-        return os.readlink("/proc/self/cwd") == f"{mount}/new"
+        return os.readlink(f"/proc/self/fd/{held}") == f"{mount}/new"
 
     with mount_that_sees_nobody() as (mount, node):
-        os.mkdir(f"{B}/old"), os.chdir(f"{mount}/old")
+        os.mkdir(f"{B}/old")
+        held = os.open(f"{mount}/old", os.O_PATH)
         starved = Starved(node, lambda: os.path.exists(f"{mount}/old"))
         starved.go_on_to(b"fuse_dentry_revalidate")
         os.rename(f"{B}/old", f"{B}/new"), starved.answer(), eventually(is_named), time.sleep(4)
         same(starved.result(), False)
         eventually(is_named)
-        os.chdir("/")
+        os.close(held)
