@@ -1,0 +1,34 @@
+# L610 and L611: claims guard only a volume's first disk
+
+[Witnesses on Ceph](../decisions/witnesses-on-ceph.md) had had no independent attempt to break them. This one used the build of deab913e, real processes, and a Ceph with one OSD. Each history was run once, unless it says otherwise.
+
+## L610: `claim copy` takes a stopped original's second disk
+
+1. Stop a volume that has an added image, and `rbd cp` only its first.
+2. `shoal claim copy drill` is refused. It gives the added image's address, and says to name this copy's disk 1 too.
+3. Name that very address. The claim is accepted, and the copy then writes to the original's image.
+
+The original no longer opens, even after `claim restore`: "disk 0 is an old copy". Bundled stores accept the same claim, and the original's server then can't start.
+`refuse_disks_in_use` notices only a leader that beats. The first image has a guard of its own, and further ones have none, though an `rbd cp` is easily told by its lack of a record.
+
+## L611: the second image that a restore replaced is served with no claim
+
+1. Copy both images of a stopped volume. Let the original's server run for 45 s with no mount, and kill it.
+2. `claim restore` the copies, and sync a file of 40 MiB.
+3. Start a server with the new first image and the *old* second one, as a half-edited `stores` would.
+
+It leads, and the file gives `EIO`. From then on the right pair is refused: "disk 1 is an old copy".
+A claim closes only the former first image. Further ones are judged by bare counts, with no branch, and a count rises four times a second at rest: the old image had 191, and the true one 76.
+
+Two earlier tries were refused, one with 300 syncs in step 1 and one with an idle mount. There the old image's notes made the new *first* image look old, which is luck.
+
+**Related.** `claim latest` doesn't compare the disks with one another. With a second image from an abandoned history it said "The volume is open", and closed the true volume. No server would start, and `claim latest` of the true one was refused as old.
+
+## Found sound
+
+- One image: a clone of an old snapshot is refused as the latest, and served as a copy, also while it is flattened. A deep copy that was rolled back is refused.
+  `rbd rename` and the trash need no claim. Export and import, and `rbd migration` with writes before and after its `execute`, lose nothing.
+- Two images: a second that lacks one sync was refused by each of ten servers in a row. A restore that names only its first image is accepted, but no server starts.
+  After a restore, a server that is given only the first image finds the right second one.
+
+**Not tried:** claims that are killed or race, a rollback under load, several OSDs, and cephx.
