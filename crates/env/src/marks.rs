@@ -181,6 +181,8 @@ pub enum Mark {
     /// Pages were invalidated that may have been pinned; and bytes have landed in such pages since.
     PagesWatched,
     LateBytesMerged,
+    /// Such pages were let go of.
+    WatchesEnded,
     /// Pages had changed again just after their write-back, and were made dirty in case a direct read had done that.
     PagesDirtied,
     ViewRefreshed,

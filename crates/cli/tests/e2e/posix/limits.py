@@ -109,6 +109,17 @@ def read_into_mapping():
     return source.finish() != b"x"
 
 
+def store_after_read_into_mapping():
+    """The page comes back during that read, and its first byte is then given its old value. The others must be the read's."""
+    os.write(file := opened(A), bytes(4096))
+    view, theirs, source = mmap.mmap(file, 4096), opened(B), HeldReads()
+    source.begin(view, lambda: view.write_byte(0))
+    os.pwrite(theirs, b"b", 3000), os.fstat(file)
+    view[3001] = 1
+    source.finish(), os.fsync(file)
+    return os.pread(theirs, 2, 0) != b"\0x"
+
+
 def append_position():
     ours = opened(A, os.O_WRONLY | os.O_APPEND)
     os.write(opened(B, os.O_WRONLY | os.O_APPEND), b"first"), os.write(ours, b"second")
@@ -212,7 +223,8 @@ def late_timeout():
     return bool(os.waitpid(caller, 0)[1]) and was_in_time
 
 
-CASES = [sendfile_zeros, read_into_mapping, append_position, hidden_noappend, directory_lock, old_parent]
+CASES = [sendfile_zeros, read_into_mapping, store_after_read_into_mapping]
+CASES += [append_position, hidden_noappend, directory_lock, old_parent]
 for case in [*CASES, unasked_size, sizes_out_of_step, unheard_umount, late_timeout, multiplied_mapping, suspended_mapping]:
     if case.__name__ in WANTED or not WANTED:
         scratch = os.path.basename(tempfile.mkdtemp(dir=A))

@@ -162,6 +162,8 @@ scenarios! {
         a_read_is_kept_though_it_outlasts_its_mapping_and_its_descriptor: "--nodes 2 --servers 1 --set lease=2s",
         a_page_that_is_held_for_ever_holds_up_another_node_only_once: "--nodes 2 --servers 1 --set lease=2s",
         the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched: "--nodes 2 --servers 1",
+        only_a_read_that_outlasts_its_watch_fails_a_sync: "--nodes 2 --servers 1",
+        a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync: "--nodes 2 --servers 1 --set lease=2s",
         asynchronous_reads_fill_a_mapping_while_both_nodes_use_the_file: "--nodes 2 --servers 1",
         one_long_read_fills_a_mapping_while_the_file_is_mapped_and_resized: "--nodes 2 --servers 1",
         two_nodes_read_into_alternate_slices_of_one_mapping: "--nodes 2 --servers 1",

@@ -2,11 +2,14 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
 import random
 import re
+import select
+import socket
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -161,6 +164,68 @@ def the_next_sync_fails_if_more_pages_are_pinned_than_can_be_watched():
     with fails("EIO"):
         os.fsync(file)
     same((os.fsync(file), os.pread(theirs, 1, size - 1)), (None, b"a"))
+
+
+def testers():
+    """Node 0's, each with a copy of its line to that node."""
+    found, node, pidfd_getfd = {}, pid_of("node-0"), 438
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(OSError):
+            if read(f"/proc/{pid}/cmdline") == b"shoal\0page-tester\0":
+                checked(copy := libc.syscall(pidfd_getfd, os.pidfd_open(pid), 0, 0))
+                line = socket.socket(fileno=copy)
+                if line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED) == node:
+                    found[pid] = line
+    return found
+
+
+def only_a_read_that_outlasts_its_watch_fails_a_sync():
+    def keep_storing(path):
+        page = mapped(rw(path), PAGE)
+        while True:
+            page[0] = b"s"
+
+    def take_turns():
+        """Until more watches have begun than are kept, and older ones have ended."""
+        enough, ended = events("pages_watched") + 300, None
+        while ended is None or events("watches_ended") < ended + 2:
+            for _ in range(20):
+                os.pread(theirs, 1, 0), time.sleep(0.001)
+            if ended is None and events("pages_watched") > enough:
+                time.sleep(1)
+                ended = events("watches_ended")
+
+    os.write(file := rw(f"{A}/file"), bytes(2 * PAGE))
+    view, theirs, source = mapped(file, 2 * PAGE), os.open(f"{B}/file", os.O_RDONLY), HeldReads()
+    with meanwhile(keep_storing, f"{A}/file"):
+        take_turns()
+    os.fsync(file), os.pread(theirs, 1, 0)
+
+    # The second page is pinned once the test has begun, and so isn't in it.
+    store(view, 0, b"a")
+    with ThreadPoolExecutor(1) as pool, paused(*(lines := testers())):
+        pool.submit(os.pread, theirs, 1, 0)
+        assert select.select(lines.values(), [], [], 60)[0]
+        source.begin(memoryview(view)[PAGE:])
+    with meanwhile(keep_storing, f"{A}/file"):
+        take_turns()
+    source.finish()
+    try:
+        os.fsync(file)
+    except OSError as error:
+        same(error.errno, errno.EIO)
+    else:
+        # The test for pins has timed out, which makes the watch last.
+        same(os.pread(theirs, 512, PAGE), READ)
+
+
+def a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync():
+    source = HeldReads()
+    for name in "fault", "sync":
+        file, view = pinned(source, name, lambda view, name=name: (name == "sync" and os.fsync(file), store(view, 0, b"o")))  # noqa: B023
+        read(f"{B}/{name}"), name == "sync" and store(view, 3000, b"a")
+        source.finish(), os.fsync(file)
+        same((name, read(f"{B}/{name}")[:512]), (name, b"o" + READ[1:]))
 
 
 def local_source(size):

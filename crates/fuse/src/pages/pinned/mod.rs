@@ -11,7 +11,9 @@
 //! - Our own drops first wait for their suspects to be cleared, with the file's lock kept.
 //! - A suspect that is invalidated all the same is *watched*, and the bytes that land in it are merged into the file (`watch`).
 //!   Those of a read from this mount are merged before anybody can look (`own_reads`).
+//! - No watch ends unless its pages are seen to be freed (`frees`), or else the next sync fails.
 
+mod frees;
 mod lapses;
 mod line;
 mod own_reads;
@@ -38,6 +40,7 @@ use shoal_format::Ino;
 use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
+use self::frees::Frees;
 use self::lapses::Lapses;
 use self::own_reads::OwnReads;
 pub use self::own_reads::{Obstacle, OwnRead};
@@ -53,7 +56,7 @@ use self::watch::Watch;
 /// A file's suspects are tested this often, or as soon as they take so many bytes. Each costs its page and a copy.
 const TEST_INTERVAL: Duration = Duration::from_secs(5);
 const MOST_SUSPECT_BYTES: u64 = 8 << 20;
-/// For the whole mount. Beyond it, watches end and syncs fail.
+/// For the whole mount. Beyond it, watches end.
 const MOST_WATCHED_BYTES: u64 = 256 << 20;
 /// Between looks at a file's watches. That grows with their age.
 const SHORTEST_NAP: Duration = Duration::from_millis(2);
@@ -80,14 +83,16 @@ pub struct Pins {
     /// Wakes those tasks.
     news: Signal,
     testing: Testing,
+    frees: Frees,
     lapses: Lapses,
     own_reads: OwnReads,
 }
 
 impl Pins {
     pub fn new(node: Node, host: impl Host) -> Arc<Self> {
-        let (files, news, testing, lapses, own_reads) = Default::default();
-        let pins = Arc::new(Self { node, host: Box::new(host), files, news, testing, lapses, own_reads });
+        let (files, news, testing, frees, lapses, own_reads) = Default::default();
+        let pins =
+            Arc::new(Self { node, host: Box::new(host), files, news, testing, frees, lapses, own_reads });
         let (env, weak) = (pins.node.env().clone(), Arc::downgrade(&pins));
         pins.node.env().detach(Lane::Prompt, async move {
             while let Some(nap) = weak.upgrade().map(|pins| pins.lapses.look(&pins.node)) {
@@ -254,7 +259,7 @@ impl Pins {
             let began = self.now();
             self.settle(ino, 0..u64::MAX).await;
             let spent = self.now() - began;
-            self.trim_watches(ino, began);
+            self.trim_watches(ino, began).await;
             let is_due = |it: &mut Suspects| {
                 let is_full = it.count() as u64 * page_size() >= MOST_SUSPECT_BYTES;
                 it.count() > 0 && it.tested + if is_full { LONGEST_NAP } else { TEST_INTERVAL } <= began
@@ -276,19 +281,38 @@ impl Pins {
         }
     }
 
-    fn trim_watches(&self, ino: Ino, merged: Instant) {
-        let (mut files, mut is_lost) = (self.files.lock(), false);
-        files.entry(ino).and_modify(|it| it.expire(merged));
-        // The file that has the most gives way.
-        while files[&ino].weight() > 0
-            && files.values().map(Suspects::weight).sum::<usize>() as u64 * page_size() > MOST_WATCHED_BYTES
-            && files.values().all(|other| other.weight() <= files[&ino].weight())
-        {
-            files.entry(ino).and_modify(|it| is_lost |= it.shed(merged));
+    async fn trim_watches(self: &Arc<Self>, ino: Ino, now: Instant) {
+        let (expired, pins) = (self.with(ino, |it| it.expired(now)).unwrap_or_default(), self.clone());
+        if !expired.is_empty() && self.node.env().blocking(move || pins.frees.can_count()).await {
+            self.end_watches(ino, expired, "a page is still held long after it was dropped").await;
         }
-        drop(files);
-        if is_lost {
-            self.lose(ino, "too many pages are being watched");
+        let surplus = self.surplus(ino, now);
+        if !surplus.is_empty() {
+            self.end_watches(ino, surplus, "too many pages are being watched").await;
         }
+    }
+
+    /// The file that has the most gives way.
+    fn surplus(&self, ino: Ino, now: Instant) -> Vec<Arc<Watch>> {
+        let files = self.files.lock();
+        let (ours, weights) = (files[&ino].weight(), || files.values().map(Suspects::weight));
+        if ours == 0 || weights().any(|other| other > ours) {
+            return Vec::new();
+        }
+        let excess = weights().sum::<usize>().saturating_sub((MOST_WATCHED_BYTES / page_size()) as usize);
+        files[&ino].to_shed(excess, now)
+    }
+
+    async fn end_watches(self: &Arc<Self>, ino: Ino, watches: Vec<Arc<Watch>>, why: &'static str) {
+        let (pins, ending) = (self.clone(), watches.clone());
+        let end = move || {
+            pins.clone().frees.with_counter(move |counter| {
+                ending.iter().for_each(|watch| watch.end(counter, || pins.lose(ino, why)));
+            })
+        };
+        self.node.env().blocking(end).await;
+        self.settle(ino, 0..u64::MAX).await;
+        self.with(ino, |it| it.remove(&watches));
+        self.node.env().mark(Mark::WatchesEnded);
     }
 }

@@ -157,6 +157,11 @@ impl References {
         wanted.map(duplicate).collect::<io::Result<_>>().map(Self)
     }
 
+    /// `read` must take exactly one page from the pipe each time.
+    pub fn read_each(self, mut read: impl FnMut(Page, &PipeReader) -> io::Result<()>) -> io::Result<()> {
+        self.0.iter().try_for_each(|pipe| pipe.pages.iter().try_for_each(|page| read(*page, &pipe.reader)))
+    }
+
     /// Shows what is now in each of the pages that lie `within` these.
     pub fn look(self, within: &Range<Page>, mut show: impl FnMut(Page, &[u8])) -> io::Result<()> {
         let (size, mut bytes) = (page_size() as usize, Vec::new());

@@ -19,6 +19,8 @@ use super::watch::{Base, Watch};
 const AFTER_UNMAPPING: Duration = Duration::from_secs(30);
 /// A page that two nodes store to by turns leaves a raced watch at nearly every drop, so only the last are kept.
 const MOST_RACED: usize = 256;
+/// Ending watches interrupts every processor, so it waits for this many more.
+const RACED_BATCH: usize = 32;
 const RACED_AT_LEAST: Duration = Duration::from_secs(1);
 const MOST_THREADS: usize = 4096;
 /// What a watch's pipe counts as, in pages.
@@ -281,23 +283,37 @@ impl Suspects {
         self.watches().map(|watch| watch.page_count() + PIPE_WEIGHT).sum()
     }
 
-    /// Ends the watches that have had their time, if they were merged at `now`.
-    pub fn expire(&mut self, now: Instant) {
+    /// The watches that have had their time.
+    pub fn expired(&mut self, now: Instant) -> Vec<Arc<Watch>> {
         if self.last_reread.len() > MOST_THREADS {
             self.last_reread.clear();
         }
         let mut raced = self.watches().filter(|watch| watch.is_raced).count();
-        self.watches.retain(|(watch, unmapped)| {
+        let has_batch = raced >= MOST_RACED + RACED_BATCH;
+        let expired = self.watches.iter().filter(|(watch, unmapped)| {
             let is_surplus = watch.is_raced && raced > MOST_RACED && watch.since + RACED_AT_LEAST < now;
             raced -= usize::from(watch.is_raced);
-            !is_surplus && unmapped.is_none_or(|unmapped| now < unmapped + AFTER_UNMAPPING)
+            is_surplus && has_batch || unmapped.is_some_and(|unmapped| unmapped + AFTER_UNMAPPING <= now)
         });
+        expired.map(|(watch, _)| watch.clone()).collect()
     }
 
-    /// Ends a watch to save memory, and says whether a read may be unfinished there.
-    pub fn shed(&mut self, now: Instant) -> bool {
-        let spent = self.watches().position(|watch| watch.is_raced && watch.since + RACED_AT_LEAST < now);
-        self.watches.remove(spent.unwrap_or(0)).is_some() && spent.is_none()
+    /// The watches that must end to save so many pages. Those that are least likely to be pinned come first.
+    pub fn to_shed(&self, mut excess: usize, now: Instant) -> Vec<Arc<Watch>> {
+        let mut watches = Vec::from_iter(self.watches().cloned());
+        watches.sort_by_key(|watch| !(watch.is_raced && watch.since + RACED_AT_LEAST < now));
+        watches.retain(|watch| {
+            let is_needed = excess > 0;
+            excess = excess.saturating_sub(watch.page_count() + PIPE_WEIGHT);
+            is_needed
+        });
+        watches
+    }
+
+    /// For watches that have ended, and been merged since.
+    pub fn remove(&mut self, ended: &[Arc<Watch>]) {
+        let ended = BTreeSet::from_iter(ended.iter().map(Arc::as_ptr));
+        self.watches.retain(|(watch, _)| !ended.contains(&Arc::as_ptr(watch)));
     }
 }
 
@@ -331,12 +347,13 @@ mod tests {
         assert_eq!(suspects.find_orphans(0..0, began).unwrap(), 2);
 
         let later = began + 100 * AFTER_UNMAPPING;
-        suspects.expire(later);
+        assert!(suspects.expired(later).is_empty());
         assert_eq!((suspects.count(), late(&suspects)), (1, vec![2]));
         suspects.note_unmapped(later);
-        suspects.expire(later + AFTER_UNMAPPING / 2);
+        assert!(suspects.expired(later + AFTER_UNMAPPING / 2).is_empty());
         assert_eq!(late(&suspects), [2]);
-        suspects.expire(later + AFTER_UNMAPPING);
+        let expired = suspects.expired(later + AFTER_UNMAPPING);
+        suspects.remove(&expired);
         assert!(suspects.is_idle());
     }
 
@@ -378,16 +395,5 @@ mod tests {
         suspects.hold_written(&wanted, References::take(&file, wanted.clone()).unwrap()).unwrap();
         assert_eq!(suspects.find_orphans(0..3, Instant::default()).unwrap(), 3);
         assert_eq!((wanted, late(&suspects)), (vec![1], vec![]));
-    }
-
-    #[test]
-    fn shedding_a_watch_of_untested_pages_is_a_loss() {
-        for drops in [0, 1] {
-            let ((mut suspects, _file), now) = (written(), Instant::default());
-            suspects.drops = drops;
-            assert_eq!(suspects.find_orphans(1..2, now).unwrap(), 1);
-            assert_eq!(suspects.shed(now + 2 * RACED_AT_LEAST), drops == 0);
-            assert_eq!(suspects.weight(), 0);
-        }
     }
 }

@@ -274,10 +274,15 @@ impl View {
 
     fn migrate(&self, pages: &Range<Page>) -> bool {
         let (offset, len) = self.place(pages);
-        let (start, flags) = (self.mapping.as_ptr().wrapping_add(offset), MPOL_MF_MOVE_ALL | MPOL_MF_STRICT);
-        // SAFETY: this moves pages of our own mapping, and changes none of their bytes.
-        unsafe { libc::syscall(libc::SYS_mbind, start, len, libc::MPOL_LOCAL, 0usize, 0usize, flags) == 0 }
+        migrate(self.mapping.as_ptr().wrapping_add(offset), len)
     }
+}
+
+/// For a mapping of our own. False if the kernel refuses any page.
+pub fn migrate(start: *const u8, len: usize) -> bool {
+    let flags = MPOL_MF_MOVE_ALL | MPOL_MF_STRICT;
+    // SAFETY: this moves pages, and changes none of their bytes.
+    unsafe { libc::syscall(libc::SYS_mbind, start, len, libc::MPOL_LOCAL, 0usize, 0usize, flags) == 0 }
 }
 
 #[cfg(test)]

@@ -5,18 +5,26 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use shoal_env::Instant;
 
+use super::frees::Counter;
 use super::references::{Page, References, page_size};
 use super::tester::Exchange;
 
 /// What the file was given of a page. Whatever differs from it has landed since.
 pub type Base = Arc<[u8]>;
 
+enum Pages {
+    Held(References),
+    /// We have let go of them. These had late bytes then.
+    Ended(BTreeMap<Page, Base>),
+}
+
 /// The pages that were found gone at one time.
 pub struct Watch {
-    references: References,
+    /// Shared through each look, which takes more references.
+    pages: RwLock<Pages>,
     bases: Mutex<BTreeMap<Page, Base>>,
     pub since: Instant,
     /// If so, they were stored to in the instant between a test that found no pin and their invalidation.
@@ -25,7 +33,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(references: References, bases: BTreeMap<Page, Base>, since: Instant, is_raced: bool) -> Self {
-        Self { references, bases: Mutex::new(bases), since, is_raced }
+        Self { pages: Pages::Held(references).into(), bases: Mutex::new(bases), since, is_raced }
     }
 
     pub fn page_count(&self) -> usize {
@@ -50,13 +58,34 @@ impl Watch {
         let bases =
             BTreeMap::from_iter(self.bases.lock().range(pages.clone()).map(|(at, it)| (*at, it.clone())));
         let mut found = Vec::new();
-        self.references.duplicate(pages)?.look(pages, |page, bytes| {
+        let mut compare = |page, bytes: &[u8]| {
             if let Some(base) = bases.get(&page).filter(|base| ***base != *bytes) {
                 let (offset, watch) = (page * page_size(), self.clone());
                 found.push(Late { offset, base: base.clone(), bytes: bytes.into(), watch });
             }
-        })?;
+        };
+        match &*self.pages.read() {
+            Pages::Held(references) => references.duplicate(pages)?.look(pages, compare)?,
+            Pages::Ended(last) => last.iter().for_each(|(page, bytes)| compare(*page, bytes)),
+        }
         Ok(found)
+    }
+
+    /// Lets go of the pages. What has landed can still be merged. Unless all are seen to be freed, it calls `lose` before any look goes on.
+    pub fn end(&self, counter: Option<&Counter>, lose: impl FnOnce()) {
+        let (mut pages, mut last, mut is_held) = (self.pages.write(), BTreeMap::new(), false);
+        let Pages::Held(references) = &mut *pages else { return };
+        let note = |page, bytes: &[u8], is_freed: bool| {
+            if let Some(base) = self.bases.lock().get(&page) {
+                is_held |= !is_freed;
+                // A merge that is under way has a copy of the base, and will replace it.
+                last.extend((**base != *bytes || Arc::strong_count(base) > 1).then(|| (page, bytes.into())));
+            }
+        };
+        if counter.is_none_or(|it| it.let_go(std::mem::take(references), note).is_err()) || is_held {
+            lose();
+        }
+        *pages = Pages::Ended(last);
     }
 }
 
@@ -137,5 +166,25 @@ mod tests {
         assert!(first.note_merged());
         assert!(second.stretches(&now).is_empty() && second.note_merged());
         assert!(watch.look(&all).unwrap().is_empty());
+    }
+
+    #[test]
+    fn its_end_keeps_late_bytes_and_is_a_loss_only_if_a_page_may_be_held() {
+        let frees = super::super::frees::Frees::default();
+        for (is_pinned, may_count) in [(false, true), (true, true), (false, false)] {
+            let (file, bases) = (numbered(2), BTreeMap::from([(1, vec![1; page_size() as usize].into())]));
+            let take = || References::take(&file, [1]).unwrap();
+            let (watch, _pin) =
+                (Arc::new(Watch::new(take(), bases, Instant::default(), true)), is_pinned.then(take));
+            put(&file, 1, 10, b"landed");
+            file.set_len(0).unwrap();
+            let (ending, counts) = (watch.clone(), may_count && frees.can_count());
+            let is_lost = frees.with_counter(move |counter| {
+                let mut is_lost = false;
+                ending.end(counter.filter(|_| may_count), || is_lost = true);
+                is_lost
+            });
+            assert_eq!((is_lost, watch.look(&(0..2)).unwrap().len()), (is_pinned || !counts, counts.into()));
+        }
     }
 }
