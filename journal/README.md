@@ -515,4 +515,5 @@ L is lost data or a stuck volume, S a right gained, W a wrong answer, H a hang o
 - [T601: the benchmark's report missed what happened last](bugs/T601-report-that-missed-a-fence.md)
 - [T602: ten tests stood still together, and three left a node behind](bugs/T602-tests-that-stood-still-together.md)
 - [T603: six tests and a trial that failed together on a slow machine](bugs/T603-slow-machine-and-long-races.md)
+- [L600: a direct read into a mapping, after its page has been dropped](bugs/L600-watches-that-end.md)
 - [H600: mapped files use up a node's descriptors](bugs/H600-descriptors-of-mapped-files.md)

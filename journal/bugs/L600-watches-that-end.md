@@ -45,5 +45,11 @@ So every daemon has the same requests and the same memory in both histories, and
 
 A *fault* does merge first, and so does every call on the reader's node. So it takes a page that somebody else brought back during the read.
 
-Another node's `write` of the old value in that moment is undone likewise. That one a daemon does see, so it could be told apart at a price: each write on any node would first ask every node that has an orphan of the file,
-and could not go on while one of them is paused, since a read lands without its node. To go on after a lease leaves the same moment. The writer can know that the read has returned only by a channel outside the file system, with no sync, close or unlock before it.
+Another node's `write` of the old value in that moment is undone likewise, as a consequence of K6. We first argued that this too can't be helped, and an independent check refuted that: the read began before the drop,
+so to let every write after the drop win is always a legal order. That takes a list of written ranges which travels with the lock and survives crashes. It is possible, isn't built, and would leave the store as it is.
+The writer can know that the read has returned only by a channel outside the file system, with no sync, close or unlock before it.
+
+## Tests
+
+`only_a_read_that_outlasts_its_watch_fails_a_sync` forces the instant, by pausing the tester in its test. `store_after_read_into_mapping` in `limits.py` forces the second history,
+and `a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync` holds its bounds.

@@ -61,6 +61,11 @@ impl Requests {
         } else if let Err(error) = Pins::probe() {
             format!("`mbind`, which takes CAP_SYS_NICE ({error})")
         } else {
+            if let Err(error) = crate::pages::pinned::check_counter() {
+                warn!(
+                    "a mapped file that this node keeps storing to while another uses it will get slow, and fail syncs. The node needs tracefs and `perf_event_open` ({error})"
+                );
+            }
             return terms.keeps_stores.store(true, Ordering::Relaxed);
         };
         warn!(

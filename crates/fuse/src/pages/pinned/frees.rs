@@ -27,23 +27,40 @@ const BY_THE_THREAD: &std::ffi::CStr = c"!(common_flags & 0x58)";
 /// Of the pages that the thread which opened it has freed.
 pub struct Counter(File);
 
+fn tracepoint() -> io::Result<u64> {
+    let context = mount::fsopen("tracefs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    mount::fsconfig_create(&context)?;
+    let root = mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
+    let id = File::from(openat(root, "events/kmem/mm_page_free/id", OFlags::CLOEXEC, Mode::empty())?);
+    io::read_to_string(id)?.trim().parse().map_err(io::Error::other)
+}
+
+fn open_event(tracepoint: u64) -> nix::Result<File> {
+    let mut event = perf_event_attr::default();
+    (event.type_, event.size, event.config) = (PERF_TYPE_TRACEPOINT, size_of_val(&event) as u32, tracepoint);
+    // SAFETY: `event` gives its own size, and the descriptor is new.
+    unsafe {
+        let opened = perf_event_open(&raw mut event, 0, -1, -1, PERF_FLAG_FD_CLOEXEC.into());
+        Errno::result(opened).map(|opened| File::from_raw_fd(opened))
+    }
+}
+
+/// Fails if the counter can't be had here. It opens none, since every page that the machine frees meanwhile would pay for that.
+pub fn check_counter() -> io::Result<()> {
+    const NO_TRACEPOINT: u64 = 0;
+    match tracepoint().map(|_| open_event(NO_TRACEPOINT))? {
+        Ok(_) | Err(Errno::EINVAL) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl Counter {
     fn open() -> io::Result<Self> {
-        let context = mount::fsopen("tracefs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        mount::fsconfig_create(&context)?;
-        let root =
-            mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
-        let id = File::from(openat(root, "events/kmem/mm_page_free/id", OFlags::CLOEXEC, Mode::empty())?);
-        let mut event = perf_event_attr::default();
-        (event.type_, event.size) = (PERF_TYPE_TRACEPOINT, size_of_val(&event) as u32);
-        event.config = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
-        // SAFETY: `event` gives its own size, the descriptor is new, and the kernel only reads the filter.
-        let counter = unsafe {
-            let opened = perf_event_open(&raw mut event, 0, -1, -1, PERF_FLAG_FD_CLOEXEC.into());
-            let file = File::from_raw_fd(Errno::result(opened)?);
-            Errno::result(ioctls::SET_FILTER(file.as_raw_fd(), BY_THE_THREAD.as_ptr().cast_mut()))?;
-            Self(file)
-        };
+        let counter = Self(open_event(tracepoint()?)?);
+        // SAFETY: the kernel only reads the filter.
+        Errno::result(unsafe {
+            ioctls::SET_FILTER(counter.0.as_raw_fd(), BY_THE_THREAD.as_ptr().cast_mut())
+        })?;
         counter.probe().map(|()| counter)
     }
 
@@ -115,9 +132,8 @@ impl Frees {
     fn start(&self) -> mpsc::Sender<Job> {
         let ((sender, queue), jobs) = (mpsc::channel::<Job>(), self.jobs.clone());
         let _ = std::thread::Builder::new().name("page-frees".into()).spawn(move || {
-            let counter = Counter::open().inspect_err(
-                |error| warn!(%error, "can't count the tracepoint kmem:mm_page_free, so syncs may fail beside mapped files that several nodes use"),
-            );
+            let counter = Counter::open()
+                .inspect_err(|error| warn!(%error, "can't count the tracepoint kmem:mm_page_free"));
             loop {
                 match queue.recv_timeout(IDLE_TIME) {
                     Ok(job) => job(empty_batches().ok().and(counter.as_ref().ok())),

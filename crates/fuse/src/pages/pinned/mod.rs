@@ -41,6 +41,7 @@ use shoal_node::{Error, Node, Result};
 use tracing::warn;
 
 use self::frees::Frees;
+pub use self::frees::check_counter;
 use self::lapses::Lapses;
 use self::own_reads::OwnReads;
 pub use self::own_reads::{Obstacle, OwnRead};
