@@ -51,5 +51,5 @@ The writer can know that the read has returned only by a channel outside the fil
 
 ## Tests
 
-`only_a_read_that_outlasts_its_watch_fails_a_sync` forces the instant, by pausing the tester in its test. `store_after_read_into_mapping` in `limits.py` forces the second history,
+`only_a_read_that_outlasts_its_watch_fails_a_sync` forces the instant, by pausing the tester in its test. The build before lost the read, and its sync succeeded. `store_after_read_into_mapping` in `limits.py` forces the second history,
 and `a_store_of_the_old_byte_after_a_read_stays_once_there_was_a_fault_or_a_sync` holds its bounds.
