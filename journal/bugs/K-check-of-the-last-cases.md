@@ -19,6 +19,6 @@ Of the demonstrations on the minimal daemon it repeated those for `getcwd`, and 
 | | Another node's `write` of the old byte | **Accepted only as a consequence of K6.** To let every write after the drop win is always a legal order. That takes a list of written bytes which travels with the lock and survives crashes, and isn't built |
 | W600 | A `splice` that stops short | A legal short count, and so H210. Its new `EINTR` made tests blind that go through Python's retry; they were changed |
 | W23 | Stopped and cut off; every guard killed; evicted | Stands |
-| | Stopped beyond `absence_timeout`; the unseen setter and seeker | **Refuted.** These ended by our own timers, while the leader or the node knew that the kernel was alive |
+| | Stopped beyond `absence_timeout`; the unseen setter and seeker | **Refuted.** These ended by our own timers, while the leader or the node knew that the kernel was alive. They are mended, and their trials passed here. The price is waits without a limit, H610 and H611 |
 
 The same check tried to break witnesses on Ceph, and found [two losses](L610-L611-further-disks-and-claims.md).
