@@ -5,6 +5,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use bytes::Buf;
 use shoal_env::RealHost;
 use shoal_node::Aim;
 
@@ -107,17 +108,36 @@ pub fn truncates(thread: u32) -> bool {
     matches!(own_call_of(thread), Some((libc::SYS_ftruncate, _)))
 }
 
-/// The `l_start` and `l_len` of a call on an `fcntl` lock, if it is seen to count from the file's end.
-pub fn lock_from_end(thread: u32) -> Option<(i64, i64)> {
-    use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK, F_SETLKW};
-    let (libc::SYS_fcntl, [_, command, lock, ..]) = own_call_of(thread)? else { return None };
-    if ![F_GETLK, F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW].contains(&(command as i32)) {
-        return None;
-    }
-    // The first word of a `flock` begins with two shorts, `l_type` and `l_whence`.
-    let [first, start, len] = words(thread, lock, 3)?.try_into().ok()?;
-    let [_, _, whence @ .., _, _, _, _] = first.to_ne_bytes();
-    (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END).then_some((start as i64, len as i64))
+/// As in a `struct flock`.
+pub struct LockRange {
+    pub whence: i32,
+    pub start: i64,
+    pub len: i64,
+}
+
+/// What a call on an `fcntl` lock asks for, if it can be seen.
+pub fn lock_range(thread: u32) -> Option<LockRange> {
+    use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLKW, F_SETLKW};
+    /// A 32-bit program's calls and further commands, on x86 and on Arm. No call of ours with such a number takes a lock.
+    const FCNTL_32: i64 = 55;
+    const FCNTL64_32: i64 = 221;
+    const F_GETLK64: i32 = 12;
+    const F_SETLKW64: i32 = 14;
+    let (call, [_, command, lock, ..]) = own_call_of(thread)?;
+    // Two shorts, `l_type` and `l_whence`, come first. `l_start` is at `first`, and `l_len` follows it.
+    let (lock, first, width) = match (call, command as i32) {
+        (libc::SYS_fcntl, F_GETLK..=F_SETLKW | F_OFD_GETLK..=F_OFD_SETLKW) => (lock, 8, 8),
+        (FCNTL_32 | FCNTL64_32, F_GETLK..=F_SETLKW) => (lock as u32 as u64, 4, 4),
+        (FCNTL64_32, F_GETLK64..=F_SETLKW64 | F_OFD_GETLK..=F_OFD_SETLKW) => {
+            (lock as u32 as u64, if cfg!(target_arch = "x86_64") { 4 } else { 8 }, 8)
+        }
+        _ => return None,
+    };
+    let bytes = peeker::read(thread, lock, first + 2 * width).ok()?;
+    let (mut whence, mut offsets) = (bytes.get(2..)?, bytes.get(first..)?);
+    let mut offset =
+        || if width == 4 { offsets.try_get_i32_ne().map(i64::from) } else { offsets.try_get_i64_ne() }.ok();
+    Some(LockRange { whence: whence.try_get_i16_ne().ok()?.into(), start: offset()?, len: offset()? })
 }
 
 /// The mode that a call gives for a new file, if it is seen to be one that makes files.

@@ -3,6 +3,7 @@
 //! Such a caller's write at a size that the kernel may have had must be taken for an append, or every shared log would
 //! fail. But it could have `RWF_NOAPPEND`. So that kernel follows the file, and before it answers a notice of a larger
 //! size, a *probe* takes the inode's lock. Any append that begins afterwards has that size in it at least.
+//! After a truncation, probes likewise strike off the ends that were cut off.
 //!
 //! Without `O_APPEND` such a write must be refused, since it could have `RWF_APPEND`. The probe spares it that: a database
 //! overwrites the page that another node has added, and doesn't try again.
@@ -24,7 +25,7 @@ use shoal_format::Ino;
 
 use crate::kept_sizes::KeptSizes;
 use crate::reach::Target;
-use crate::staggered::Staggered;
+use crate::staggered::{Outcome, Staggered};
 use crate::{callers, outside};
 
 const NAP: Duration = Duration::from_millis(1);
@@ -65,6 +66,7 @@ pub fn is_needed(thread: u32, flags: i32) -> bool {
 pub struct FormerEnds {
     files: Mutex<HashMap<Ino, File, foldhash::fast::FixedState>>,
     probes: Arc<Staggered>,
+    recounts: Arc<Staggered>,
 }
 
 #[derive(Default)]
@@ -120,7 +122,33 @@ impl FormerEnds {
             }
             has_had_lock
         };
-        let (mut probing, until) = (self.probes.run(env, ino, Box::new(probe)), env.now() + LONGEST_WAIT);
+        self.wait_for(env, ino, self.probes.run(env, ino, Box::new(probe)), may_yield).await;
+    }
+
+    /// The kernel has just looked at a file that may have become shorter. `revoke` drops its attributes.
+    pub async fn strike_off_larger(
+        &self,
+        env: &Env,
+        kept: Arc<KeptSizes>,
+        target: Target,
+        revoke: impl FnOnce() + Send + 'static,
+    ) {
+        let ino = target.ino;
+        if self.change(ino, |_| ()).is_none() || kept.bounds(ino).is_none_or(|(least, most)| least == most) {
+            return;
+        }
+        let recount = move || {
+            let take_lock = || outside::call(|| probe(&target)) == Some(true);
+            kept.recount_among_writes(ino, take_lock, || {
+                revoke();
+                target.kept_size()
+            })
+        };
+        self.wait_for(env, ino, self.recounts.run(env, ino, Box::new(recount)), || false).await;
+    }
+
+    async fn wait_for(&self, env: &Env, ino: Ino, mut probing: Outcome, may_yield: impl Fn() -> bool) {
+        let until = env.now() + LONGEST_WAIT;
         let is_in_front = || self.change(ino, |file| file.requests == 0) == Some(true);
         let mut times_asleep = 0;
         while is_in_front()
@@ -147,7 +175,7 @@ impl FormerEnds {
 fn probe(target: &Target) -> bool {
     let thread = nix::unistd::gettid().as_raw() as u32;
     PROBES.lock().insert(thread, target.ino);
-    let outcome = target.by_any_way(None).map(|file| outside::set_no_time(&file));
+    let outcome = target.open().map(|file| outside::set_no_time(&file));
     PROBES.lock().remove(&thread);
     outcome == Some(Err(Errno::PERM))
 }

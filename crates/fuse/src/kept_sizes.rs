@@ -54,6 +54,8 @@ struct File {
     sizes: Sizes,
     /// Those that a [`Recount`] hopes to strike off.
     former: Option<Box<Sizes>>,
+    /// The kernel's size is being measured while writes go on, so `sizes` lacks the one that they raise.
+    is_being_measured: bool,
     /// From answers to `CREATE` for a file that may have been there already, until their handles are used.
     created: Vec<(FileHandle, u64)>,
     /// Those that are being forced on the kernel. They may land after anything that would strike them off.
@@ -200,6 +202,9 @@ impl KeptSizes {
         self.with_sure(ino, |sure| sure.begin_write(thread, end));
         self.change(ino, |file| {
             file.last_end = end;
+            if file.is_being_measured {
+                file.sizes.add((end, end));
+            }
             file.created.iter_mut().for_each(|(_, size)| *size = end.max(*size));
             std::mem::take(&mut file.sizes).raised_to(end).for_each(|sizes| file.sizes.add(sizes))
         });
@@ -253,6 +258,31 @@ impl KeptSizes {
                 Found::AtLeast(floor) => former.raised_to(floor).for_each(|sizes| file.sizes.add(sizes)),
             }
         });
+    }
+
+    /// A recount while writes may be under way. `take_lock` says whether it has had the inode's lock, so that all earlier
+    /// writes are over. `measure` revokes the attributes, and gives the kernel's size.
+    pub fn recount_among_writes(
+        &self,
+        ino: Ino,
+        take_lock: impl Fn() -> bool,
+        measure: impl FnOnce() -> Option<u64>,
+    ) -> bool {
+        if self.begin_recount(ino, false).is_none() {
+            return false;
+        }
+        self.change(ino, |file| file.is_being_measured = true);
+        let found = take_lock().then(measure).flatten();
+        self.change(ino, |file| {
+            file.is_being_measured = false;
+            found.inspect(|size| file.sizes.add((*size, *size)));
+        });
+        let is_done = found.is_some() && take_lock();
+        self.change(ino, |file| {
+            let kept = file.former.take().filter(|_| !is_done).unwrap_or_default();
+            kept.0.into_iter().for_each(|sizes| file.sizes.add(sizes));
+        });
+        is_done
     }
 
     /// `forget` gives the files that the kernel no longer has. No lookup can offer a size for one meanwhile.

@@ -49,9 +49,19 @@ impl Target {
         });
     }
 
+    /// If the usual ways fail, as on a mount that has been detached, it borrows one from any process. Only within an [`outside::call`].
+    pub fn open(&self) -> Option<OwnedFd> {
+        let mut found = self.by_any_way(None);
+        if found.is_none() && !self.entrance.open_each(&[self.ino], |file| found = file.try_clone().ok()) {
+            let (_dir, entrance) = self.entrance.hold()?;
+            found = Self { entrance: entrance.into(), ..*self }.by_any_way(None);
+        }
+        found
+    }
+
     fn with_file<T: Send>(&self, look: impl Fn(&OwnedFd) -> Option<T> + Sync) -> Option<T> {
         if !outside::can_look() {
-            return outside::call(|| look(&self.by_any_way(None)?))?;
+            return outside::call(|| look(&self.open()?))?;
         }
         let mut found = None;
         outside::as_looker(&self.entrance, &[self.ino], |file| found = look(file));

@@ -26,7 +26,9 @@ use shoal_format::Ino;
 
 use crate::setters::Setter;
 
-pub const ENDLESS: u64 = 1 << 62;
+/// A little over 2⁶², and a number that no program would choose, so a lock near it is known to count from the end
+/// (`mounted/lock_ranges.rs`). `FIONREAD` goes by its lower half.
+pub const ENDLESS: u64 = 0x40b6_d3a5 << 32;
 const WORD: usize = size_of::<u64>();
 const HEAD: usize = 2 * WORD;
 const ENTRY: usize = 6 * WORD;

@@ -252,13 +252,25 @@ impl OuterCache for Revoker {
     }
 
     fn refresh_size(&self, ino: Ino) -> BoxFuture<'static, bool> {
-        if outside::can_look() {
-            return self.refresh(vec![ino]);
-        }
-        let (env, looks) = (self.env.clone(), self.looks.clone());
         let target = Target { ino, entrance: self.entrance.clone(), thread: 0 };
-        let look = move || target.keep_showing_size();
-        async move { looks.run(&env, ino, Box::new(look)).await == Ok(true) }.boxed()
+        let revoker = self.clone();
+        let looking = async move {
+            let Revoker { env, looks, former_ends, kept_sizes, open_files, .. } = revoker.clone();
+            let is_in = if outside::can_look() {
+                revoker.refresh(vec![ino]).await
+            } else {
+                let target = target.clone();
+                looks.run(&env, ino, Box::new(move || target.keep_showing_size())).await == Ok(true)
+            };
+            // Through any other handle, a write at a former end is refused.
+            if is_in && open_files.has_appenders(ino) {
+                former_ends
+                    .strike_off_larger(&env, kept_sizes, target, move || revoker.drop_attributes(ino))
+                    .await;
+            }
+            is_in
+        };
+        looking.boxed()
     }
 
     fn follow_move(&self, ino: Ino) -> BoxFuture<'static, ()> {

@@ -10,27 +10,40 @@ use shoal_node::{Error, FileLock, Result};
 
 use super::Mounted;
 use super::opens::needs_no_size;
-use crate::callers;
+use crate::callers::{self, LockRange};
 use crate::open_files::ENDLESS;
 
 /// Just past the last byte that can be locked.
 const LIMIT: i128 = i64::MAX as i128 + 1;
+/// An unseen lock that begins this near to [`ENDLESS`] counts from the end. Some programs lock a byte whose offset is a
+/// hash, and only one such offset in 67 million is as near.
+const NEAR: u64 = 1 << 36;
 
 impl Mounted {
-    /// The `lock` is as the kernel gave it, and stays so if its caller can't be seen.
+    /// The `lock` is as the kernel gave it.
     pub async fn lock_as_meant(&self, thread: u32, by: FileHandle, lock: FileLock) -> Result<FileLock> {
-        if !needs_no_size(by) && lock.bytes.start < ENDLESS / 2 {
+        let may_be_endless = lock.bytes.start >= ENDLESS / 2 && self.warden.lapses() != Some(0);
+        if !needs_no_size(by) && !may_be_endless {
             return Ok(lock);
         }
-        let Some((start, len)) = self.node.env().blocking(move || callers::lock_from_end(thread)).await
-        else {
-            return Ok(lock);
+        let seen = match self.node.env().blocking(move || callers::lock_range(thread)).await {
+            Some(LockRange { whence: libc::SEEK_END, start, len }) => Some((start, len)),
+            None if may_be_endless => None,
+            _ => return Ok(lock),
         };
         let size = Box::pin(self.node.glance(lock.owner.ino)).await?.size;
+        let Some((start, len)) = seen.or_else(|| from_endless(size, &lock.bytes)) else { return Ok(lock) };
         let bytes =
             from_end(size, start, len).ok_or(Error::Invalid("a lock outside the file's possible range"))?;
         Ok(FileLock { bytes, ..lock })
     }
+}
+
+/// The `l_start` and `l_len` that give these `bytes` in an endless file, if they are near its end. Its true size is `size`.
+fn from_endless(size: u64, bytes: &Range<u64>) -> Option<(i64, i64)> {
+    let len = if i128::from(bytes.end) == LIMIT { 0 } else { bytes.end - bytes.start };
+    (size < ENDLESS / 2 && (ENDLESS - size - NEAR..ENDLESS + NEAR).contains(&bytes.start))
+        .then(|| (bytes.start as i64 - ENDLESS as i64, len as i64))
 }
 
 /// A length of 0 has no end, and a negative one goes backwards.

@@ -257,7 +257,7 @@ def an_append_during_an_outage_waits_and_is_made():
     with ThreadPoolExecutor(2) as pool, paused(pid_of("server-0")):
         # This one has its file locked from before the lease closes.
         busy = pool.submit(lambda: [append_once(files[1]), os.fsync(files[1]), append_once(files[1])])
-        eventually(lambda: size_kept(files[0]) == 1 << 62)
+        eventually(lambda: size_kept(files[0]) == 0x40B6_D3A5 << 32)
         idle = pool.submit(append_once, files[0])
         wait([idle], 0.2)
     same((idle.result(), busy.result()), (8, [8, None, 12]))

@@ -101,7 +101,7 @@ def a_read_at_the_end_of_an_endless_file_holds_up_nobody():
     def read_last_page():
         libc.mmap.restype = ctypes.c_void_p
         file, (_, into) = os.open(f"{A}/mapped", os.O_RDONLY), os.pipe()
-        page = libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_PRIVATE, file, ctypes.c_long((1 << 62) - mmap.PAGESIZE))
+        page = libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_PRIVATE, file, ctypes.c_long((0x40B6_D3A5 << 32) - mmap.PAGESIZE))
         flags[0] = 1
         # Beyond the end this is only an error.
         while not flags[1]:
